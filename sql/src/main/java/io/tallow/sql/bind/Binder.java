@@ -25,7 +25,10 @@ final class Binder {
 
   /** Binds a clause that allows neither aggregates nor subqueries. */
   Binder(Context context, Relation relation, String clause) {
-    this(new Clause(new Scope(context, null, new ColumnIds(), null, relation, null)), null, clause);
+    this(
+        new Clause(new Scope(context, null, new ColumnIds(), null, null, relation, null)),
+        null,
+        clause);
   }
 
   Binder(Clause place, @Nullable Grouping grouping, String clause) {

@@ -101,6 +101,10 @@ final class Grouping {
     sets.add(set);
   }
 
+  boolean hasKey(Expression value) {
+    return keys.containsKey(Calendar.asKey(value));
+  }
+
   private boolean isOfGroups(Column column) {
     return reductions.containsValue(column)
         || setCalls.containsValue(column)

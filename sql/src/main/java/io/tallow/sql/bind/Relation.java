@@ -153,20 +153,17 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return new Relation(Nodes.compute(node, values), newColumns, newRanges);
   }
 
-  /** The columns that a qualifier names, or all without one. Null if it names nothing here. */
-  @Nullable List<Named> columnsOf(@Nullable TableName qualifier) {
-    if (qualifier == null) {
-      return columns;
-    }
+  /** The columns that a qualifier names. Null if it names nothing here. */
+  @Nullable List<Named> columnsOf(TableName qualifier, boolean inExactCase) {
     Name schema = qualifier.qualifier();
     List<Range> inSchema =
         ranges.stream()
             .filter(range ->
                 schema == null || range.name.qualifier() == null || range.name.isIn(schema.text()))
             .toList();
-    // An alias without quotes has lost its case, so case decides only between two matches.
     List<Range> found =
-        new Name(qualifier.name().text(), false).matches(inSchema, each -> each.name.name().text());
+        new Name(qualifier.name().text(), inExactCase)
+            .matches(inSchema, each -> each.name.name().text());
     if (found.size() > 1) {
       throw new TallowException(
           ErrorCode.AMBIGUOUS_COLUMN, "table reference " + qualifier.name() + " is ambiguous");

@@ -9,6 +9,8 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.NamesUsed;
+import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.List;
@@ -19,23 +21,25 @@ import org.jspecify.annotations.Nullable;
  * it.
  *
  * @param tables null where no subquery may stand
+ * @param whole the statement's or view's query
  * @param with a query that a WITH clause names from here inwards
  */
 record Scope(
     Context context,
     @Nullable Tables tables,
     ColumnIds ids,
+    @Nullable Query whole,
     @Nullable Scope outer,
     Relation relation,
     @Nullable WithQuery with) {
 
   /** Within it, the columns of a relation hide others of the same name. */
   Scope inner(Relation rows) {
-    return new Scope(context, tables, ids, this, rows, null);
+    return new Scope(context, tables, ids, whole, this, rows, null);
   }
 
   Scope inner(WithQuery query) {
-    return new Scope(context, tables, ids, this, Relation.oneRow(), query);
+    return new Scope(context, tables, ids, whole, this, Relation.oneRow(), query);
   }
 
   @Nullable WithQuery withQuery(TableName table) {
@@ -70,19 +74,45 @@ record Scope(
 
   private Relation.@Nullable Named find(Name name) {
     Relation.Named found = Relation.find(name, relation.columns());
-    return found != null || outer == null ? found : outer.find(name);
+    if (outer == null) {
+      return found;
+    }
+    if (found == null) {
+      return outer.find(name);
+    }
+    if (found.name().equals(name.text()) || !outer.hasColumn(name.text())) {
+      return found;
+    }
+    // PostgreSQL takes the outer one, which is surely meant only if the inner one gets quotes.
+    if (NamesUsed.has(whole, new Name(found.name(), true))) {
+      return outer.find(new Name(name.text(), true));
+    }
+    // Only an earlier release can have stored such a view, and it keeps its meaning.
+    if (context.view() instanceof ViewBinder view && view.isStored()) {
+      return found;
+    }
+    throw new TallowException(
+        ErrorCode.AMBIGUOUS_COLUMN,
+        "column reference %s could mean \"%s\" or an outer query's column; qualify it"
+            .formatted(name, found.name()));
+  }
+
+  private boolean hasColumn(String exact) {
+    return relation.names().contains(exact) || (outer != null && outer.hasColumn(exact));
   }
 
   List<Relation.Named> columnsOf(TableName table) {
-    List<Relation.Named> columns = relation.columnsOf(table);
-    if (columns != null) {
-      return columns;
+    // An alias without quotes has lost its case, so even a quoted name may match in another.
+    for (boolean exact : List.of(true, false)) {
+      for (Scope each = this; each != null; each = each.outer) {
+        List<Relation.Named> columns = each.relation.columnsOf(table, exact);
+        if (columns != null) {
+          return columns;
+        }
+      }
     }
-    if (outer == null) {
-      throw new TallowException(
-          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
-    }
-    return outer.columnsOf(table);
+    throw new TallowException(
+        ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
   }
 
   /** Whether a column belongs to a query around this one. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,13 +83,18 @@ final class SelectBinder {
         written.having() == null
             ? null
             : binder.bind(written.having(), ValueType.BOOLEAN, "HAVING");
-    List<RowOrder> order = query.orderBy().stream().map(select::sortKey).toList();
+    List<RowOrder> named = query.orderBy().stream().map(select::sortKey).toList();
     for (List<Syntax> set : written.groupingSets()) {
       grouping.addSet(set.stream().map(select::groupKey).toList());
     }
+    List<RowOrder> order =
+        IntStream.range(0, named.size())
+            .mapToObj(i -> inExactCase(select, query.orderBy().get(i), named.get(i)))
+            .toList();
     List<Expression> distinctOn =
         written.distinctOn().stream()
-            .map(key -> select.sortKey(new Query.Order(key, false, false)).key())
+            .map(key -> new Query.Order(key, false, false))
+            .map(key -> inExactCase(select, key, select.sortKey(key)).key())
             .toList();
     if (written.distinct() && !select.values().containsAll(Expressions.keys(order))) {
       throw Errors.syntax("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
@@ -106,6 +112,16 @@ final class SelectBinder {
     }
     Ordering ordering = new Ordering(scope, query, Expressions.mapKeys(order, over));
     return select.over(ordering.apply(node, Expressions.map(distinctOn, over)), over);
+  }
+
+  /** An output in another case gives way to an input, if the rows can be sorted by that. */
+  private RowOrder inExactCase(SelectList select, Query.Order key, RowOrder named) {
+    Expression input = select.exactInput(key.value());
+    return input != null
+            && (!grouping.isUsed() || grouping.hasKey(input))
+            && (!written.distinct() || select.values().contains(input))
+        ? new RowOrder(input, named.descending(), named.nullsFirst())
+        : named;
   }
 
   /** The rows with the subqueries that some expressions over FROM need. */

@@ -9,6 +9,8 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
@@ -28,12 +30,14 @@ final class SelectList {
 
   private final Binder binder;
   private final Scope scope;
+  private final List<Body.Item> items;
   private final List<Relation.Named> columns = new ArrayList<>();
   private final Map<Syntax, Integer> outputsOfKeys = new HashMap<>();
 
   SelectList(Binder binder, Scope scope, List<Body.Item> items) {
     this.binder = binder;
     this.scope = scope;
+    this.items = items;
     for (Body.Item item : items) {
       if (item.value() instanceof Syntax.Star star) {
         addAll(star.table() == null ? scope.relation().columns() : scope.columnsOf(star.table()));
@@ -115,8 +119,30 @@ final class SelectList {
   private int outputInGroupBy(Syntax syntax) {
     boolean namesInput =
         syntax instanceof Syntax.ColumnName name
-            && !name.column().matches(scope.relation().columns(), Relation.Named::name).isEmpty();
+            && !name.column().matches(scope.relation().columns(), Relation.Named::name).isEmpty()
+            && !isOnlyAnOutput(name.column());
     return namesInput ? -1 : outputNamed(syntax, "GROUP BY");
+  }
+
+  /** An input in another case gives way, unless the outputs too call it by this name. */
+  private boolean isOnlyAnOutput(Name name) {
+    return countOf(name, scope.relation().columns()) == 0
+        && countOf(name, columns) > 0
+        && !NamesUsed.has(items.stream().map(Body.Item::value).toList(), name);
+  }
+
+  /** The input with exactly a sort key's name, if no output has that, and else null. */
+  @Nullable Expression exactInput(Syntax key) {
+    return key instanceof Syntax.ColumnName name
+            && name.table() == null
+            && countOf(name.column(), columns) == 0
+            && countOf(name.column(), scope.relation().columns()) == 1
+        ? binder.bind(key)
+        : null;
+  }
+
+  private static long countOf(Name exact, List<Relation.Named> columns) {
+    return columns.stream().filter(each -> each.name().equals(exact.text())).count();
   }
 
   /** In ORDER BY a bare name is an output if there is one. */

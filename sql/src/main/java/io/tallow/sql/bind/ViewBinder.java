@@ -53,6 +53,11 @@ public abstract sealed class ViewBinder {
     return true;
   }
 
+  /** Whether the view was made earlier, rather than by this statement. */
+  boolean isStored() {
+    return this instanceof Using;
+  }
+
   /** Called if the query finds a table by a name in a text. */
   void noteRegclass() {}
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,27 +33,44 @@ public final class NamesUsed {
   private NamesUsed() {}
 
   /** Returns null if the syntax, less one part, also takes columns without naming them. */
-  @SuppressWarnings("ReferenceEquality") // An equal part elsewhere counts.
   public static @Nullable ColumnUse in(@Nullable Object syntax, @Nullable Syntax without) {
     Set<String> names = new HashSet<>();
+    Predicate<Object> endsSearch =
+        part -> {
+          if (part instanceof Name name) {
+            names.add(name.text());
+          }
+          return takesUnnamedColumns(part);
+        };
+    return anyPart(syntax, without, endsSearch) ? null : ColumnUse.ofNames(names);
+  }
+
+  /** Whether the syntax has this name, with quotes or without as it is given. */
+  public static boolean has(@Nullable Object syntax, Name name) {
+    return anyPart(syntax, null, name::equals);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal part elsewhere counts.
+  private static boolean anyPart(
+      @Nullable Object syntax, @Nullable Syntax without, Predicate<Object> test) {
     Deque<Object> left = new ArrayDeque<>(syntax == null ? List.of() : List.of(syntax));
     while (!left.isEmpty()) {
       Object part = left.pop();
       if (part == without) {
         continue;
       }
-      if (takesUnnamedColumns(part)) {
-        return null;
+      if (test.test(part)) {
+        return true;
       }
       switch (part) {
-        case Name name -> names.add(name.text());
+        case Name _ -> {}
         case Collection<?> parts -> left.addAll(parts);
         case Map<?, ?> parts -> left.addAll(parts.values());
         case Record parts -> addComponents(parts, left);
         default -> {}
       }
     }
-    return ColumnUse.ofNames(names);
+    return false;
   }
 
   /** A bare star elsewhere is that of count(*), or an error. */

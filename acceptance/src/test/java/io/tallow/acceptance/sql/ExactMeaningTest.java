@@ -42,6 +42,14 @@ class ExactMeaningTest extends InDatabase {
   }
 
   @Test
+  void aLaterQueryOfWithRecursiveIsNotTakenForATable() throws SQLException {
+    String queries = " q AS (SELECT count(*) FROM s), s AS (SELECT 1) SELECT * FROM q";
+    refuse("WITH RECURSIVE" + queries, "0A000", "names a later one");
+    expect("WITH" + queries, "[[4]]");
+    expect("WITH RECURSIVE" + queries.replace("FROM s", "FROM public.s"), "[[4]]");
+  }
+
+  @Test
   void aConstantKeyLeavesEqualConstantsAsTheyAre() throws SQLException {
     String from = " FROM t JOIN assets a USING (turbine) WHERE a.turbine = 't1'";
     expect(

@@ -6,6 +6,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
@@ -66,6 +67,10 @@ public final class QueryBinder {
   }
 
   static Relation bind(Scope outer, Query query) {
+    // A view of an earlier release keeps the table that it took for such a name.
+    if (query.with().stream().anyMatch(Query.With::isNamedEarlier) && !outer.isInStoredView()) {
+      throw Errors.unsupported("a query of WITH RECURSIVE that names a later one");
+    }
     Scope scope = outer;
     List<WithQuery> named = new ArrayList<>();
     for (Query.With with : query.with()) {

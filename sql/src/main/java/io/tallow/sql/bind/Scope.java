@@ -88,13 +88,18 @@ record Scope(
       return outer.find(new Name(name.text(), true));
     }
     // Only an earlier release can have stored such a view, and it keeps its meaning.
-    if (context.view() instanceof ViewBinder view && view.isStored()) {
+    if (isInStoredView()) {
       return found;
     }
     throw new TallowException(
         ErrorCode.AMBIGUOUS_COLUMN,
         "column reference %s could mean \"%s\" or an outer query's column; qualify it"
             .formatted(name, found.name()));
+  }
+
+  boolean isInStoredView() {
+    ViewBinder view = context.view();
+    return view != null && view.isStored();
   }
 
   private boolean hasColumn(String exact) {

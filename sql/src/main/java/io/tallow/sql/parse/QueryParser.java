@@ -126,6 +126,7 @@ final class QueryParser {
   private List<Query.With> with() {
     boolean recursive = !tokens.peek(1).is("as") && tokens.accept("recursive");
     Set<String> names = new HashSet<>();
+    Map<String, Integer> atStart = recursive ? Map.copyOf(tableMentions) : Map.of();
     return tokens.separatedBy(
         ",",
         () -> {
@@ -144,14 +145,17 @@ final class QueryParser {
           Query query = subquery();
           queriesInSight.add(name.text());
           int after = mentions(name);
-          return new Query.With(name, columns, query, recursive && after > before, after);
+          boolean isNamedEarlier = recursive && before > atStart.getOrDefault(name.text(), 0);
+          return new Query.With(
+              name, columns, query, recursive && after > before, isNamedEarlier, after);
         });
   }
 
   /** Until its scope ends, {@code uses} holds the mentions that came before that. */
   private Query.With counted(Query.With with) {
     int uses = mentions(with.name()) - with.uses();
-    return new Query.With(with.name(), with.columns(), with.query(), with.recursive(), uses);
+    return new Query.With(
+        with.name(), with.columns(), with.query(), with.recursive(), with.isNamedEarlier(), uses);
   }
 
   private int mentions(Name table) {

@@ -45,9 +45,16 @@ public record Query(
    * A query with a name.
    *
    * @param recursive whether it names itself, under WITH RECURSIVE
+   * @param isNamedEarlier whether one before it names it, under WITH RECURSIVE
    * @param uses at least as many as the places outside it that name it
    */
-  public record With(Name name, List<Name> columns, Query query, boolean recursive, int uses) {}
+  public record With(
+      Name name,
+      List<Name> columns,
+      Query query,
+      boolean recursive,
+      boolean isNamedEarlier,
+      int uses) {}
 
   public record Order(Syntax value, boolean descending, boolean nullsFirst) {}
 }

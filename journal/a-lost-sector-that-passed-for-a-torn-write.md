@@ -14,4 +14,4 @@ Padding to the next sector was the first idea. It costs a slow writer 4 KiB a se
 
 **Test.** `LogStorageTest.noZeroedSectorGivesAShorterLog`.
 
-**Cost.** 32 bytes a second for each active log, and one more sector in that second's sync. Entries of the last second before a stop have no mark yet; that would take a second sync for each write.
+**Cost.** 32 bytes a second for each active log, and one more sector in that second's sync. Entries of the last second before a stop have no mark yet; [an only copy takes a second sync](damage-to-the-last-write-of-an-only-copy.md) for that.

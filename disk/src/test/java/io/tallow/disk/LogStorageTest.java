@@ -16,14 +16,15 @@ import io.tallow.wire.simulated.SimulatedVolume;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the journal keeps, finds and deletes. */
 class LogStorageTest {
@@ -162,6 +163,12 @@ class LogStorageTest {
       }
     }
     cluster.run(2000);
+
+    assertNoZeroedSectorShortens(cluster, written);
+  }
+
+  private static void assertNoZeroedSectorShortens(DiskCluster cluster, List<String> written)
+      throws IOException {
     String path = cluster.files(0, "log/").getFirst();
     SimulatedVolume sound = cluster.disk(0).volume().copy();
     Segment open = cluster.log().segments.getLast();
@@ -181,7 +188,6 @@ class LogStorageTest {
   }
 
   @Test
-  @ExpectedToFail("until its mark is synced, up to a second later, it looks like a torn write")
   void damageToTheLastWriteBeforeAStopIsNoticed() {
     DiskCluster cluster = new DiskCluster(1, 1);
     cluster.write(cluster.openWriter(), "first", "last");
@@ -190,6 +196,18 @@ class LogStorageTest {
     cluster.damage(0, "last");
     cluster.restart(0);
     assertThatThrownBy(cluster::sealAndReplay).isInstanceOf(CompletionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40, 99})
+  void noZeroedSectorShortensAnOnlyCopyThatStoppedAtOnce(int rows) throws IOException {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    List<String> written = IntStream.range(0, rows).mapToObj(i -> "row " + i).toList();
+    cluster.write(cluster.openWriter(), written.toArray(String[]::new));
+    cluster.writerMachine.kill();
+    cluster.disk(0).kill();
+
+    assertNoZeroedSectorShortens(cluster, written);
   }
 
   @Test
@@ -300,16 +318,20 @@ class LogStorageTest {
     DiskCluster cluster = new DiskCluster(seed, 1);
     LogWriter writer = cluster.openWriter();
     List<String> written = new ArrayList<>();
-    for (int i = 0; i < 250 + seed; i++) {
+    Map<String, Integer> firstSizes = new HashMap<>();
+    boolean reused = false;
+    // Now and then the journal needs a file just before one is freed, and has to make a new one.
+    for (int i = 0; i < 250 + seed || (!reused && i < 275 + seed); i++) {
       written.add(i + "x".repeat(3000));
       cluster.write(writer, written.getLast());
       cluster.log().trimmedBefore = Math.max(0, i - 10);
       cluster.run(50);
+      String newest = cluster.files(0, "log/").getLast();
+      reused =
+          firstSizes.computeIfAbsent(newest, _ -> cluster.contents(0, newest).length)
+              >= DiskSettings.SMALL.journalFileBytes();
     }
-    String newest = cluster.files(0, "log/").getLast();
-    assertThat(cluster.contents(0, newest).length)
-        .as("the size of a reused file")
-        .isGreaterThanOrEqualTo(DiskSettings.SMALL.journalFileBytes());
+    assertThat(reused).as("the newest file was of full size from its start").isTrue();
     cluster.disk(0).losePower();
     cluster.writerMachine.kill();
     cluster.restart(0);

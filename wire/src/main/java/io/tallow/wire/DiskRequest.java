@@ -33,9 +33,15 @@ public sealed interface DiskRequest<R> extends Request<R> {
    *
    * @param bootId the replica's boot id when the segment was made (S12)
    * @param runStart the entry from which this replica gets every one; it refuses a gap after that
+   * @param onlyCopy no other replica could show that these entries were lost
    */
   record AppendEntries(
-      long lease, long bootId, long runStart, long firstEntry, List<byte[]> entries)
+      long lease,
+      long bootId,
+      long runStart,
+      long firstEntry,
+      List<byte[]> entries,
+      @Since(value = 4, hint = true) boolean onlyCopy)
       implements DiskRequest<Verdict> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */

@@ -56,6 +56,7 @@ final class ReplicaFeed extends BaseStateMachine {
 
   // These belong to Ratis's applying thread.
   private final Parts parts = new Parts();
+  private @Nullable CommitMark commitMark;
   private long entriesSinceSnapshot;
   private long bytesSinceSnapshot;
   private @Nullable CompletableFuture<Snapshots.Draft> draft;
@@ -133,6 +134,7 @@ final class ReplicaFeed extends BaseStateMachine {
     snapshots.init(storage);
     logFolder =
         new LogFolder(storage.getStorageDir().getCurrentDir().toPath(), this::snapshotIndex);
+    commitMark = config.isAlone() ? new CommitMark(config.folder()) : null;
     restore();
   }
 
@@ -144,6 +146,7 @@ final class ReplicaFeed extends BaseStateMachine {
       try {
         // A leader counts its own copy without having acknowledged it to anybody.
         logFolder.secure(logged.getIndex());
+        markCommitted(logged.getIndex());
       } catch (IOException failure) {
         fail(failure);
         return CompletableFuture.failedFuture(failure);
@@ -164,10 +167,25 @@ final class ReplicaFeed extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /** One mark serves all entries that were synced together. */
+  private void markCommitted(long index) throws IOException {
+    if (commitMark != null && !commitMark.covers(index)) {
+      RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
+      commitMark.advance(log.getTermIndex(log.getLastCommittedIndex()));
+    }
+  }
+
   /** Ratis calls this for its own entries, one of which begins every term. */
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
     super.notifyTermIndexUpdated(term, index);
+    try {
+      if (commitMark != null) {
+        commitMark.check(term, index);
+      }
+    } catch (IOException lost) {
+      fail(lost);
+    }
     enqueue(() -> leadership.reached(term));
   }
 

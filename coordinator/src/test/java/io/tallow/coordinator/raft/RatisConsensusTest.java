@@ -50,20 +50,49 @@ class RatisConsensusTest {
   void aSingleMemberStartsAfterItsLastWriteWasTorn(boolean startIsLost) throws Exception {
     try (var group = new RaftGroupFixture(folder, 1, NO_SNAPSHOTS)) {
       List<String> words = group.commit("word", 5);
-      group.commit("x".repeat(10_000), 1);
-      Node only = group.nodes.getFirst();
-      only.stop();
-      Path log = TornTail.openFiles(folder).getFirst();
-      byte[] bytes = Files.readAllBytes(log);
-      int start = new String(bytes, ISO_8859_1).indexOf("xxxx");
-      byte[] torn = Arrays.copyOf(bytes, 1 << 20);
-      Arrays.fill(torn, startIsLost ? start : 8192, startIsLost ? 4096 : torn.length, (byte) 0);
-      Files.write(log, torn);
+      Path mark = folder.resolve("c0").resolve(CommitMark.NAME);
+      byte[] markBeforeTheWrite = Files.readAllBytes(mark);
+      Node only = stopAndDamageALastEntry(group, startIsLost);
+      Files.write(mark, markBeforeTheWrite);
 
       only.start();
 
       assertThat(group.settle().words).isEqualTo(words);
     }
+  }
+
+  @ParameterizedTest(name = "its start is lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSingleMemberRefusesALogThatLostAConfirmedEnd(boolean startIsLost) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 1, NO_SNAPSHOTS)) {
+      List<String> words = group.commit("word", 5);
+      Node only = stopAndDamageALastEntry(group, startIsLost);
+
+      for (int start = 0; start < 3; start++) {
+        only.start();
+        await(() -> group.takeFailure() || group.leaderNow().isPresent());
+        assertThat(group.leaderNow()).isEmpty();
+        only.stop();
+      }
+      Files.delete(folder.resolve("c0").resolve(CommitMark.NAME));
+      only.start();
+
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  private Node stopAndDamageALastEntry(RaftGroupFixture group, boolean startIsLost)
+      throws Exception {
+    group.commit("x".repeat(10_000), 1);
+    Node only = group.nodes.getFirst();
+    only.stop();
+    Path log = TornTail.openFiles(folder).getFirst();
+    byte[] bytes = Files.readAllBytes(log);
+    int start = new String(bytes, ISO_8859_1).indexOf("xxxx");
+    byte[] torn = Arrays.copyOf(bytes, 1 << 20);
+    Arrays.fill(torn, startIsLost ? start : 8192, startIsLost ? 4096 : torn.length, (byte) 0);
+    Files.write(log, torn);
+    return only;
   }
 
   @Test

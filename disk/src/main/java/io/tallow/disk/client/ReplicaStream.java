@@ -57,6 +57,7 @@ final class ReplicaStream {
   private final long lease;
   private final NodeIdentity replica;
   private final long runStart;
+  private final boolean onlyCopy;
 
   private long syncedEnd;
   private long sentEnd;
@@ -104,6 +105,7 @@ final class ReplicaStream {
     this.lease = segment.lease();
     this.replica = replica;
     this.runStart = segment.firstEntry();
+    this.onlyCopy = segment.replicas().size() == 1;
     this.syncedEnd = runStart;
     this.sentEnd = runStart;
     this.slowUntil = loop.nanoTime();
@@ -184,7 +186,7 @@ final class ReplicaStream {
     while (!abandoned && !pausing && appendsInFlight < window && sentEnd < end) {
       List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
       AppendEntries request =
-          new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries);
+          new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries, onlyCopy);
       sentEnd += entries.size();
       appendsInFlight++;
       send(request, sentEnd, () -> appendsInFlight--);

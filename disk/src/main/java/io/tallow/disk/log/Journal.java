@@ -83,6 +83,11 @@ final class Journal {
     return write.synced();
   }
 
+  /** Writes a mark for the last entry of each log that is synced by now. */
+  CompletableFuture<?> mark() {
+    return append(List.of());
+  }
+
   /** Frees files, tries a failed disk again, and marks the latest entries as synced. */
   void tick() {
     idleTicks++;
@@ -94,7 +99,7 @@ final class Journal {
     files.collect(active, busy && !isOld());
     files.check();
     if (endsWithEntries || (!committing && condition.isFailing())) {
-      append(List.of());
+      mark();
     }
   }
 

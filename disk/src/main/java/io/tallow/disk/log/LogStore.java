@@ -124,6 +124,14 @@ public final class LogStore {
         });
   }
 
+  /** Also waits for a synced mark, after which damage to the entries cannot pass for a tear. */
+  public CompletableFuture<Done> storeAndMark(long lease, long firstEntry, List<byte[]> entries) {
+    CompletableFuture<Done> stored = store(lease, firstEntry, entries, false);
+    // These entries may write over the marks of earlier ones, so their group repeats those.
+    journal.mark();
+    return stored.thenCompose(_ -> journal.mark()).thenApply(_ -> Done.DONE);
+  }
+
   public CompletableFuture<Page> read(ReadRecords request) {
     long lease = request.lease();
     return reads.run(() -> {

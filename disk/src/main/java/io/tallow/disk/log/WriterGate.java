@@ -59,7 +59,10 @@ public final class WriterGate {
     if (end > writer.acceptedEnd) {
       long firstNew = Math.max(first, writer.acceptedEnd);
       List<byte[]> unseen = entries.subList((int) (firstNew - first), entries.size());
-      CompletableFuture<Done> write = store.store(request.lease(), firstNew, unseen, false);
+      CompletableFuture<Done> write =
+          request.onlyCopy()
+              ? store.storeAndMark(request.lease(), firstNew, unseen)
+              : store.store(request.lease(), firstNew, unseen, false);
       writer.acceptedEnd = end;
       writer.lastWrite =
           write.whenComplete((_, failure) -> {

@@ -14,3 +14,4 @@ Before cluster version 4 those of `--keep` are not, so it still waits for them.
 **Cost.** A backup whose pruning takes over two minutes ends before it.
 
 **Test.** `BackupsTest.aBackupEndsThoughItsFolderHangsWhileItTidiesUp` failed before the fix, in both steps.
+On real processes, a pruning that read a header from a pipe ended after two minutes.

@@ -10,6 +10,8 @@
 A first backup whose first try has claimed the folder joins it: the original may still use that claim, and at version 2 a second claim is refused.
 Its notes stay out of the folder `parts`, which a cluster at version 2 writes for 0.2.0.
 
+**Checked** once with 0.3.0 on real processes: it restores such a backup, and adds to and prunes its folder.
+
 **Limit.** A copy whose leader runs 0.3.0 knows nothing of this.
 
 **Tests.** `CopiedBackupTest.norDoesItBeforeVersionFour` failed before the fix. `RebootedCoordinatorsTest.aBackupEndsAfterABlackout` runs at versions 2, 3 and 4.

@@ -20,5 +20,7 @@ A row that several writes had grown to 39 MB could never be compacted. And 16 qu
 **Still open.** Writes to other columns can grow a row to 256 MB. It is flushed and compacted, and each value can be read, but a query of more of its columns than fit gets a 400
 (`aRowThatGrewPastAllMemoryCanBeReadWhole`). Reading it in groups of columns would tear a write in two, unless one snapshot could outlast a page. A limit would have each write read the row first.
 The [sieve](overlapping-runs-that-did-not-fit.md) was tried on it, and does not help: it frees the row's pages and older copies, but the row is one message and one row in the gateway.
-Pieces with a hash of the whole row would catch a tear, but need a new message, and the gateway would still hold the row whole. That was not built.
+Pieces that are checked against hashes of all values from one scan would catch a tear, with no new message. That was tried on the engine, and failed: a scan holds a row's texts together even for `md5`,
+so it hashed 150 texts of 65,000 characters and was refused at 300. Reading every piece twice misses a value that changes and changes back, which would trade a refusal for a wrong answer.
+The gateway would also still hold the row whole. One with a heap of 400 MB gave a row of 8.2 MB, and refused to pass one of 7.9 MB through `INSERT ... SELECT`.
 A sort holds two rows, so on the smallest heap it can refuse rows that a plain query gives.

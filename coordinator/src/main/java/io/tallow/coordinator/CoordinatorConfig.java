@@ -30,6 +30,8 @@ public record CoordinatorConfig(
     String clusterId,
     long heapBytes) {
 
+  public static final Duration DEFAULT_KEEP_RESULTS = Limits.DEFAULT.keepResults();
+
   /** Longer than a full collection of a busy heap. */
   private static final Duration DEFAULT_SILENCE = Duration.ofMillis(700);
 

@@ -17,7 +17,6 @@ import io.tallow.disk.node.DiskNode;
 import io.tallow.engine.ColumnarEngine;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
-import io.tallow.procedure.Limits;
 import io.tallow.storage.HeapShare;
 import io.tallow.storage.StorageConfig;
 import io.tallow.storage.StorageNode;
@@ -218,7 +217,7 @@ final class Roles {
             whole ? heap() / 4 : heap(),
             Runtime.getRuntime().availableProcessors(),
             Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY),
-            Objects.requireNonNullElse(shared.keepResults, Limits.DEFAULT.keepResults()));
+            Objects.requireNonNullElse(shared.keepResults, CoordinatorConfig.DEFAULT_KEEP_RESULTS));
     var node = new Gateway(loop, network, self, coordinators, config);
     node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.

@@ -12,6 +12,11 @@
 
 Nor charging each connection's 11 KB. On a gateway of 460 MB, about 900 without a token would fill their share, so collectors that all reconnect after a restart would close each other's handshakes.
 
+**Tried later.** Each TLS connection was charged 11 KB with its head. On a lone process with a heap of 700 MB, 6,000 collectors with a token each wrote once and stayed.
+Without the charge all were served, twice, and the process grew by 232 MB. With it, it grew by 42 MB, but 4,659 were closed without a reply. That is worse than the bug, so it was taken out.
+Two other ways were only reasoned about. Starting TLS at the first byte would pass the test and bound nothing, since a handshake costs a client little.
+Charging only those that show no token for some seconds leaves the peak as it is.
+
 **Left.** An idle connection's 11 KB is bounded only by the number of connections, and so are the records of the 2,000 PostgreSQL sessions and of clients that the gateway itself holds back.
 
 **Test.** `TlsRecordsTest`, which still passes if the server does not install the handler.

@@ -32,6 +32,6 @@ Reading further ahead only lets a live client send more.
 **Cost.** 26 bytes a probe. psql prints the notices, and pgjdbc keeps them as warnings. Probes restart a driver's read time-out.
 
 **Left.** A write can still leave between the hang-up and the reset: for one period and a round trip.
-HTTP has no bytes to send before a reply, so a slow statement there with more pipelined behind it than the sockets hold [still runs to its end](a-hang-up-behind-a-message-that-is-still-arriving.md).
+HTTP has [probes of its own](a-hang-up-behind-a-message-that-is-still-arriving.md).
 
 **Tests.** `HiddenHangUpTest`, and the three tests of probes in `PostgresServerTest`.

@@ -10,7 +10,9 @@ A small COPY had none, and their timer stayed off for the rest of its query text
 **Fix for PostgreSQL.** `HangUpProbe` sees the socket's bytes, before TLS. It probes after each 0.1 s that ends with bytes which came behind the last message taken up, or with replies that wait for a Sync.
 A small COPY gets its notices once its data has been coming for a second.
 
-**Fix for HTTP.** A request that took over 0.1 s to arrive, with more bytes behind it, gets the `H` of its reply at once (`EarlyByte`). It then waits as long again, and at most 0.5 s, for the reset.
+**Fix for HTTP.** A request that took over 0.1 s to arrive, with more bytes behind it, gets the `H` of its reply at once (`EarlyBytes`). It then waits as long again, and at most 0.5 s, for the reset.
+While a request runs with bytes behind it, one more byte of `HTTP/1.1 ` goes out each second. The tenth probe makes them a `102 Processing`, and they begin again.
+Without that, an `INSERT ... SELECT` of some seconds, whose client had filled the sockets and closed, undid a correction on real processes. With it the correction stayed, with TLS too.
 
 **Measured** on real processes, with the client in a network namespace behind 100 KB/s, killed after 1.5 s:
 
@@ -25,9 +27,9 @@ A second run, with psycopg's pipeline and the two HTTP cases, lost the correctio
 
 **Not chosen.** Interim HTTP replies, or an early byte, during every slow upload: clients and proxies may stop sending on them, and only a client that pipelines needs one.
 
-**Cost.** psql prints notices for a slow COPY of any size. Pipelined HTTP requests that arrive slowly wait up to 0.5 s.
+**Cost.** psql prints notices for a slow COPY of any size. Pipelined HTTP requests that arrive slowly wait up to 0.5 s. A client that pipelines behind a statement of over 10 s must skip interim replies, as HTTP/1.1 requires.
 
-**Left.** HTTP's reset is missed if the round trip is longer than the wait, and is not provoked if no byte of the next request has come when the first one begins. A client that is killed later, during a long statement with a backlog behind it, is not noticed:
-a reply has only nine bytes that are known ahead. `PipelinedHangUpTest.aLongStatementWithABacklogBehindItIsProbed` is expected to fail.
+**Left.** HTTP's reset is missed if the round trip is longer than the wait, and is not provoked if no byte of the next request has come when the first one begins.
+HTTP/1.0 has no interim replies, so its probes end after nine.
 
 **Tests.** `PostgresServerTest.aClientIsProbedWhileALargeMessageArrives` and the two after it, `HangUpProbeTest` and `PipelinedHangUpTest`.

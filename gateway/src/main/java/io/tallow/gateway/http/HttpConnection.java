@@ -24,6 +24,7 @@ import io.tallow.model.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
   private static final Duration SLOW_ARRIVAL = Duration.ofMillis(100);
   private static final Duration LONGEST_WAIT_FOR_RESET = Duration.ofMillis(500);
+  private static final int SECONDS_BETWEEN_PROBES = 1;
 
   private enum State {
     IDLE,
@@ -65,6 +67,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private boolean influxV2;
   private boolean takingBacklog;
 
+  /** From a request's end until its reply begins. */
+  private boolean working;
+
+  private boolean probing;
+
   HttpConnection(
       HttpServer server,
       Channel channel,
@@ -90,7 +97,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   @Override
   public int wanted(ByteBuf arrived) {
     return switch (state) {
-      case BUSY -> 0;
+      case BUSY -> {
+        probeLater();
+        yield 0;
+      }
       case RECEIVING, DISCARDING -> framing.ofBody(arrived);
       case IDLE -> {
         int length = framing.ofHead(arrived);
@@ -145,8 +155,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
     if (tookNanos < SLOW_ARRIVAL.toNanos() || !channel.isOpen() || !hasMoreBehind()) {
       return Duration.ZERO;
     }
-    EarlyByte.sendOn(channel);
+    EarlyBytes.sendNext(channel, readsChunks);
     return Duration.ofNanos(Math.min(tookNanos, LONGEST_WAIT_FOR_RESET.toNanos()));
+  }
+
+  /** While a request runs, a hang-up can wait behind those that are held back (S9). */
+  private void probeLater() {
+    if (working && !probing) {
+      probing = true;
+      var _ = channel.eventLoop().schedule(this::probe, SECONDS_BETWEEN_PROBES, TimeUnit.SECONDS);
+    }
+  }
+
+  private void probe() {
+    probing = false;
+    if (working && channel.isOpen() && hasMoreBehind()) {
+      EarlyBytes.sendNext(channel, readsChunks);
+      probeLater();
+    }
   }
 
   private boolean hasMoreBehind() {
@@ -234,6 +260,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
     }
     if (last) {
       state = State.BUSY;
+      working = true;
       watchdog.pause();
       answering = request.call();
       server
@@ -272,7 +299,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
 
   private void reply(Response response, State next) {
     state = State.BUSY;
-
+    working = false;
     keepAlive &= server.keepsClient() && (readsChunks || response.rest() == null);
     sender.leaveChargeUntil(answering == null ? null : answering.endOfCharge());
     sender.send(response, keepAlive, readsChunks, () -> enter(next));

@@ -2,6 +2,7 @@ package io.tallow.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -22,8 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hang-up can wait behind the next request. Only bytes sent to the client bring it out. */
 class PipelinedHangUpTest {
@@ -32,6 +33,7 @@ class PipelinedHangUpTest {
   private final World world = new World(1);
   private final Loop loop = world.machine("gateway").boot().loop();
   private final List<String> begun = new ArrayList<>();
+  private final CompletableFuture<Response> longStatement = new CompletableFuture<>();
   private final EmbeddedChannel channel = connect();
 
   @Test
@@ -70,13 +72,40 @@ class PipelinedHangUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "HTTP has nothing to send again and again before a reply",
-      withExceptions = AssertionError.class)
   void aLongStatementWithABacklogBehindItIsProbed() {
     exchange(HEAD + "long" + (HEAD + "next").repeat(10_000), 5000);
 
     assertThat(exchange("", 5000)).isNotEmpty();
+  }
+
+  @Test
+  void theProbesBecomeTheReplyOrInterimOnes() {
+    String usual = exchange(HEAD + "zero", 10);
+    exchange(HEAD + "long" + HEAD + "next", 10);
+
+    String replies = eachSecond(25);
+    loop.execute(() -> longStatement.complete(Response.noContent()));
+
+    assertThat(replies + exchange("", 10) + eachSecond(3))
+        .isEqualTo("HTTP/1.1 102 Processing\r\n\r\n".repeat(2) + usual.repeat(2));
+  }
+
+  @Test
+  void anOldClientGetsNoInterimReply() {
+    exchange(HEAD.replace("1.1", "1.0") + "long" + HEAD, 10);
+
+    assertThat(eachSecond(25)).isEqualTo("HTTP/1.1 ");
+  }
+
+  @Test
+  void aLongStatementAloneIsNotProbed() {
+    exchange(HEAD + "long", 10);
+
+    assertThat(eachSecond(25)).isEmpty();
+  }
+
+  private String eachSecond(int seconds) {
+    return Stream.generate(() -> exchange("", 1000)).limit(seconds).collect(joining());
   }
 
   /** Gives what the client is sent in the time after these bytes. */
@@ -97,9 +126,7 @@ class PipelinedHangUpTest {
     if (!call.hasEnded()) {
       begun.add(call.text());
     }
-    return call.text().equals("long")
-        ? new CompletableFuture<>()
-        : completedFuture(Response.noContent());
+    return call.text().equals("long") ? longStatement : completedFuture(Response.noContent());
   }
 
   private EmbeddedChannel connect() {

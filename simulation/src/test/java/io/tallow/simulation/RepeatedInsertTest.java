@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,34 @@ final class RepeatedInsertTest {
     stage.world.runFor(Duration.ofSeconds(5));
     assertThat(decide(statement).status()).isEqualTo(200);
     assertThat(run("SELECT sum(n)::bigint FROM t")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"east, west", "east, south", "south, east"})
+  void theSameTextWithAnotherDatabasesTablesGetsNoFalseSuccess(String first, String second) {
+    start(1);
+    for (String source : List.of("east", "west")) {
+      run("CREATE DATABASE " + source);
+      run(
+          "CREATE TABLE %s.t (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time))"
+              .formatted(source));
+      run("INSERT INTO %s.t VALUES ('2026-01-01', '%1$s', 1)".formatted(source));
+    }
+    Function<String, Answer> copyFrom =
+        source ->
+            client.untilDecided(() ->
+                client.sql(
+                    source,
+                    "INSERT INTO south.t SELECT * FROM t",
+                    "today",
+                    () -> completedFuture(null)));
+    assertThat(copyFrom.apply(first).status()).isEqualTo(200);
+
+    Answer other = copyFrom.apply(second);
+
+    assertThat(other.status()).isEqualTo(409);
+    assertThat(other.error()).contains("another db");
+    assertThat(copyFrom.apply(first).status()).isEqualTo(200);
   }
 
   /** The wait for the key is followed by one for the write, or for the key's outcome. */

@@ -54,6 +54,10 @@ final class LiteralRows {
     return true;
   }
 
+  boolean isLiteral() {
+    return literal;
+  }
+
   boolean dependsOnTable() {
     return literal && !mustBeText.isEmpty();
   }

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * that is too old to keep keys runs it without one.
  */
 final class Repeats {
+  /**
+   * A key belongs to the target's database, while names are read in the session's. If that is
+   * another, it follows this word in the outcome. In the key, it would hide a try from 0.3.0.
+   */
+  private static final String FROM = " FROM ";
+
   private final Session session;
   private final LiteralRows rows;
   private final Supplier<CompletableFuture<Result>> work;
@@ -42,10 +48,16 @@ final class Repeats {
     }
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
     KeyedTry own = session.backend().newTry(database, key);
+    String source =
+        rows.isLiteral() || session.database() == null || database.equals(session.database())
+            ? ""
+            : FROM + session.database();
     return own.begin()
         .handle((earlier, failure) ->
             failure == null
-                ? earlier.map(first -> after(first, own)).orElseGet(() -> attempt(own))
+                ? earlier
+                    .map(first -> after(first, own, source))
+                    .orElseGet(() -> attempt(own, source))
                 : withoutKey(own, failure))
         .thenCompose(result -> result);
   }
@@ -58,14 +70,20 @@ final class Repeats {
         : own.fail(Phase.HARMLESS, "").thenCompose(_ -> failedFuture(failure));
   }
 
-  private CompletableFuture<Result> after(StatementTry first, KeyedTry own) {
+  private CompletableFuture<Result> after(StatementTry first, KeyedTry own, String source) {
     if (first.phase() == Phase.SUCCEEDED) {
-      return completedFuture(Result.done(first.outcome()));
+      String command = first.outcome().split(FROM, 2)[0];
+      return first.outcome().equals(command + source)
+          ? completedFuture(Result.done(command))
+          : failedFuture(
+              new TallowException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "this statement was not run, since its text has succeeded under this Idempotency-Key, perhaps with another db"));
     }
     CompletableFuture<?> current =
         rows.dependsOnTable() ? session.backend().refreshCatalog() : completedFuture(this);
     return current.thenCompose(
-        _ -> rows.isRepeatable(session) ? attempt(own) : failedFuture(notRunAgain(first)));
+        _ -> rows.isRepeatable(session) ? attempt(own, source) : failedFuture(notRunAgain(first)));
   }
 
   private static TallowException notRunAgain(StatementTry first) {
@@ -77,12 +95,12 @@ final class Repeats {
                 : "may have stored rows, and is still running or has lost its gateway"));
   }
 
-  private CompletableFuture<Result> attempt(KeyedTry own) {
+  private CompletableFuture<Result> attempt(KeyedTry own, String source) {
     CompletableFuture<Result> result = attempt();
     return result
         .handle((done, failure) ->
             failure == null
-                ? own.succeed(done.command())
+                ? own.succeed(done.command() + source)
                 : own.fail(
                     session.transaction().hasChanges() ? Phase.FAILED : Phase.HARMLESS,
                     TallowException.of(failure).getMessage()))

@@ -75,10 +75,14 @@ final class TimeWords {
 
   /** Whether it is a date, a span or a format, as "13 January", "10 minutes" and "ISO" are. */
   static boolean tellOfATime(String text) {
-    List<String> words = words(text);
+    List<String> words = words(text.replaceAll("(?<=\\d)(?:st|nd|rd|th)\\b", ""));
     return words.stream().allMatch(word -> isKnown(word) || Calendar.NAMES.contains(word))
         && (text.matches("\\d.*")
             || words.stream().anyMatch(word -> word.length() > 1 && !IS_SOURCE.test(word)));
+  }
+
+  static boolean nameADayOrMonth(String text) {
+    return words(text).stream().anyMatch(Calendar.NAMES::contains);
   }
 
   /** As "Date and time" and "timestamp_utc" do, but not "Time series export". */

@@ -85,20 +85,22 @@ final class UnitLines {
             .filter(at -> !header.time().contains(at) && !names.timeColumns().contains(at))
             .boxed()
             .toList();
+    List<String> units = values.stream().map(below::cell).toList();
+    List<String> words = filled(units);
     if (values.isEmpty()) {
       return false;
     }
     String first = names.line().cell(values.getFirst());
     String timeCell = header.time().text(below);
-    List<String> units = values.stream().map(below::cell).toList();
     // A channel, a height or an identifier is a name, although it starts with a digit. One that is
     // as long as a year needs a line below that is surely units.
-    boolean areSurelyUnits = timeCell.matches("\\h*|TS") || Set.copyOf(units).size() < units.size();
-    String number = areSurelyUnits ? "\\d+(?:\\.\\d+)?[A-Z]?" : "\\d{1,3}";
-    boolean isName = names.namesItsTime() && first.matches(number + "(?:c?m|ft|\\w*_\\w+)?");
+    boolean areSurelyUnits =
+        (timeCell.matches("\\h*|TS") && areUnits(words)) || Set.copyOf(words).size() < words.size();
+    String number = areSurelyUnits ? "\\d+(?:\\.\\d+)?(?:-?[A-Za-z])?" : "\\d{1,3}";
+    boolean isName = names.namesItsTime() && first.matches(number + "(?: ?(?:c?m|ft)|\\w*_\\w+)?");
     boolean isAmount =
         (first.matches("\\d.*") && !isName)
-            || isTimeInPieces(values.stream().map(names.line()::cell).toList(), units);
+            || isTimeInPieces(filled(values.stream().map(names.line()::cell).toList()), units);
     return (isAmount || names.valueNames().size() == 1)
         && (mayBeAName(timeCell) || (isAmount && timeCell.isBlank()))
         && !claims.isColumn(first)
@@ -106,15 +108,23 @@ final class UnitLines {
         && TimeWords.tellOfATime(first);
   }
 
-  /** As "13,January", "10,minutes" and "13,1,2025" are. */
+  /** As "13,January", "Monday,January 13", "10,minutes" and "13,1,2025" are. */
   private static boolean isTimeInPieces(List<String> cells, List<String> units) {
-    List<String> pair = cells.stream().limit(2).map(String::strip).toList();
+    if (cells.size() < 2) {
+      return false;
+    }
+    boolean isCount =
+        cells.getFirst().matches("\\d{1,4}\\.?")
+            && cells.get(1).matches("\\p{L}{3,}\\.?(?: \\d+)?");
+    boolean isDay = TimeWords.nameADayOrMonth(cells.getFirst()) && cells.get(1).matches(".*\\d.*");
     return DATE_IN_PIECES.matcher(String.join(",", cells)).matches()
-        || (pair.size() == 2
+        || ((isCount || isDay)
             && !isUnitOfTime(units.get(1))
-            && pair.stream().allMatch(TimeWords::tellOfATime)
-            && pair.stream().anyMatch(cell -> cell.matches("\\d{1,4}\\.?"))
-            && pair.stream().anyMatch(cell -> cell.matches("\\p{L}{3,}\\.?(?: \\d+)?")));
+            && TimeWords.tellOfATime(cells.get(1)));
+  }
+
+  private static List<String> filled(List<String> cells) {
+    return cells.stream().map(String::strip).filter(cell -> !cell.isEmpty()).toList();
   }
 
   private static boolean isUnitOfTime(String cell) {

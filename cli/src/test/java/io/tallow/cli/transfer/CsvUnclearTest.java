@@ -39,6 +39,10 @@ class CsvUnclearTest {
           Time,10,minutes\\Timestamp,kW,m/s\\2025-01-13 01:30,5,6 | --header 2
           Date,13,1,2025\\Timestamp,kW,V,A\\2025-01-13 01:30,5,6,7 | --header 2
           Date,2025,1,13\\TS,kW,V,A\\2025-01-13 01:30,5,6,7 | --header 2
+          Date,2025\\,power\\2025-01-13 01:30,5 | --header 2
+          Date,13,1,2025,\\Timestamp,kW,V,A,\\2025-01-13 01:30,5,6,7, | --header 2
+          'Date,Monday, January 13, 2025\\Timestamp,kW,V,A\\2025-01-13 01:30,5,6,7' | --header 2
+          'Date,January 13th, 2025\\Timestamp,kW,V\\2025-01-13 01:30,5,6' | --header 2
           Date,2025\\Timestamp,kW\\2025-01-13 01:30,5 | --header 2
           Datum;Januar 2025\\Zeit;kWh\\2025-01-13 01:30;5 | --header 2
           Date,Monday\\time,kWh\\2025-01-13 01:30,5 | --header 2
@@ -242,6 +246,11 @@ class CsvUnclearTest {
         "time,101A,101B\\,kW,kW | 101A",
         "time,1001_power,1001_speed\\,kW,m/s | 1001_power",
         "time,62.5m,80m\\,m/s,m/s | 62.5m",
+        "time,101a,101b\\,kW,kW | 101a",
+        "time,1001-A,1001-B\\,kW,kW | 1001-A",
+        "time,Number,101\\,-,degC | Number",
+        "time,Interval,1\\,-,kW | Interval",
+        "time,80 m,100 m\\,m/s,m/s | 80\\ m",
         "time,1,hours\\,kW,h | 1"
       })
   void aNameMayStartWithADigit(String top, String name) throws IOException {

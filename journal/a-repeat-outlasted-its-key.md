@@ -15,3 +15,8 @@
 **Cost.** With a short `keep-results`, a slow change ends as "outcome unknown" sooner. A gateway of 0.3.0 ignores the age.
 
 **Tests.** `ForgottenKeysTest` and `ConsoleEditorTest.aSchemaChangeIsNotRepeatedAfterASleepThatItsKeyMayNotHaveOutlasted` fail without the gateway's check.
+`RetryTest` has the client's part.
+
+**Left.** A tester of the fix held a repeat in a proxy for 14 s, with `keep-results 8s`, and it truncated again. The age is stamped when a request leaves, and to the gateway that repeat
+looks like a prompt one whose first try never came. Only a shared clock, or a token fetched before each first try, could tell them apart. The first would refuse the repeats of every client
+whose clock is behind, and the second is a new protocol. Neither was built. `norDoesOneThatAProxyHasHeld` is expected to fail.

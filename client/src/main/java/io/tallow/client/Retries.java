@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLException;
 
 /** Sends one request again through temporary failures. */
@@ -20,15 +21,21 @@ final class Retries {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final Kind kind;
+  private final LongSupplier nanoTime;
 
   Retries(Kind kind) {
+    this(kind, System::nanoTime);
+  }
+
+  Retries(Kind kind, LongSupplier nanoTime) {
     this.kind = kind;
+    this.nanoTime = nanoTime;
   }
 
   Reply of(Attempt attempt) throws IOException {
-    long start = System.nanoTime();
+    long start = nanoTime.getAsLong();
     while (true) {
-      boolean lastTry = System.nanoTime() - start > PATIENCE.toNanos();
+      boolean lastTry = nanoTime.getAsLong() - start > PATIENCE.toNanos();
       try {
         Reply reply = attempt.send();
         if (reply.retryable()

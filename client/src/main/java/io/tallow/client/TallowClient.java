@@ -17,6 +17,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -87,9 +88,12 @@ public final class TallowClient {
     return new TallowClient(http, url, timeout, Map.copyOf(extended), key, hasAnswered);
   }
 
-  /** For one change, which takes effect once however often and however late it is repeated. */
+  /**
+   * For one change, which takes effect once however often it is repeated. A late repeat is refused.
+   */
   public TallowClient withNewKey() {
-    return new TallowClient(http, url, timeout, headers, new IdempotencyKey(), hasAnswered);
+    return new TallowClient(
+        http, url, timeout, headers, new IdempotencyKey(InstantSource.system()), hasAnswered);
   }
 
   public TallowClient withToken(@Nullable String token) {

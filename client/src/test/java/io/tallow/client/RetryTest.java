@@ -1,17 +1,24 @@
 package io.tallow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +72,63 @@ class RetryTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** A time-out takes a minute. Whether a key may have expired, the gateway judges by its age. */
+  @ParameterizedTest
+  @CsvSource({"61, TRUNCATE t", "1200, TRUNCATE t", "1200, SELECT 1"})
+  void aSlowTryIsRepeatedOnce(int seconds, String statement) {
+    var tries = new AtomicInteger();
+    TallowClient.Attempt lost =
+        () -> {
+          tries.incrementAndGet();
+          throw new IOException("lost");
+        };
+    var retries =
+        new Retries(Sql.retriesOf(statement), () -> SECONDS.toNanos(seconds) * tries.get());
+
+    assertThat(catchThrowable(() -> retries.of(lost))).hasMessage("lost");
+    assertThat(tries).hasValue(2);
+  }
+
+  @Test
+  void aRepeatedChangeGivesItsKeysAge() throws IOException {
+    List<Headers> sent = new CopyOnWriteArrayList<>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/sql",
+        exchange -> {
+          try (exchange) {
+            sent.add(exchange.getRequestHeaders());
+            answer(exchange, sent.size() > 1 ? 200 : 503, "{\"columns\": [], \"rows\": []}");
+          }
+        });
+    server.start();
+    try {
+      new TallowClient(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+          .execute("d", "TRUNCATE t");
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(sent.getLast().getFirst("Idempotency-Key"))
+        .isNotNull()
+        .isEqualTo(sent.getFirst().getFirst("Idempotency-Key"));
+    assertThat(Long.valueOf(sent.getLast().getFirst("Tallow-Key-Age")))
+        .isGreaterThanOrEqualTo(Retries.PAUSE.toMillis());
+  }
+
+  @Test
+  void aKeyAgesWhileItsMachineSleeps() {
+    var now = new AtomicReference<>(Instant.EPOCH);
+    var key = new IdempotencyKey(now::get);
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://127.0.0.1/"));
+    key.addTo(request);
+
+    now.set(Instant.EPOCH.plus(Duration.ofHours(1)));
+    key.addTo(request);
+
+    assertThat(request.build().headers().firstValue("Tallow-Key-Age")).hasValue("3600000");
   }
 
   @Test

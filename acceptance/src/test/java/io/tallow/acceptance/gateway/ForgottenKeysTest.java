@@ -10,20 +10,34 @@ import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForgottenKeysTest {
   private static final String TRUNCATION = "TRUNCATE masts PURGE";
 
   @Test
   void aRepeatThatOutlastsItsKeyDoesNotRunAgain() throws IOException {
+    assertALateRepeatIsRefused(TallowClient::withNewKey);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the time on its way is in no age", withExceptions = AssertionError.class)
+  void norDoesOneThatAProxyHasHeld() throws IOException {
+    assertALateRepeatIsRefused(
+        client -> client.withHeader("Idempotency-Key", "held").withHeader("Tallow-Key-Age", "300"));
+  }
+
+  private static void assertALateRepeatIsRefused(UnaryOperator<TallowClient> addKey)
+      throws IOException {
     List<String> prefix = List.of("env", "TALLOW_KEEP_RESULTS=2s");
     try (var cluster = LocalCluster.start(new ClusterShape(1, 1, 1, 1, 1), 0, prefix)) {
       TallowClient client = cluster.client();
       TallowClient.retrying(() -> client.sql(null, "CREATE DATABASE IF NOT EXISTS north"))
           .orThrow();
       client.store("north", "masts v=1 1");
-      TallowClient keyed = client.withNewKey();
+      TallowClient keyed = addKey.apply(client);
       keyed.sql("north", TRUNCATION);
       Pause.until(
           "every result to be forgotten",

@@ -97,6 +97,27 @@ class FullDiskStartTest {
       "$tallow" cluster down --dir "$disk/c"
       """;
 
+  /** The second storage node is on no record, so nothing could stop it later. */
+  private static final String UNRECORDED_UP_SCRIPT =
+      """
+      disk=$1 port=$2 tallow=$3
+      mount -t tmpfs -o size=600m none "$disk" || exit 1
+      "$tallow" cluster up --dir "$disk/c" --port "$port" --memory 3g \\
+        --coordinators 1 --disk 1 --storage 1 && echo "ready with room"
+      "$tallow" cluster down --dir "$disk/c"
+      cat /dev/zero >"$disk/filler"
+      said=$("$tallow" cluster up --dir "$disk/c" --storage 2 2>&1)
+      added=$(pgrep -f -- "--dir=$disk/c/nodes/storage-2 ") && kill -9 $added
+      echo "$said" | grep "cannot write cluster.json.*no node was added.*left running.*gateway-1" &&
+        [ -z "$added" ] && pgrep -f -- "--dir=$disk/c/nodes/gateway-1 " && echo "ready when full"
+      "$tallow" cluster down --dir "$disk/c"
+      """;
+
+  @Test
+  void aLocalClusterWithNoByteFreeSaysWhichNodesRun(@TempDir Path disk) throws Exception {
+    assertStartsWhenFull(UNRECORDED_UP_SCRIPT, disk);
+  }
+
   @Test
   @Timeout(600)
   void aLocalClusterIsLeftRunningOnAFullDisk(@TempDir Path disk) throws Exception {
@@ -122,7 +143,7 @@ class FullDiskStartTest {
     assumeTrue(
         new ProcessBuilder("sh", "-c", "unshare -rm true").start().waitFor() == 0,
         "a small disk needs unshare");
-    String port = Integer.toString(Ports.freeRange(7));
+    String port = Integer.toString(Ports.freeRange(16));
     var command = new ArrayList<>(List.of("unshare", "-rm", "bash", "-c", script, "bash"));
     command.addAll(List.of(disk.toString(), port));
     command.addAll(Programs.tallow(List.of()));

@@ -103,20 +103,31 @@ final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     shared.check(NetworkOptions.LOOPBACK);
     List<String> alreadyRunning = new ArrayList<>();
-    Layout layout =
-        folder.startOnFreePorts(
-            current -> {
-              current.ifPresent(old ->
-                  old.nodes().stream()
-                      .filter(Member::running)
-                      .forEach(node -> alreadyRunning.add(node.name())));
-              Layout planned = plan(current);
-              if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
-                OptimizeCommand.buildIfPossible();
-              }
-              return planned;
-            },
-            _ -> true);
+    List<String> onRecord = new ArrayList<>();
+    Layout layout;
+    try {
+      layout =
+          folder.startOnFreePorts(
+              current -> {
+                for (Member node : current.map(Layout::nodes).orElse(List.of())) {
+                  onRecord.add(node.name());
+                  if (node.running()) {
+                    alreadyRunning.add(node.name());
+                  }
+                }
+                Layout planned = plan(current);
+                if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
+                  OptimizeCommand.buildIfPossible();
+                }
+                return planned;
+              },
+              _ -> true);
+    } catch (ClusterFolder.Unrecorded failure) {
+      // No later command would find a node that the file does not name.
+      List<Member> added = allBut(onRecord, failure.layout);
+      ClusterFolder.stop(added);
+      throw new IOException(failure.getMessage() + whatRuns(failure.layout, added), failure);
+    }
     try (var health = new Health(folder, layout)) {
       health.awaitServing(layout.nodes());
     } catch (IOException failure) {
@@ -125,14 +136,28 @@ final class UpCommand implements Callable<Integer> {
         // Some tables may serve, and only a running cluster can drop or restore the others.
         throw new IOException(failure.getMessage() + "; " + advice.get(), failure);
       }
-      ClusterFolder.stop(
-          layout.nodes().stream().filter(node -> !alreadyRunning.contains(node.name())).toList());
+      ClusterFolder.stop(allBut(alreadyRunning, layout));
       throw failure;
     }
     System.out.printf("%d nodes are serving from %s%n", layout.nodes().size(), folder.path());
     System.out.println("HTTP:       " + String.join(" ", layout.http()));
     System.out.println("PostgreSQL: " + String.join(" ", layout.postgres()));
     return 0;
+  }
+
+  private static List<Member> allBut(List<String> names, Layout layout) {
+    return layout.nodes().stream().filter(node -> !names.contains(node.name())).toList();
+  }
+
+  private static String whatRuns(Layout layout, List<Member> added) {
+    List<String> running =
+        layout.nodes().stream().filter(Member::running).map(Member::name).toList();
+    if (running.isEmpty()) {
+      return "; no node is running";
+    }
+    return (added.isEmpty() ? "" : "; no node was added")
+        + "; these nodes are left running, until `tallow cluster down`: "
+        + String.join(", ", running);
   }
 
   /** Returns nothing unless every node runs and there is a leader. */

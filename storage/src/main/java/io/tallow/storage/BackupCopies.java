@@ -63,10 +63,11 @@ final class BackupCopies {
         imports,
         copy,
         () ->
-            memory.copy(
-                () ->
+            memory.fromFolder(
+                copy.folder(),
+                parcel ->
                     new BackupFolder(services.loop(), copy.folder())
-                        .read(BackupFolder.objectFile(copy.sourceId(), copy.object())),
+                        .read(BackupFolder.objectFile(copy.sourceId(), copy.object()), parcel),
                 bytes ->
                     services
                         .objects()
@@ -116,14 +117,15 @@ final class BackupCopies {
       return CompletableFuture.completedFuture(Done.DONE);
     }
     return memory
-        .copy(
+        .toFolder(
+            to.path(),
             () -> region.folder().read(object, 0, -1),
-            bytes ->
-                to.holds(file, bytes)
+            parcel ->
+                to.holds(file, parcel)
                     .thenCompose(held ->
                         held
                             ? CompletableFuture.completedFuture(Done.DONE)
-                            : to.checkClaim(backupId).thenCompose(_ -> to.write(file, bytes))))
+                            : to.checkClaim(backupId).thenCompose(_ -> to.write(file, parcel))))
         .thenApply(done -> {
           known.add(file);
           return done;

@@ -70,7 +70,8 @@ class MemorySharesTest {
         new CopyMemory(bench.world.machine("other").boot().loop(), 20 << 20, displaced::addAndGet);
     List<CompletableFuture<Done>> sending = new ArrayList<>();
     for (int bytes : new int[] {10, 10, 8 << 20, 8 << 20, 10}) {
-      memory.copy(
+      memory.toFolder(
+          "folder",
           () -> CompletableFuture.completedFuture(new byte[bytes]),
           _ -> {
             sending.add(new CompletableFuture<>());

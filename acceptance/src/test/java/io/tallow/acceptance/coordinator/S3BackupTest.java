@@ -227,6 +227,35 @@ class S3BackupTest {
   }
 
   @Test
+  void aRestoreThatHangsHoldsUpNoOtherFolderAndEndsLater() throws IOException {
+    source.client().execute(null, "CREATE DATABASE wide WITH (regions = 16)");
+    try {
+      for (int farm = 0; farm < 200; farm++) {
+        source.client().store("wide", "t,farm=f" + farm + " n=1i 1");
+      }
+      tallow(source, "backup", "--db=wide", "s3://archive/wide");
+      link.holdAt("GET /archive/wide/data/regions/");
+      long hung = begin(source, "restore?db=late&folder=s3://archive/wide&ttl=none");
+      Pause.until("a download", LIMIT, () -> link.held() > 0);
+
+      String local = "&folder=" + folder.resolve("local");
+      assertThat(awaitEnd(source, begin(source, "backup?db=wide" + local))).isEqualTo("succeeded");
+      assertThat(awaitEnd(source, begin(source, "restore?db=early" + local)))
+          .isEqualTo("succeeded");
+
+      link.release();
+      assertThat(awaitEnd(source, hung)).isEqualTo("succeeded");
+      String counts = "SELECT (SELECT count(*) FROM early.t), count(*) FROM late.t";
+      assertThat(source.client().execute("wide", counts).rows()).hasToString("[[200, 200]]");
+    } finally {
+      link.release();
+      for (String database : List.of("wide", "early", "late")) {
+        source.client().execute(null, "DROP DATABASE IF EXISTS " + database);
+      }
+    }
+  }
+
+  @Test
   void ofTwoClustersThatFindAPrefixEmptyOneGetsIt() throws IOException {
     link.holdAt("PUT /archive/contested/");
     long first = begin(source, "backup?all=true&folder=s3://archive/contested");

@@ -175,8 +175,14 @@ public record BackupFolder(Loop loop, String path) {
   }
 
   public CompletableFuture<Done> write(String file, byte[] bytes) {
+    return write(file, Parcel.of(bytes));
+  }
+
+  /** It uses the parcel up. */
+  public CompletableFuture<Done> write(String file, Parcel contents) {
     return run(store -> {
-      store.write(DATA + "/" + file, withChecksum(bytes));
+      contents.change(BackupFolder::withChecksum);
+      store.write(DATA + "/" + file, contents);
       return Done.DONE;
     });
   }
@@ -193,9 +199,10 @@ public record BackupFolder(Loop loop, String path) {
    * Whether the object is there, whole. A sound file with other bytes is an error: an earlier
    * backup may need it, so it cannot be replaced.
    */
-  public CompletableFuture<Boolean> holds(String file, byte[] bytes) {
+  public CompletableFuture<Boolean> holds(String file, Parcel contents) {
     return run(store -> {
-      byte[] stored = soundOrNull(store, file);
+      byte[] stored = soundOrNull(store, file, contents);
+      byte[] bytes = contents.loaded();
       if (stored != null
           && !Arrays.equals(stored, 0, stored.length - CHECKSUM_BYTES, bytes, 0, bytes.length)) {
         throw new IOException(
@@ -208,8 +215,12 @@ public record BackupFolder(Loop loop, String path) {
   }
 
   public CompletableFuture<byte[]> read(String file) {
+    return read(file, new Parcel());
+  }
+
+  public CompletableFuture<byte[]> read(String file, Parcel through) {
     return run(store -> {
-      byte[] stored = store.read(DATA + "/" + file);
+      byte[] stored = store.read(DATA + "/" + file, through);
       if (!isSound(stored)) {
         throw new IOException(file + " is damaged");
       }
@@ -219,8 +230,9 @@ public record BackupFolder(Loop loop, String path) {
 
   /** Empty if the file is missing or damaged. Any other failure says nothing about the file. */
   public CompletableFuture<Optional<byte[]>> readIfSound(String file) {
-    return run(
-        store -> Optional.ofNullable(soundOrNull(store, file)).map(BackupFolder::withoutChecksum));
+    return run(store ->
+        Optional.ofNullable(soundOrNull(store, file, new Parcel()))
+            .map(BackupFolder::withoutChecksum));
   }
 
   /** In order. Those that are missing are passed over. */
@@ -289,9 +301,10 @@ public record BackupFolder(Loop loop, String path) {
     return "adding-" + backupId;
   }
 
-  private static byte @Nullable [] soundOrNull(Store store, String file) throws IOException {
+  private static byte @Nullable [] soundOrNull(Store store, String file, Parcel through)
+      throws IOException {
     try {
-      byte[] stored = store.read(DATA + "/" + file);
+      byte[] stored = store.read(DATA + "/" + file, through);
       return isSound(stored) ? stored : null;
     } catch (NoSuchFileException _) {
       return null;

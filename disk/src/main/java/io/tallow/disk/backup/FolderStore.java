@@ -3,6 +3,7 @@ package io.tallow.disk.backup;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -40,16 +41,25 @@ record FolderStore(Path root, long writer) implements Store {
 
   /** It needs no right to write, so a backup can be restored from read-only media. */
   @Override
-  public byte[] read(String file) throws IOException {
-    return Files.readAllBytes(existing().resolve(file));
+  public byte[] read(String file, Parcel through) throws IOException {
+    Path path = existing().resolve(file);
+    try (InputStream in = Files.newInputStream(path)) {
+      through.receive(in, Files.size(path));
+    }
+    return through.take();
   }
 
   @Override
-  public void write(String file, byte[] bytes) throws IOException {
+  public void write(String file, Parcel contents) throws IOException {
     FileVolume volume = volume();
     // An empty file is whole from the start, and leaves nothing else behind in a crash.
-    String partial = bytes.length == 0 ? file : partialName(file);
-    fill(volume, partial, bytes);
+    String partial = contents.loaded().length == 0 ? file : partialName(file);
+    try {
+      fill(volume, partial, contents);
+    } catch (Parcel.RecalledException recalled) {
+      deleteFile(partial);
+      throw recalled;
+    }
     volume.rename(partial, file);
     volume.syncFolder(folderOf(file));
   }
@@ -58,7 +68,7 @@ record FolderStore(Path root, long writer) implements Store {
   public void writeIfAbsent(String file, byte[] bytes) throws IOException {
     FileVolume volume = volume();
     String partial = partialName(file);
-    fill(volume, partial, bytes);
+    fill(volume, partial, Parcel.of(bytes));
     try {
       nameIfFree(root.resolve(partial), root.resolve(file));
     } catch (FileAlreadyExistsException _) {
@@ -78,9 +88,14 @@ record FolderStore(Path root, long writer) implements Store {
     }
   }
 
-  private static void fill(Volume volume, String file, byte[] bytes) throws IOException {
-    try (Volume.File out = volume.create(file)) {
-      out.write(0, ByteBuffer.wrap(bytes));
+  private static void fill(Volume volume, String file, Parcel contents) throws IOException {
+    try (Volume.File out = volume.create(file);
+        InputStream in = contents.open()) {
+      byte[] piece = new byte[Parcel.PIECE_BYTES];
+      long position = 0;
+      for (int count; (count = in.read(piece)) > 0; position += count) {
+        out.write(position, ByteBuffer.wrap(piece, 0, count));
+      }
       out.sync();
     }
   }

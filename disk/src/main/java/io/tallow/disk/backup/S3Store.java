@@ -2,7 +2,6 @@ package io.tallow.disk.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -23,6 +22,7 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -98,23 +98,32 @@ record S3Store(String bucket, String prefix) implements Store {
   }
 
   @Override
-  public byte[] read(String file) throws IOException {
-    return call(
+  public byte[] read(String file, Parcel through) throws IOException {
+    call(
         file,
         s3 ->
-            s3.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + file))
-                .asByteArrayUnsafe());
+            s3.getObject(
+                request -> request.bucket(bucket).key(prefix + file),
+                (response, body) -> {
+                  try {
+                    through.receive(body, requireNonNullElse(response.contentLength(), 0L));
+                  } catch (IOException broken) {
+                    throw RetryableException.create("the response broke off", broken);
+                  }
+                  return response;
+                }));
+    return through.take();
   }
 
   @Override
-  public void write(String file, byte[] bytes) throws IOException {
-    put(file, bytes, null);
+  public void write(String file, Parcel contents) throws IOException {
+    put(file, contents, null);
   }
 
   @Override
   public void writeIfAbsent(String file, byte[] bytes) throws IOException {
     try {
-      put(file, bytes, "*");
+      put(file, Parcel.of(bytes), "*");
     } catch (IOException failure) {
       int status = failure.getCause() instanceof S3Exception refused ? refused.statusCode() : 0;
       if (status == NOT_IMPLEMENTED) {
@@ -125,12 +134,12 @@ record S3Store(String bucket, String prefix) implements Store {
     }
   }
 
-  private void put(String file, byte[] bytes, @Nullable String ifNoneMatch) throws IOException {
+  private void put(String file, Parcel contents, @Nullable String ifNoneMatch) throws IOException {
     // The server checks the digest, so what it has stored is what was sent.
-    String digest = Md5Utils.md5AsBase64(bytes);
+    String digest = Md5Utils.md5AsBase64(contents.loaded());
     RequestBody body =
         RequestBody.fromContentProvider(
-            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+            contents::open, contents.loaded().length, "application/octet-stream");
     call(
         file,
         s3 ->
@@ -180,6 +189,9 @@ record S3Store(String bucket, String prefix) implements Store {
           ? new AwayException(message, refused)
           : new IOException(message, refused);
     } catch (SdkException | IllegalArgumentException | UncheckedIOException failure) {
+      if (isCausedBy(failure, Parcel.RecalledException.class)) {
+        throw new Parcel.RecalledException();
+      }
       String message =
           requireNonNullElse(endpoint(), "S3") + " cannot be used: " + failure.getMessage();
       throw isCausedBy(failure, IOException.class)

@@ -26,10 +26,18 @@ interface Store {
   /** False for a folder too. */
   boolean isEmptyFile(String name) throws IOException;
 
-  byte[] read(String file) throws IOException;
+  byte[] read(String file, Parcel through) throws IOException;
+
+  default byte[] read(String file) throws IOException {
+    return read(file, new Parcel());
+  }
 
   /** The file appears whole or not at all, and is durable on return. */
-  void write(String file, byte[] bytes) throws IOException;
+  void write(String file, Parcel contents) throws IOException;
+
+  default void write(String file, byte[] bytes) throws IOException {
+    write(file, Parcel.of(bytes));
+  }
 
   /** Like {@link #write}, but of several that try, one writes the file and the others leave it. */
   void writeIfAbsent(String file, byte[] bytes) throws IOException;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.netty.NettyLoop;
+import java.lang.ref.WeakReference;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,33 @@ class HungFolderTest {
           Files.delete(pipe);
         }
       }
+    }
+  }
+
+  @Test
+  void aRecallFreesTheBytesOfACallThatHangs(@TempDir Path top) throws Exception {
+    Path pipe = Files.createDirectories(top.resolve("data")).resolve("object");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (var loop = new NettyLoop("node")) {
+      Parcel parcel = Parcel.of(new byte[8 << 20]);
+      var bytes = new WeakReference<>(parcel.loaded());
+      var comparing = new BackupFolder(loop, top.toString()).holds("object", parcel);
+      try (var share = Files.newOutputStream(pipe)) {
+        share.write(new byte[Parcel.PIECE_BYTES]);
+        while (parcel.moved() == 0) {
+          Thread.sleep(10);
+        }
+        parcel.recall();
+        while (!bytes.refersTo(null)) {
+          System.gc();
+          Thread.sleep(10);
+        }
+        assertThat(comparing).isNotDone();
+      }
+      assertThat(comparing)
+          .failsWithin(PATIENCE)
+          .withThrowableThat()
+          .withCauseInstanceOf(Parcel.RecalledException.class);
     }
   }
 }

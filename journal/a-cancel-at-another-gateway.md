@@ -22,5 +22,19 @@
 
 **Test.** `CancelWithoutCoordinatorsTest`.
 
-**Cost.** Up to 16 addresses in each probe of a gateway. A new gateway is known to the others after half a second for each 16 gateways, so one that joins just before the coordinators go away can still be missed.
-`CancelAtANewGatewayTest.itReachesOneThatJoinedJustBefore` shows that, and is expected to fail.
+**Cost.** Up to 16 addresses in each probe of a gateway.
+
+## At a gateway that has just joined
+
+**Found** by a model's reading of that fix: naming takes half a second for each 16 gateways, and the simulator showed a cancel lost in that time.
+
+**Fix.** A complete catalog lists the gateways. A new one greets three of them, and tries others until three have answered. A gateway answers a cancel with those that have greeted it, and the sender tells each of them once.
+Greetings are forgotten after enough probes for the leader to have named everyone twice, so never while it is away.
+
+**Not chosen.** Serving only once the others know: a gateway could not start without a leader. An address in the cancel key: it leaves 16 bits of secret, and lets strangers choose whom a gateway calls.
+
+**Cost.** Three connections at a gateway's start, and the addresses in each complete catalog. All of it is of cluster version 4.
+
+**Left.** Gateways that are in none of each other's lists, and reach no common third, have nobody to learn from.
+
+**Tests.** In `CancelAtANewGatewayTest`, `itReachesOneThatJoinedJustBefore` and `itReachesManyThatJoinedTogether` fail without the greetings. `itReachesOneThatNobodyKnows` is expected to fail.

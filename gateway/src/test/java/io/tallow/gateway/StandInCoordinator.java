@@ -193,7 +193,8 @@ public final class StandInCoordinator {
             List.of(),
             VersionRange.OF_THIS_BUILD.newest(),
             null,
-            0);
+            0,
+            null);
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
 
@@ -209,7 +210,8 @@ public final class StandInCoordinator {
         List.of(),
         VersionRange.OF_THIS_BUILD.newest(),
         null,
-        0);
+        0,
+        null);
   }
 
   private <T> List<T> all(Class<T> kind, long since) {

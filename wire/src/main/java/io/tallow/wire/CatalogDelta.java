@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the committed cluster version
  * @param page null unless this is only a part of the answer
  * @param mostRowBytes the largest row that every node has room for, or 0 if that is not known
+ * @param gateways those on record, in a complete answer
  */
 public record CatalogDelta(
     long index,
@@ -33,7 +34,8 @@ public record CatalogDelta(
     List<TableRevision> revisions,
     @Since(value = 3, hint = true) int version,
     @Since(value = 3, hint = true) @Nullable Page page,
-    @Since(value = 4, hint = true) long mostRowBytes)
+    @Since(value = 4, hint = true) long mostRowBytes,
+    @Since(value = 4, hint = true) @Nullable List<Address> gateways)
     implements SharedReply {
 
   /** One of the parts of a large answer, counted from 0. Only its maker knows the edition. */
@@ -50,7 +52,12 @@ public record CatalogDelta(
   }
 
   /** An answer whose lists are empty, and can be added to. */
-  public static CatalogDelta toFill(long index, boolean complete, int version, long mostRowBytes) {
+  public static CatalogDelta toFill(
+      long index,
+      boolean complete,
+      int version,
+      long mostRowBytes,
+      @Nullable List<Address> gateways) {
     return new CatalogDelta(
         index,
         complete,
@@ -62,12 +69,13 @@ public record CatalogDelta(
         new ArrayList<>(),
         version,
         null,
-        mostRowBytes);
+        mostRowBytes,
+        gateways);
   }
 
   /** Returns the same answer with empty lists, which can be added to. */
   public CatalogDelta emptied() {
-    return toFill(index, complete, version, mostRowBytes);
+    return toFill(index, complete, version, mostRowBytes, gateways);
   }
 
   public CatalogDelta as(Page part) {
@@ -82,7 +90,8 @@ public record CatalogDelta(
         revisions,
         version,
         part,
-        mostRowBytes);
+        mostRowBytes,
+        gateways);
   }
 
   public void addAll(CatalogDelta part) {

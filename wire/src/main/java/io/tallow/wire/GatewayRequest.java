@@ -38,7 +38,15 @@ public sealed interface GatewayRequest<R> extends Request<R> {
 
   /** Passes on a PostgreSQL driver's cancel. The session's secret key is its only authority. */
   @Since(4)
-  record CancelSession(long key) implements GatewayRequest<Done> {}
+  record CancelSession(long key) implements GatewayRequest<Newcomers> {}
+
+  /** The gateways that have lately greeted the one that answers. They need the cancel too. */
+  @Since(4)
+  record Newcomers(List<Address> addresses) {}
+
+  /** Makes a new gateway known before the leader has named it, which it may never get to. */
+  @Since(4)
+  record Greet(Address from) implements GatewayRequest<Done> {}
 
   record Cancelled(boolean found) {}
 

@@ -6,11 +6,14 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.Role;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -53,7 +56,11 @@ public final class CatalogHistory {
     boolean complete = !reaches(index);
     CatalogDelta delta =
         CatalogDelta.toFill(
-            Math.max(index, state.index()), complete, state.version(), RowRoom.of(state));
+            Math.max(index, state.index()),
+            complete,
+            state.version(),
+            RowRoom.of(state),
+            complete ? gateways() : null);
     if (complete) {
       addEverything(delta);
       return delta;
@@ -65,6 +72,10 @@ public final class CatalogHistory {
       add(delta, change.getKey(), index);
     }
     return delta;
+  }
+
+  private List<Address> gateways() {
+    return state.nodes(Role.GATEWAY).stream().map(node -> node.identity().address()).toList();
   }
 
   void changed(long id) {

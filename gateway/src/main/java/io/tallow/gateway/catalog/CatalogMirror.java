@@ -1,5 +1,6 @@
 package io.tallow.gateway.catalog;
 
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.Route;
@@ -35,6 +36,7 @@ public final class CatalogMirror {
   private final CompletableFuture<Catalog> loaded = new CompletableFuture<>();
   private volatile Catalog current = Catalog.EMPTY;
   private long mostRowBytes;
+  private List<Address> firstGateways = List.of();
   private boolean confirming;
   private @Nullable CompletableFuture<Catalog> nextConfirmation;
 
@@ -60,6 +62,11 @@ public final class CatalogMirror {
   /** See {@link CatalogDelta#mostRowBytes}. */
   public long mostRowBytes() {
     return mostRowBytes;
+  }
+
+  /** The gateways that came with the first catalog. */
+  public List<Address> firstGateways() {
+    return firstGateways;
   }
 
   /** Returns a region's latest route, or null if it was dropped, truncated or split. */
@@ -138,6 +145,9 @@ public final class CatalogMirror {
     // A coordinator of an earlier release does not say.
     if (delta.index() >= current.index() && delta.mostRowBytes() > 0) {
       mostRowBytes = delta.mostRowBytes();
+    }
+    if (!isLoaded() && delta.gateways() != null) {
+      firstGateways = delta.gateways();
     }
     if (delta.index() > current.index()) {
       boolean changed = delta.complete() || !isEmpty(delta);

@@ -5,10 +5,13 @@ import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.GatewayRequest;
+import io.tallow.wire.GatewayRequest.CancelSession;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -58,32 +61,42 @@ final class OtherGateways {
   }
 
   /**
-   * Tells those that the leader has named at once, and any newer ones once it has listed them.
+   * Tells the named ones and their newcomers at once, and any others once the leader lists them.
    * However often it is called, the leader is asked for the list only once in a while.
    */
-  CompletableFuture<?> tell(GatewayRequest<?> request) {
-    Set<Address> named = router.namedGateways();
-    CompletableFuture<?> told = tell(named.stream(), request);
+  CompletableFuture<?> tell(CancelSession request) {
+    Set<Address> named = router.namedGateways().others();
+    Set<Address> told = new HashSet<>(Set.of(router.self().address()));
+    CompletableFuture<?> answered = tell(named, request, told);
     long now = router.loop().nanoTime();
     if (now >= nextListingAt && (named.isEmpty() || router.isProbed())) {
       nextListingAt = now + LISTING_PERIOD.toNanos();
       sharedListing = list();
     }
     return CompletableFuture.allOf(
-        told,
+        answered,
         sharedListing.thenCompose(_ ->
             tell(
                 Objects.requireNonNullElse(known, List.<Reports.Node>of()).stream()
                     .map(Reports.Node::address)
-                    .filter(address -> !named.contains(address)),
-                request)));
+                    .toList(),
+                request,
+                told)));
   }
 
-  private CompletableFuture<?> tell(Stream<Address> gateways, GatewayRequest<?> request) {
-    return CompletableFuture.allOf(
-            gateways
-                .map(gateway -> router.call(gateway, request, LIMIT))
-                .toArray(CompletableFuture[]::new))
+  /** Each is told once, since a second cancel could hit the session's next statement. */
+  private CompletableFuture<?> tell(
+      Collection<Address> gateways, CancelSession request, Set<Address> told) {
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    for (Address gateway : gateways) {
+      if (told.add(gateway)) {
+        answers.add(
+            router
+                .call(gateway, request, LIMIT)
+                .thenCompose(newcomers -> tell(newcomers.addresses(), request, told)));
+      }
+    }
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .exceptionally(_ -> null);
   }
 

@@ -149,7 +149,11 @@ public final class Statements {
           case ListQueries list -> list(list);
           case ListTraffic traffic -> latencies.recent().read(traffic);
           case CancelQuery cancel -> cancel(cancel);
-          case CancelSession cancel -> sessionKeys.cancelHere(cancel.key());
+          case CancelSession cancel -> {
+            sessionKeys.cancelHere(cancel.key());
+            yield new GatewayRequest.Newcomers(router.namedGateways().newcomers());
+          }
+          case GatewayRequest.Greet greeting -> router.namedGateways().welcome(greeting.from());
           case RefuseQuery refusal -> refuse(refusal);
         });
   }

@@ -48,6 +48,8 @@ public final class Router {
   /** Work is not begun with less of its patience left, since it might be done in vain. */
   static final Duration TIME_TO_FINISH = Duration.ofSeconds(1);
 
+  private static final Duration GREETING_LIMIT = Duration.ofSeconds(1);
+
   /** One tenant gets half. */
   private static final int LISTINGS_AT_ONCE = 8;
 
@@ -65,7 +67,7 @@ public final class Router {
   private final Window listings;
   private final Presence presence;
   private final Fitness fitness;
-  private final NamedGateways namedGateways = new NamedGateways();
+  private final NamedGateways namedGateways;
   private final TryReports tryReports;
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
@@ -80,6 +82,7 @@ public final class Router {
     links = new Links(mirror, network, new Credit(loop), new OwnerClocks());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);
+    namedGateways = new NamedGateways(loop, self.address(), this::greet);
     clock = new WitnessedClock(loop);
     fitness = new Fitness(loop, network, self, mirror);
 
@@ -93,7 +96,16 @@ public final class Router {
     presence.register(self);
     fitness.start();
     mirror.onChange(() -> List.copyOf(deliveries).forEach(Delivery::advance));
-    return mirror.start();
+    CompletableFuture<Catalog> loaded = mirror.start();
+    loaded.thenRun(() -> namedGateways.meet(mirror.firstGateways()));
+    return loaded;
+  }
+
+  private CompletableFuture<Boolean> greet(Address gateway) {
+    return isVersionOn(4)
+        ? call(gateway, new GatewayRequest.Greet(self.address()), GREETING_LIMIT)
+            .handle((_, failure) -> failure == null)
+        : CompletableFuture.completedFuture(false);
   }
 
   private CompletableFuture<?> handle(Request<?> request) {
@@ -123,9 +135,8 @@ public final class Router {
     return fitness.keepsClient();
   }
 
-  /** The other gateways that the leader's probes have named. */
-  public Set<Address> namedGateways() {
-    return namedGateways.otherThan(self.address());
+  public NamedGateways namedGateways() {
+    return namedGateways;
   }
 
   /** Whether the leader has probed this gateway just now. */

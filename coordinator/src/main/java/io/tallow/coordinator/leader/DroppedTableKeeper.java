@@ -36,6 +36,9 @@ final class DroppedTableKeeper {
   /** Tables from this id on were dropped since the hosts' time was last known. */
   private long firstUndated;
 
+  /** At the last sweep. Drops since then have the hosts' time already. */
+  private boolean timeWasKnown;
+
   DroppedTableKeeper(Workspace workspace) {
     this.workspace = workspace;
     firstUndated = workspace.state().nextId();
@@ -61,7 +64,8 @@ final class DroppedTableKeeper {
       long window = database.options().undropWindow().toNanos();
       for (Table table : catalog.droppedOf(database.id())) {
         Dropped dropped = requireNonNull(table.dropped());
-        if (table.id() >= firstUndated
+        if (!timeWasKnown
+            && table.id() >= firstUndated
             && now - dropped.atNanos() > LARGEST_ERROR_OF_A_DATE.toNanos()) {
           workspace.change(
               new Change.TableKept(
@@ -80,7 +84,8 @@ final class DroppedTableKeeper {
         }
       }
     }
-    if (now != Probe.UNKNOWN_TIME) {
+    timeWasKnown = now != Probe.UNKNOWN_TIME;
+    if (timeWasKnown) {
       firstUndated = workspace.state().nextId();
     }
   }

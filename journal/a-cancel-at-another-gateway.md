@@ -38,3 +38,6 @@ Greetings are forgotten after enough probes for the leader to have named everyon
 **Left.** Gateways that are in none of each other's lists, and reach no common third, have nobody to learn from.
 
 **Tests.** In `CancelAtANewGatewayTest`, `itReachesOneThatJoinedJustBefore` and `itReachesManyThatJoinedTogether` fail without the greetings. `itReachesOneThatNobodyKnows` is expected to fail.
+
+The greetings shift every simulated schedule. `DoubtfulHostTest.aSplitFromMostHostsIsWaitedOutForHalfAMinute` then demanded a failover though no cut-off owner's log could be sealed.
+It now checks each seed from its own onward, until one has such a log. The shift also showed [a drop that was dated twice](a-drop-dated-twice.md).

@@ -266,9 +266,14 @@ final class DoubtfulHostTest {
     assertThat(stage.results("failover")).hasSize(3);
   }
 
+  /** Logs lie where chance puts them, so it goes on to a run in which one can be sealed. */
   @Test
   void aSplitFromMostHostsIsWaitedOutForHalfAMinute() {
-    stage = Stage.onSevenHosts(10);
+    assertThat(LongStream.range(10, 20).anyMatch(this::failsOverAfterALongSplit)).isTrue();
+  }
+
+  private boolean failsOverAfterALongSplit(long seed) {
+    stage = Stage.onSevenHosts(seed);
     Runnable split =
         () -> {
           for (String most : List.of("host-4", "host-5", "host-6", "host-7")) {
@@ -297,7 +302,12 @@ final class DoubtfulHostTest {
           boolean canBeSealed = replicas.filter(disk -> heard.contains(disk.host())).count() >= 2;
           assertThat(lease.phase()).isEqualTo(canBeSealed ? Lease.Phase.SEALED : Lease.Phase.LIVE);
         });
-    assertThat(stage.results("failover")).isNotEmpty();
+    boolean anySealed =
+        stage.state().leases().all().stream()
+            .anyMatch(lease -> lease.phase() == Lease.Phase.SEALED);
+    boolean failedOver = !stage.results("failover").isEmpty();
+    assertThat(failedOver || !anySealed).as("a sealed log's regions fail over").isTrue();
+    return failedOver;
   }
 
   @Test

@@ -20,9 +20,10 @@ If a region is gone, all later folders that nobody claims become hidden regions 
 
 **Tests.** `AcceptedLossTest.aTableThatWasOnlySplitKeepsItsRows` and the three after it.
 
-**Still open.** A model-run outside test found two more cases. No fix was tried for either.
+Two more cases were found later: [a split after `UNDROP`](an-accepted-loss-missed-an-undropped-table.md), and [several unreadable tables](one-drop-deleted-other-tables-folders.md).
 
-- `UNDROP` raises a table's count of truncations, so the notes of a later split no longer match it. The table is unreadable, or empty if it had not flushed. A note that named its ancestors would not depend on that count.
-- All unclaimed folders go to the first unreadable table. Dropping that one deletes those of the others.
+**Tried for a split without a note.** A region with no manifest and no whole log was made unreadable if two unknown folders had ids in a row, as a split's children do.
+But so do the regions of any new table. An empty table then failed its queries, and one with rows only in the log had no way back but `TRUNCATE`, so this was taken out. `anEmptyTableIsNotTakenForOneThatWasSplit` guards against it.
+Notes cannot be written earlier: they are a new format, and a coordinator of 0.3.0 would still split without them.
 
-`aTableThatWasUndroppedAndSplitKeepsItsRows` and `aTableThatWasSplitBeforeVersionFourKeepsItsRows` are expected to fail.
+`aTableThatWasSplitBeforeVersionFourKeepsItsRows` is expected to fail.

@@ -68,9 +68,7 @@ class AcceptedLossTest {
 
   @Test
   void norIsItInTheMiddleOfAnUpgrade() throws Exception {
-    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
-    cluster.down();
-    cluster.run("up");
+    foundBeforeVersionFour();
     assertThat(cluster.run("version"))
         .contains("runs at version " + (VersionRange.OF_THIS_BUILD.newest() - 1));
 
@@ -181,19 +179,7 @@ class AcceptedLossTest {
 
   @Test
   void andOneWhoseSplitHadBegun() throws Exception {
-    long parent = foundWithOneRegion();
-    cluster.pause("disk-1");
-    client.post("/admin/regions/split?wait=0&region=" + parent, new byte[0]);
-    awaitSplit("step = 'hand_down' OR state <> 'running'");
-    cluster.kill("coordinator-1");
-    cluster.resume("disk-1");
-    copyTheFolder();
-    awaitSplit("state <> 'running'");
-    // On a slow machine it has given up on the disk.
-    if (regionIds().contains(parent)) {
-      split(parent);
-    }
-    awaitDeletion(parent);
+    copyTheFolderInTheMiddleOfASplit(foundWithOneRegion());
     goOnFromTheCopy();
     awaitSplit("state <> 'running'");
 
@@ -215,14 +201,7 @@ class AcceptedLossTest {
     Path latest = top.resolve("latest");
     copyTheFolderTo(latest);
     goOnFromTheCopy();
-    // The round that deletes this table's objects would take the children's too.
-    client.store("south", rows(400, 1));
-    order("/admin/flush?db=south");
-    long dropped =
-        client.execute("south", "SELECT max(region_id) FROM system.regions").integer(0, 0);
-    assertThat(objectsOf(dropped)).exists();
-    client.execute("south", "DROP TABLE t PURGE");
-    awaitDeletion(dropped);
+    awaitARoundOfDeletions();
     assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
 
     Files.move(latest, top.resolve("older"));
@@ -233,9 +212,7 @@ class AcceptedLossTest {
   @Test
   @ExpectedToFail(value = "such a split leaves no note", withExceptions = AssertionError.class)
   void aTableThatWasSplitBeforeVersionFourKeepsItsRows() throws Exception {
-    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
-    cluster.down();
-    cluster.run("up");
+    foundBeforeVersionFour();
     long parent = fillOneRegion();
     copyTheFolder();
     split(parent);
@@ -246,7 +223,6 @@ class AcceptedLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "UNDROP counts as a truncation", withExceptions = AssertionError.class)
   void aTableThatWasUndroppedAndSplitKeepsItsRows() throws Exception {
     long parent = foundWithOneRegion();
     copyTheFolder();
@@ -257,6 +233,151 @@ class AcceptedLossTest {
     goOnFromTheCopy();
 
     assertTheFortyRows();
+  }
+
+  @Test
+  void soDoesOneThatWasSplitTwiceAfterItsTruncationWasUndone() throws Exception {
+    long parent = foundWithOneRegion();
+    copyTheFolder();
+    client.execute("north", "TRUNCATE TABLE t");
+    client.execute("north", "UNDROP TABLE t");
+    split(parent);
+    long child = regionIds().getFirst();
+    split(child);
+    client.execute("north", "TRUNCATE TABLE t");
+    storeAndFlush(rows(60, 2));
+    split(regionIds().getFirst());
+    awaitDeletion(parent);
+    awaitDeletion(child);
+    goOnFromTheCopy();
+
+    assertTheFortyRows();
+  }
+
+  @Test
+  void aDroppedTableCanBeBroughtBackASecondTime() throws Exception {
+    long parent = foundWithOneRegion();
+    storeAndFlush("rewritten,k=a v=1 1");
+    client.execute("north", "DROP TABLE t");
+    client.execute("north", "DROP TABLE rewritten");
+    String parked = "SELECT * FROM system.dropped_tables WHERE bytes IS NOT NULL";
+    Pause.until("parking", LIMIT, () -> client.execute("north", parked).size() == 2);
+    copyTheFolder();
+    client.execute("north", "UNDROP TABLE t");
+    client.execute("north", "UNDROP TABLE rewritten");
+    split(parent);
+    storeAndFlush("rewritten,k=b v=2 1");
+    order("/admin/compact?db=north");
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    for (String table : List.of("t", "rewritten")) {
+      client.sql("north", "UNDROP TABLE " + table);
+    }
+    assertTheFortyRows();
+    assertThat(client.execute("north", "SELECT sum(v) FROM rewritten").real(0, 0)).isEqualTo(3);
+    storeAndFlush(rows(50, 2));
+    cluster.down();
+    cluster.run("up");
+    assertThat(countAndSum()).isEqualTo("[[50, 100.0]]");
+  }
+
+  @Test
+  void anEmptyTableIsNotTakenForOneThatWasSplit() throws Exception {
+    foundBeforeVersionFour();
+    client.execute(null, "CREATE DATABASE north WITH (regions = 2)");
+    client.execute(
+        "north", "CREATE TABLE t (time TIMESTAMP, k TEXT, v DOUBLE, PRIMARY KEY (k, time))");
+    copyTheFolder();
+    storeAndFlush(rows(40, 1).replace("t,", "lost,"));
+    cluster.down();
+    cluster.run("up");
+    goOnFromTheCopy();
+
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isTrue();
+  }
+
+  @Test
+  void childrenWithoutNotesStayThoughTheirSplitRollsBack() throws Exception {
+    foundBeforeVersionFour();
+    copyTheFolderInTheMiddleOfASplit(fillOneRegion());
+    long child = regionOf("north");
+    // The split then waits for the owner, and rolls back only after the salvage.
+    cluster.pause("storage-1");
+    goOnFromTheCopy();
+    cluster.resume("storage-1");
+    awaitSplit("state <> 'running'");
+
+    awaitARoundOfDeletions();
+    assertThat(objectsOf(child)).exists();
+  }
+
+  @Test
+  void foldersWithoutNotesStayUntilTheLastUnreadableTableGoes() throws Exception {
+    foundBeforeVersionFour();
+    List<String> databases = List.of("first", "second", "third", "last");
+    for (String database : databases) {
+      client.execute(null, "CREATE DATABASE " + database + " WITH (regions = 1)");
+      client.store(database, rows(40, 1));
+      order("/admin/flush?db=" + database);
+    }
+    copyTheFolder();
+    long parent = 0;
+    for (String database : databases) {
+      parent = regionOf(database);
+      split(parent);
+    }
+    long child = regionOf("last");
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    client.execute("first", "DROP TABLE t");
+    client.execute("second", "TRUNCATE TABLE t");
+    client.execute(null, "DROP DATABASE third");
+    cluster.kill("coordinator-1");
+    cluster.restart("coordinator-1");
+    awaitARoundOfDeletions();
+    assertThat(objectsOf(child)).exists();
+    assertThat(client.execute("second", "SELECT count(*) FROM t").integer(0, 0)).isZero();
+    client.execute("last", "DROP TABLE t");
+    awaitDeletion(child);
+  }
+
+  private void copyTheFolderInTheMiddleOfASplit(long parent) throws Exception {
+    cluster.pause("disk-1");
+    client.post("/admin/regions/split?wait=0&region=" + parent, new byte[0]);
+    awaitSplit("step = 'hand_down' OR state <> 'running'");
+    cluster.kill("coordinator-1");
+    cluster.resume("disk-1");
+    copyTheFolder();
+    awaitSplit("state <> 'running'");
+    // On a slow machine it has given up on the disk.
+    if (regionIds().contains(parent)) {
+      split(parent);
+    }
+    awaitDeletion(parent);
+  }
+
+  /** The round that deletes a new table's objects takes all others that are not wanted. */
+  private void awaitARoundOfDeletions() throws IOException {
+    client.store("south", rows(400, 1));
+    order("/admin/flush?db=south");
+    long dropped = regionOf("south");
+    assertThat(objectsOf(dropped)).exists();
+    client.execute("south", "DROP TABLE t PURGE");
+    awaitDeletion(dropped);
+  }
+
+  private long regionOf(String database) throws IOException {
+    String query =
+        "SELECT max(region_id) FROM system.regions WHERE database = '%s' AND table_name = 't'";
+    return client.execute(null, query.formatted(database)).integer(0, 0);
+  }
+
+  private void foundBeforeVersionFour() throws Exception {
+    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+    cluster.down();
+    cluster.run("up");
   }
 
   private void assertTheFortyRows() throws IOException {

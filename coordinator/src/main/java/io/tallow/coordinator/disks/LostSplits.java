@@ -76,20 +76,26 @@ final class LostSplits {
               parent.tableId(),
               child.note.range(),
               Tenure.NO_OWNER,
-              parent.contents().disks()));
+              parent.contents().disks(),
+              child.note.origin()));
       // If it had the parent's owner, that one's log is then replayed for it.
       changes.add(
           new Change.RegionFilled(
               id, child.folder.manifest(), parent.lease(), child.lastSignOfLife().epoch()));
-      changes.add(new Change.RegionShown(id));
+      if (!parent.hidden()) {
+        changes.add(new Change.RegionShown(id));
+      }
     }
     changes.add(new Change.RegionRemoved(parent.id()));
     return changes;
   }
 
   private boolean descendsFrom(Child child, Region parent) {
-    return child.note.tableId() == parent.tableId()
-        && child.note.truncations() == state.catalog().table(parent.tableId()).truncations()
+    // A split before cluster version 4 passes on no origin.
+    boolean sharesTable =
+        child.note.tableId() == parent.tableId()
+            && child.note.truncations() == state.catalog().table(parent.tableId()).truncations();
+    return (child.note.origin() == parent.origin() || sharesTable)
         && HeldFolder.BY_AGE.compare(child.folder.manifest(), parent.contents().manifest()) >= 0;
   }
 

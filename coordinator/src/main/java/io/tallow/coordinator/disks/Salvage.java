@@ -34,15 +34,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to fit an older state to what the disks hold now. Changes that it has lost have
  * trimmed logs and replaced manifests, also those of tables that nobody wrote to.
  */
 public final class Salvage {
-  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Network network;
@@ -80,13 +77,14 @@ public final class Salvage {
       }
     }
     var splits = new LostSplits(state, folders.values());
-    Region unreadable = null;
+    List<Region> gone = new ArrayList<>();
     for (Region region : state.regions().all()) {
-      if (region.lease() == Tenure.NO_OWNER) {
+      if (isUnfilled(region)) {
         continue;
       }
       HeldFolder folder = folder(region.id());
-      List<Change> split = region.hidden() ? List.of() : splits.replace(region, folder);
+      List<Change> split =
+          region.hidden() && !isKept(region) ? List.of() : splits.replace(region, folder);
       Contents contents = region.contents();
       ObjectName manifest = folder.manifest();
       if (!split.isEmpty()) {
@@ -101,43 +99,21 @@ public final class Salvage {
                 region.id(), manifest, flushed ? contents.flushedBefore() : null));
       } else if (!region.hidden()
           && contents.manifest() != null
-          && folder.copiesOf(contents.manifest()) == 0
-          && (unreadable == null || region.id() < unreadable.id())) {
-        unreadable = region;
+          && folder.copiesOf(contents.manifest()) == 0) {
+        gone.add(region);
       }
     }
-    if (unreadable != null) {
-      changes.addAll(keepUnclaimed(unreadable, changes));
-    }
+    changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
     return changes;
   }
 
-  /**
-   * Any later folder may hold the rows of a region that has none left, if it was split without a
-   * note. They stay as hidden regions of its table, until that is dropped or truncated.
-   */
-  private List<Change> keepUnclaimed(Region unreadable, List<Change> made) {
-    Set<Long> unclaimed = new TreeSet<>(folders.keySet());
-    unclaimed.removeIf(id -> id < unreadable.id() || state.regions().find(id) != null);
-    for (Change change : made) {
-      if (change instanceof Change.RegionPrepared child) {
-        unclaimed.remove(child.id());
-      }
-    }
-    LOG.warn(
-        "no disk holds region {} of table {}; the folders of unknown regions {} stay while it does",
-        unreadable.id(),
-        state.catalog().table(unreadable.tableId()).schema().name(),
-        unclaimed);
-    return unclaimed.stream()
-        .<Change>map(id ->
-            new Change.RegionPrepared(
-                id,
-                unreadable.tableId(),
-                unreadable.range(),
-                Tenure.NO_OWNER,
-                unreadable.contents().disks()))
-        .toList();
+  /** Whether a split or a restore is still filling its folder, or it keeps an unclaimed one. */
+  private boolean isUnfilled(Region region) {
+    return region.lease() == Tenure.NO_OWNER && !isKept(region);
+  }
+
+  private boolean isKept(Region region) {
+    return state.catalog().table(region.tableId()).dropped() != null;
   }
 
   private CompletableFuture<?> takeStock(Node disk) {
@@ -174,7 +150,7 @@ public final class Salvage {
 
   private CompletableFuture<?> findManifest(HeldFolder folder) {
     Region region = state.regions().find(folder.regionId);
-    return (region == null || region.lease() == Tenure.NO_OWNER
+    return (region == null || isUnfilled(region)
             ? folder.findNoteAndManifest()
             : folder.findManifestAfter(region.contents().manifest()))
         .thenRun(() -> {

@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
  * that knows only the parent, whose objects are gone by then.
  *
  * @param truncations the table's; each gives it other regions
+ * @param origin the parent's, by which it is known also after UNDROP has changed those two
  * @param epoch the child's first
  * @param manifest the parent's last, which the child holds with all its objects
  */
 @Since(SplitNote.SINCE)
 public record SplitNote(
-    long tableId, long truncations, KeyRange range, long epoch, @Nullable ObjectName manifest) {
+    long tableId,
+    long truncations,
+    long origin,
+    KeyRange range,
+    long epoch,
+    @Nullable ObjectName manifest) {
   static final int SINCE = 4;
 
   /** Later than any other object, so that it never counts as garbage. */

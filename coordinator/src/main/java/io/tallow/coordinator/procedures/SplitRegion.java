@@ -88,11 +88,17 @@ public sealed interface SplitRegion extends Task {
       long id = context.state().nextId();
       Family family = new Family(regionId, epoch, List.of(id, id + 1));
       Region parent = family.parent(context);
+      long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
       List<Change> changes = new ArrayList<>();
       for (KeyRange half : halves) {
         changes.add(
             new Change.RegionPrepared(
-                id++, parent.tableId(), half, Tenure.NO_OWNER, parent.contents().disks()));
+                id++,
+                parent.tableId(),
+                half,
+                Tenure.NO_OWNER,
+                parent.contents().disks(),
+                ancestor));
       }
       changes.add(new Change.RegionReleasing(regionId));
       return context.next(new HandDown(family), changes);
@@ -129,7 +135,8 @@ public sealed interface SplitRegion extends Task {
           || context.state().version() < SplitNote.SINCE) {
         return CompletableFuture.completedFuture(handed);
       }
-      Table table = context.catalog().table(family.parent(context).tableId());
+      Region parent = family.parent(context);
+      Table table = context.catalog().table(parent.tableId());
       Loop loop = context.environment().loop();
       var objects = new ReplicatedObjects(loop, context.environment().network());
       List<CompletableFuture<?>> puts = new ArrayList<>();
@@ -138,6 +145,7 @@ public sealed interface SplitRegion extends Task {
             new SplitNote(
                 table.id(),
                 table.truncations(),
+                parent.origin(),
                 child.range(),
                 family.epoch() + 1,
                 handed.manifest());
@@ -204,7 +212,7 @@ public sealed interface SplitRegion extends Task {
         // After an accepted loss, the children may have taken the parent's place all the same.
         return context.done(
             context.regions().findAll(family.children()).stream()
-                .filter(child -> child.lease() == Tenure.NO_OWNER)
+                .filter(child -> child.lease() == Tenure.NO_OWNER && child.lack() == null)
                 .<Change>map(child -> new Change.RegionRemoved(child.id()))
                 .toList());
       }

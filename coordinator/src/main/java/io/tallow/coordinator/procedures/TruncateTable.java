@@ -80,7 +80,7 @@ sealed interface TruncateTable extends Task {
       List<Change> changes =
           new DroppedTables(context, old.databaseId()).takeRegions(old, true, swap.purge());
       for (Region region : context.regions().ofTable(swap.tableId())) {
-        if (region.hidden()) {
+        if (region.hidden() && region.lack() != Region.Lack.TABLE) {
           changes.add(
               swap.isNew(region)
                   ? new Change.RegionShown(region.id())

@@ -113,8 +113,21 @@ public sealed interface Change {
   record TableRemoved(long id) implements Change {}
 
   /** Adds an empty, hidden region. */
-  record RegionPrepared(long id, long tableId, KeyRange range, long lease, List<String> disks)
-      implements Change {}
+  record RegionPrepared(
+      long id,
+      long tableId,
+      KeyRange range,
+      long lease,
+      List<String> disks,
+      @Since(4) long ancestor)
+      implements Change {
+    public RegionPrepared(long id, long tableId, KeyRange range, long lease, List<String> disks) {
+      this(id, tableId, range, lease, disks, 0);
+    }
+  }
+
+  @Since(4)
+  record LackFound(long regionId, Region.Lack lack) implements Change {}
 
   /** Gives a region without an owner its first, and the manifest that was put in its folder. */
   record RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch)

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hidden true while a procedure prepares it; gateways then know nothing of it
  * @param home the storage node that a failover took it from, until it is back there
+ * @param ancestor its {@link #origin()}, or 0 if that is itself
+ * @param lack what an accepted loss could not find for it
  */
 public record Region(
     long id,
@@ -20,13 +22,28 @@ public record Region(
     Contents contents,
     @Since(3) @Nullable String home,
     @Since(RewriteTry.SINCE) @Nullable RewriteTry flush,
-    @Since(RewriteTry.SINCE) @Nullable RewriteTry compaction) {
+    @Since(RewriteTry.SINCE) @Nullable RewriteTry compaction,
+    @Since(4) long ancestor,
+    @Since(4) @Nullable Lack lack) {
+
+  @Since(4)
+  public enum Lack {
+    /** They may be in any folder that lacks a table. */
+    ROWS,
+    /** It only keeps a folder on the disks, while a visible region lacks rows. */
+    TABLE
+  }
 
   /** Regions of one group hold the same devices, so one request tends to touch them all. */
   public record Group(long databaseId, long firstKey) {}
 
   public long lease() {
     return tenure.lease();
+  }
+
+  /** The earliest region that it is known to be a part of. It stays under UNDROP. */
+  public long origin() {
+    return ancestor == 0 ? id : ancestor;
   }
 
   public long heir() {
@@ -54,34 +71,71 @@ public record Region(
   }
 
   Region with(Tenure newTenure) {
-    return new Region(
-        id, databaseId, tableId, range, hidden, newTenure, contents, home, flush, compaction);
+    return with(newTenure, contents, home, flush, compaction);
   }
 
   Region with(Contents newContents) {
-    return new Region(
-        id, databaseId, tableId, range, hidden, tenure, newContents, home, flush, compaction);
+    return with(tenure, newContents, home, flush, compaction);
   }
 
   Region withHome(@Nullable String node) {
-    return new Region(
-        id, databaseId, tableId, range, hidden, tenure, contents, node, flush, compaction);
+    return with(tenure, contents, node, flush, compaction);
   }
 
   Region withTry(boolean isFlush, @Nullable RewriteTry latest) {
-    return isFlush
-        ? new Region(
-            id, databaseId, tableId, range, hidden, tenure, contents, home, latest, compaction)
-        : new Region(id, databaseId, tableId, range, hidden, tenure, contents, home, flush, latest);
+    return with(tenure, contents, home, isFlush ? latest : flush, isFlush ? compaction : latest);
   }
 
   Region hiddenIn(long newTableId) {
-    return new Region(
-        id, databaseId, newTableId, range, true, tenure, contents, home, flush, compaction);
+    return filed(databaseId, newTableId, true, lack);
+  }
+
+  Region keptBy(Region other) {
+    return filed(other.databaseId, other.tableId, true, lack);
+  }
+
+  Region lacking(@Nullable Lack what) {
+    return filed(databaseId, tableId, hidden, what);
   }
 
   Region shown() {
+    return filed(databaseId, tableId, false, lack);
+  }
+
+  private Region with(
+      Tenure tenure,
+      Contents contents,
+      @Nullable String home,
+      @Nullable RewriteTry flush,
+      @Nullable RewriteTry compaction) {
     return new Region(
-        id, databaseId, tableId, range, false, tenure, contents, home, flush, compaction);
+        id,
+        databaseId,
+        tableId,
+        range,
+        hidden,
+        tenure,
+        contents,
+        home,
+        flush,
+        compaction,
+        ancestor,
+        lack);
+  }
+
+  private Region filed(long databaseId, long tableId, boolean hidden, @Nullable Lack lack) {
+    return new Region(
+        id,
+        databaseId,
+        tableId,
+        range,
+        hidden,
+        tenure,
+        contents,
+        home,
+        flush,
+        compaction,
+        ancestor,
+        lack);
   }
 }

@@ -10,6 +10,7 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ final class Transition {
       case Change.TableTruncated c -> {
         Table table = catalog.table(c.id());
         catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1, null));
+        passOnUnclaimed(c.id());
       }
       case Change.TableKept c -> {
         state.useId(c.schema().id());
@@ -93,8 +95,9 @@ final class Transition {
       }
       case Change.TableRemoved c -> remove(catalog.table(c.id()));
       case Change.RegionPrepared c -> prepare(c);
+      case Change.LackFound c -> put(regions.get(c.regionId()).lacking(c.lack()));
       case Change.RegionFilled c -> {
-        Region region = regions.get(c.id());
+        Region region = regions.get(c.id()).lacking(null);
         long epoch = c.epoch() + region.tenure().skippedEpochs();
         Tenure tenure = Tenure.begin(c.lease(), epoch, state.index());
         put(region.with(region.contents().commit(c.manifest(), null)).with(tenure));
@@ -251,7 +254,18 @@ final class Transition {
     Contents contents = Contents.empty(c.disks());
     put(
         new Region(
-            c.id(), databaseId, c.tableId(), c.range(), true, tenure, contents, null, null, null));
+            c.id(),
+            databaseId,
+            c.tableId(),
+            c.range(),
+            true,
+            tenure,
+            contents,
+            null,
+            null,
+            null,
+            c.ancestor(),
+            null));
   }
 
   private void assign(Region region, long newLease) {
@@ -311,9 +325,31 @@ final class Transition {
   }
 
   private void remove(Table table) {
+    passOnUnclaimed(table.id());
     regions.ofTable(table.id()).forEach(this::remove);
     catalog.remove(table);
     observer.published(table.id());
+  }
+
+  /** The folders that a table keeps go only with the last table whose rows they may hold. */
+  private void passOnUnclaimed(long tableId) {
+    List<Region> unclaimed =
+        regions.ofTable(tableId).stream().filter(each -> each.lack() == Region.Lack.TABLE).toList();
+    if (unclaimed.isEmpty()) {
+      return;
+    }
+    Region keeper =
+        regions.all().stream()
+            .filter(each -> each.lack() == Region.Lack.ROWS)
+            .filter(each -> !each.hidden() && each.tableId() != tableId)
+            .min(Comparator.comparingLong(Region::id))
+            .orElse(null);
+    for (Region region : unclaimed) {
+      remove(region);
+      if (keeper != null) {
+        put(region.keptBy(keeper));
+      }
+    }
   }
 
   private void remove(Region region) {

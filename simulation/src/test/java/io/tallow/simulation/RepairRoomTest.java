@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of four disks has room for a tenth more objects, and a lost one's would add a third. */
 final class RepairRoomTest {
@@ -37,9 +36,6 @@ final class RepairRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a repair takes the room that the log needs",
-      withExceptions = AssertionError.class)
   void writesGoOnAfterOneIsLost() throws IOException {
     disks.getFirst().kill();
 

@@ -131,6 +131,11 @@ public final class DiskCondition {
     tailCrowdsObjects = isTightForManifests();
   }
 
+  /** Whether writes could take these bytes, and as much as the reserve, before it is full. */
+  public boolean hasRoomToSpare(long bytes) {
+    return freeBytes >= 2 * reserveBytes + bytes;
+  }
+
   private boolean isTightForManifests() {
     return freeBytes < reserveBytes * 3 / 16;
   }

@@ -89,6 +89,10 @@ public final class ObjectFolders {
         .whenComplete((_, _) -> queuedBytes -= bytes.length);
   }
 
+  public boolean hasRoomToSpare(long bytes) {
+    return condition.hasRoomToSpare(bytes);
+  }
+
   public CompletableFuture<byte[]> get(GetObject request) {
     long regionId = request.regionId();
     ObjectName name = request.name();

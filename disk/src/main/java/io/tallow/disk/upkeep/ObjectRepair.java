@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
@@ -61,6 +60,7 @@ public final class ObjectRepair {
   private final HedgedReads reads;
   private final Throttle throttle;
   private final WorkLimit fetches;
+  private final ThirdCopies thirdCopies;
   private final Map<Key, CompletableFuture<Done>> fetching = new HashMap<>();
 
   ObjectRepair(
@@ -78,6 +78,7 @@ public final class ObjectRepair {
     this.reads = reads;
     this.throttle = throttle;
     this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
+    this.thirdCopies = new ThirdCopies(loop, folders);
   }
 
   public CompletableFuture<Done> copy(
@@ -107,7 +108,16 @@ public final class ObjectRepair {
     return fetching.size();
   }
 
-  CompletableFuture<Shortfall> restore(List<RegionDuty> regions) {
+  /** For all the regions that are placed on this node. */
+  CompletableFuture<Shortfall> restoreAll(List<RegionDuty> regions) {
+    return restore(regions)
+        .thenApply(shortfall -> {
+          thirdCopies.tidy(shortfall.missingObjects == 0 && fetching.isEmpty());
+          return shortfall;
+        });
+  }
+
+  private CompletableFuture<Shortfall> restore(List<RegionDuty> regions) {
     Shortfall shortfall = new Shortfall();
     return Tasks.inSequence(
             loop,
@@ -168,7 +178,7 @@ public final class ObjectRepair {
           .forEach(peer ->
               regionsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(region.regionId()));
     }
-    Map<Long, Set<ObjectName>> elsewhere = new TreeMap<>();
+    Map<Long, Map<ObjectName, Integer>> elsewhere = new TreeMap<>();
     List<CompletableFuture<Integer>> comparisons = new ArrayList<>();
     regionsByPeer.forEach((peer, regionIds) ->
         comparisons.add(
@@ -183,25 +193,34 @@ public final class ObjectRepair {
                   return pacts.learn(Objects.requireNonNullElse(reply.voidPacts(), List.of()));
                 })
                 .handle((_, failure) -> {
+                  thirdCopies.notePeer(peer.address(), failure == null);
                   if (failure != null) {
                     shortfall.silentPeers.add(peer.address());
                   }
                   return 0;
                 })));
     return Tasks.sum(comparisons)
+        .thenRun(() ->
+            sources.forEach((regionId, peers) ->
+                thirdCopies.noteHolders(
+                    regionId,
+                    elsewhere.getOrDefault(regionId, Map.of()),
+                    peers.stream().filter(shortfall.silentPeers::contains).toList())))
         .thenCompose(_ ->
             Tasks.sum(
                 elsewhere.entrySet().stream()
                     .map(region ->
                         fetchLacking(
                             region.getKey(),
-                            region.getValue(),
+                            region.getValue().keySet(),
                             sources.getOrDefault(region.getKey(), List.of())))
                     .toList()));
   }
 
-  private void learn(Listing listing, Map<Long, Set<ObjectName>> elsewhere) {
-    elsewhere.computeIfAbsent(listing.regionId(), _ -> new TreeSet<>()).addAll(listing.names());
+  private void learn(Listing listing, Map<Long, Map<ObjectName, Integer>> elsewhere) {
+    Map<ObjectName, Integer> holders =
+        elsewhere.computeIfAbsent(listing.regionId(), _ -> new TreeMap<>());
+    listing.names().forEach(name -> holders.merge(name, 1, Integer::sum));
     Retention retention = listing.retention();
     if (retention != null) {
       folders.retain(listing.regionId(), retention);
@@ -232,11 +251,15 @@ public final class ObjectRepair {
     if (folders.lacking(key.regionId(), List.of(key.name())).isEmpty()) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
+    thirdCopies.requireRoom(key.regionId(), key.name());
     return reads
         .read(sources, new GetObject(key.regionId(), key.name(), 0, -1), COPY_TIMEOUT)
         .thenCompose(bytes ->
             folders
                 .put(key.regionId(), key.name(), bytes)
-                .thenCompose(_ -> throttle.pay(bytes.length)));
+                .thenCompose(_ -> {
+                  thirdCopies.noteTaken(bytes.length);
+                  return throttle.pay(bytes.length);
+                }));
   }
 }

@@ -205,7 +205,7 @@ public final class Upkeep {
     }
     dropped.forEach(regionId -> folders.deleteIfUnusedSince(regionId, moment));
     return objectRepair
-        .restore(own)
+        .restoreAll(own)
         .thenCompose(shortfall ->
             Tasks.inSequence(loop, former, region -> leave(region, moment, shortfall.silentPeers))
                 .thenApply(stranded -> note(shortfall, stranded)));

@@ -370,8 +370,9 @@ class AcceptedLossTest {
 
   private long regionOf(String database) throws IOException {
     String query =
-        "SELECT max(region_id) FROM system.regions WHERE database = '%s' AND table_name = 't'";
-    return client.execute(null, query.formatted(database)).integer(0, 0);
+        "SELECT max(region_id) FROM system.regions WHERE database = '%s' AND table_name = 't'"
+            .formatted(database);
+    return client.execute(null, query).integer(0, 0);
   }
 
   private void foundBeforeVersionFour() throws Exception {

@@ -12,6 +12,9 @@ Replicas make up for that, and an only copy has none.
 to another file before applying it. A start begins a later term, so an entry of a later term at or below that index shows the loss, also at every further start.
 Both cases now give an error on real processes.
 
+**What failed.** The refusal first advised deleting the mark. A tester of the fix showed that column ids were then used again, so a new column gave a lost one's values, and a later write was lost.
+The way on is now `accept-loss`, which skips the lost ids.
+
 **Tests.** `LogStorageTest.damageToTheLastWriteBeforeAStopIsNoticed` and `noZeroedSectorShortensAnOnlyCopyThatStoppedAtOnce`; `RatisConsensusTest.aSingleMemberRefusesALogThatLostAConfirmedEnd`.
 
 Two older tests were replaced. `aSingleMemberStartsAfterItsLastWriteWasTorn` tore an acknowledged entry, which is this very loss; it now also puts back the mark that a real tear would leave.

@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Every method is called on the node's loop and must not block. Every future completes there.
  */
 public interface Consensus extends AutoCloseable {
+  /** With this file in its folder, a lone coordinator goes on although it has lost changes. */
+  String ACCEPT_LOSS = "accept-loss";
+
   /** Begins to deliver the latest snapshot, later entries and leadership changes to the replica. */
   void start(Replica replica);
 

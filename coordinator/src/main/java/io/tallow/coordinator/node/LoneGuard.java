@@ -1,5 +1,6 @@
 package io.tallow.coordinator.node;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.LostHistory;
 import io.tallow.coordinator.state.Change;
@@ -28,7 +29,7 @@ final class LoneGuard {
   /** Each start commits a little, and would in the end pass for current. So the finding is kept. */
   static final String OUTDATED = "outdated";
 
-  static final String ACCEPTED = "accept-loss";
+  static final String ACCEPTED = Consensus.ACCEPT_LOSS;
 
   private enum Standing {
     UNREAD,

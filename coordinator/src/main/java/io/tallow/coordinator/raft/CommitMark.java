@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.disk.io.Checksums;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
@@ -23,15 +24,18 @@ final class CommitMark {
 
   private final Path folder;
   private final Path file;
+  private final Path acceptance;
   private TermIndex last = TermIndex.valueOf(0, -1);
   private boolean isNamed;
 
-  /** Reads the file. A torn one proves nothing. */
+  /** Reads the file. A torn one proves nothing, and an accepted loss overrules it. */
   CommitMark(Path memberFolder) throws IOException {
     folder = memberFolder;
     file = folder.resolve(NAME);
+    acceptance = folder.resolveSibling(Consensus.ACCEPT_LOSS);
     ByteBuffer in = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
-    if (in.remaining() == BYTES
+    if (Files.notExists(acceptance)
+        && in.remaining() == BYTES
         && in.getInt(BODY_BYTES) == Checksums.of(in.array(), 0, BODY_BYTES)) {
       last = TermIndex.valueOf(in.getLong(), in.getLong());
     }
@@ -47,7 +51,8 @@ final class CommitMark {
       throw new IOException(
           "the end of the Raft log is damaged, and the confirmed entries %d to %d are lost."
                   .formatted(index, last.getIndex())
-              + " Put a whole folder back, or delete %s to go on without them".formatted(file));
+              + " Put a whole folder back, or create the file %s to go on without them"
+                  .formatted(acceptance));
     }
   }
 

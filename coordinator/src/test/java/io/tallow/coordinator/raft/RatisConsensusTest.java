@@ -74,7 +74,12 @@ class RatisConsensusTest {
         assertThat(group.leaderNow()).isEmpty();
         only.stop();
       }
-      Files.delete(folder.resolve("c0").resolve(CommitMark.NAME));
+      Files.createFile(folder.resolve("accept-loss"));
+      only.start();
+      assertThat(group.settle().words).isEqualTo(words);
+      words = Stream.concat(words.stream(), group.commit("later", 1).stream()).toList();
+      only.stop();
+      Files.delete(folder.resolve("accept-loss"));
       only.start();
 
       assertThat(group.settle().words).isEqualTo(words);

@@ -278,6 +278,13 @@ class CsvUnclearTest {
     assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--zone");
   }
 
+  @Test
+  @ExpectedToFail(value = "it has the form of time,10,20,30", withExceptions = AssertionError.class)
+  void aDateOfThreeShortNumbersDoesNotNameTheFields() {
+    String text = "Date,13,1,25\nTimestamp,kW,V,A\n2025-01-13 01:30,5,6,7\n";
+    assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--header");
+  }
+
   private static String beside(String heading, String cells) {
     var text = new StringBuilder("time," + heading + ",v\n");
     int minute = 30;

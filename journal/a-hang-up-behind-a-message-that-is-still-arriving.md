@@ -30,6 +30,6 @@ A second run, with psycopg's pipeline and the two HTTP cases, lost the correctio
 **Cost.** psql prints notices for a slow COPY of any size. Pipelined HTTP requests that arrive slowly wait up to 0.5 s. A client that pipelines behind a statement of over 10 s must skip interim replies, as HTTP/1.1 requires.
 
 **Left.** HTTP's reset is missed if the round trip is longer than the wait, and is not provoked if no byte of the next request has come when the first one begins.
-HTTP/1.0 has no interim replies, so its probes end after nine.
+HTTP/1.0 has no interim replies, so its probes end after nine. The long round trip is a known issue, and has no test yet.
 
 **Tests.** `PostgresServerTest.aClientIsProbedWhileALargeMessageArrives` and the two after it, `HangUpProbeTest` and `PipelinedHangUpTest`.

@@ -28,6 +28,7 @@ The rows that are stored still come from the real run, so a trial can refuse a b
 | Corrects such a row | 4.0 s | 8.0 s |
 
 **Limit that stays.** A trial ends without a verdict if its rows pass 16 MB, or it meets a limit or full memory. The batch then runs as before, and an error says what was stored.
+`BatchesTest.aBadBatchTooLargeForATrialStoresNothing` is expected to fail.
 
 **Tests.** `BatchesTest.aBadValueThatComesFromTheBatchsOwnRowsStopsIt`. `BatchTrialTest` compares 18 queries in a trial with their answers once the rows are stored.
 `aQueryThatFailsAsItRunsSaysWhatWasStored` expected the stored part, so it now has a batch that is too large for a trial, under another name.

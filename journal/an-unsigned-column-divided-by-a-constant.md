@@ -9,3 +9,6 @@
 **What changed.** Only the docs, which now state the rule. Changing it would silently change the answers of existing queries and views, and was not tried.
 
 **Left.** A subquery's column that the binder reduces to a constant counts as one, so `(SELECT 1000 AS k)` and `(VALUES (1000))` in `FROM` divide differently.
+The docs are no fix for that, so the bug is open.
+
+**Test.** `ExactMeaningTest.anUnsignedQuotientIsTheSameHoweverItsDivisorIsWritten` is expected to fail. It accepts either kind of division.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of INSERTs that hold queries. */
 class BatchesTest extends InDatabase {
@@ -147,6 +148,15 @@ class BatchesTest extends InDatabase {
                 "VALUES (to_timestamp(3), 1, 0)"))
         .hasMessageContainingAll("entry 1", "division by zero", "the last 1 ");
     expect("SELECT count(*) FROM readings", "[[100000]]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a trial holds at most 16 MB", withExceptions = AssertionError.class)
+  void aBadBatchTooLargeForATrialStoresNothing() throws SQLException {
+    assertThatThrownBy(
+            () -> batch(MANY, "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 100000))"))
+        .hasMessageContaining("division by zero");
+    expect("SELECT count(*) FROM readings", "[[0]]");
   }
 
   @Test

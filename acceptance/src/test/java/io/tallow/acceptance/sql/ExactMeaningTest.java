@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that could easily be given a meaning near their own. They get theirs, or an error. */
 class ExactMeaningTest extends InDatabase {
@@ -226,5 +227,17 @@ class ExactMeaningTest extends InDatabase {
 
   private String text(String query) throws SQLException {
     return (String) Jdbc.query(connection, query).getFirst().getFirst();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only some constants count as unsigned",
+      withExceptions = AssertionError.class)
+  void anUnsignedQuotientIsTheSameHoweverItsDivisorIsWritten() throws SQLException {
+    run(
+        "CREATE TABLE meters (meter TEXT PRIMARY KEY, wh UNSIGNED); INSERT INTO meters VALUES ('m1', 1500)");
+    expect(
+        "SELECT wh / 1000 = wh / (SELECT 1000), wh / a = wh / b FROM meters, (SELECT 1000 AS a) one, (VALUES (1000)) other (b)",
+        "[[true, true]]");
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewsTest extends InDatabase {
   @BeforeEach
@@ -136,5 +137,25 @@ class ViewsTest extends InDatabase {
 
     expect("SELECT * FROM " + database + "_copy.v", "[[9]]");
     refuse("CREATE VIEW x AS SELECT * FROM " + database + "_copy.t", "0A000", "another database");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the text keeps the database that was written",
+      withExceptions = AssertionError.class)
+  void theTextOfARestoredViewReadsTheCopy(@TempDir Path folder) throws IOException, SQLException {
+    run("CREATE VIEW w AS SELECT sum(c) FROM " + database + ".t");
+    String copy = database + "_copy";
+    String url = "--url=" + cluster.http().url();
+    cluster.flush(database);
+    Programs.run(Programs.tallow(List.of("backup", url, "--db=" + database, folder.toString())));
+    Programs.run(Programs.tallow(List.of("restore", url, "--db=" + copy, folder.toString())));
+    run("TRUNCATE t");
+    connection.close();
+    connection = cluster.connect(copy);
+
+    String shown =
+        String.valueOf(Jdbc.query(connection, "SHOW CREATE VIEW w").getFirst().getFirst());
+    expect(shown.substring(shown.indexOf("SELECT")), "[[9]]");
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.acceptance.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The import and export commands against a real server. */
 class ImportExportTest {
@@ -166,6 +168,47 @@ class ImportExportTest {
     assertThat(all("d", "meters_again")).isEqualTo(all("d", "meters"));
     assertThat(client.execute("d", "DESCRIBE meters_again"))
         .isEqualTo(client.execute("d", "DESCRIBE meters"));
+  }
+
+  @Test
+  void anEmptyExportWithTypesMakesItsTable() throws IOException {
+    client.execute("d", "CREATE TABLE bare1" + COLUMNS);
+    client.execute("d", "CREATE TABLE bare2 (turbine TEXT PRIMARY KEY, rated BIGINT)");
+    for (String table : List.of("bare1", "bare2")) {
+      Path file = folder.resolve(table + ".csv");
+      tallow("export", file, "--table=" + table, "--with-types");
+      tallow("import", file, "--table=again_" + table);
+      assertThat(client.execute("d", "DESCRIBE again_" + table))
+          .isEqualTo(client.execute("d", "DESCRIBE " + table));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a time, the second line looks like a row",
+      withExceptions = AssertionError.class)
+  void aTextOfTwoLinesInATableWithoutATimeImportsAgain() throws IOException {
+    client.execute("d", "CREATE TABLE places (turbine TEXT PRIMARY KEY, address TEXT)");
+    client.execute("d", "INSERT INTO places VALUES ('t01', '12 Mill Road\nMarge, Norfolk')");
+    Path file = folder.resolve("places.csv");
+    tallow("export", file, "--table=places", "--with-types");
+    assertThatCode(() -> tallow("import", file, "--table=places_again")).doesNotThrowAnyException();
+    assertThat(all("d", "places_again")).isEqualTo(all("d", "places"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a line with a time is never taken for the names",
+      withExceptions = AssertionError.class)
+  void aFieldWithADateForANameImportsAgain() throws IOException {
+    String columns = " (time TIMESTAMP PRIMARY KEY, \"2024-01-01\" FLOAT8)";
+    client.execute("d", "CREATE TABLE plans" + columns);
+    client.execute("d", "CREATE TABLE plans_again" + columns);
+    client.execute("d", "INSERT INTO plans VALUES ('2026-01-05Z', 1.5)");
+    Path file = folder.resolve("plans.csv");
+    tallow("export", file, "--table=plans");
+    assertThatCode(() -> tallow("import", file, "--table=plans_again")).doesNotThrowAnyException();
+    assertThat(all("d", "plans_again")).isEqualTo(all("d", "plans"));
   }
 
   @Test

@@ -25,7 +25,8 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
     }
     CsvHeader header = CsvHeader.find(file, options, existing);
     CsvRows rows = new CsvSurvey(header, options, progress).run(table, existing);
-    if (rows.count() == 0) {
+    boolean definesTable = options.hasTypeLine && existing.isEmpty();
+    if (rows.count() == 0 && !definesTable) {
       return 0;
     }
     if (options.merge) {

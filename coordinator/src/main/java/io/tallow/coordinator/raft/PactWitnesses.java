@@ -53,25 +53,34 @@ final class PactWitnesses {
 
   /** Picks disks that fail apart, those that answer first. Gives none if there are too few. */
   CompletableFuture<List<NodeIdentity>> choose(List<NodeIdentity> disks) {
-    Set<String> domains = new HashSet<>();
-    List<NodeIdentity> apart =
-        disks.stream()
-            .filter(disk -> domains.add(requireNonNullElse(disk.rack(), disk.host())))
-            .limit(MOST_ASKED)
-            .toList();
-    if (apart.size() < TO_VOID) {
+    Set<String> domains =
+        disks.stream().map(PactWitnesses::domain).distinct().limit(MOST_ASKED).collect(toSet());
+    if (domains.size() < TO_VOID) {
       return completedFuture(List.of());
     }
-    List<NodeIdentity> answering = new ArrayList<>();
+    List<NodeIdentity> asked =
+        disks.stream().filter(disk -> domains.contains(domain(disk))).toList();
+    Set<NodeIdentity> answering = new HashSet<>();
     return CompletableFuture.allOf(
-            apart.stream()
+            asked.stream()
                 .map(disk -> ask(new Witness(disk), 0, false).thenRun(() -> answering.add(disk)))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) ->
-            Stream.concat(apart.stream().filter(answering::contains), apart.stream())
-                .distinct()
-                .limit(answering.size() >= toUphold(MOST) ? MOST : TO_VOID)
-                .toList());
+        .handle((_, _) -> {
+          List<NodeIdentity> sound = apart(asked.stream().filter(answering::contains)).toList();
+          return apart(Stream.concat(sound.stream(), asked.stream()))
+              .limit(sound.size() >= toUphold(MOST) ? MOST : TO_VOID)
+              .toList();
+        });
+  }
+
+  /** The first disk of each failure domain. */
+  private static Stream<NodeIdentity> apart(Stream<NodeIdentity> disks) {
+    Set<String> taken = new HashSet<>();
+    return disks.filter(disk -> taken.add(domain(disk)));
+  }
+
+  private static String domain(NodeIdentity disk) {
+    return requireNonNullElse(disk.rack(), disk.host());
   }
 
   /** Whether there is a pact that vouches, and that nobody had voided before this call. */

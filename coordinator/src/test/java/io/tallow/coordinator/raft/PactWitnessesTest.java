@@ -34,8 +34,39 @@ class PactWitnessesTest {
     assertThat(world.await(witnesses.uphold(pact))).isFalse();
   }
 
+  @Test
+  void aDeadDiskMakesWayForAnotherOfItsHost() {
+    List<NodeIdentity> disks = startTwoOnEachOfThreeHosts();
+    Stream.of("a1", "c1", "c2").forEach(name -> world.machine(name).kill());
+
+    var pact = new Pact("absent", 7, true, world.await(witnesses.choose(disks)));
+
+    assertThat(pact.witnessNames()).containsExactlyInAnyOrder("a2", "b1", "c1");
+    assertThat(world.await(witnesses.uphold(pact))).isTrue();
+  }
+
+  @Test
+  void noHostHasTwoWitnessesThoughOnlyItsDisksAnswer() {
+    List<NodeIdentity> disks = startTwoOnEachOfThreeHosts();
+    Stream.of("b1", "b2", "c1", "c2").forEach(name -> world.machine(name).pause());
+
+    assertThat(world.await(witnesses.choose(disks)))
+        .extracting(NodeIdentity::name)
+        .containsExactly("a1", "b1", "c1");
+    assertThat(world.await(witnesses.choose(disks.subList(0, 4)))).isEmpty();
+  }
+
+  private List<NodeIdentity> startTwoOnEachOfThreeHosts() {
+    return Stream.of("a1", "a2", "b1", "b2", "c1", "c2")
+        .map(name -> start(name, name.substring(0, 1), world.machine(name)))
+        .toList();
+  }
+
   private NodeIdentity start(String name, String host) {
-    Machine machine = world.machine(host);
+    return start(name, host, world.machine(host));
+  }
+
+  private NodeIdentity start(String name, String host, Machine machine) {
     machine.replaceVolume(new SimulatedVolume());
     Environment own = machine.boot();
     var self = new NodeIdentity(name, Role.DISK, host, machine.address(), 1);

@@ -68,6 +68,17 @@ public final class Executor<P extends Step<P>, C> {
     return known != null ? known : submitAnew(submission);
   }
 
+  /** As {@link #submit}, but a new one fails at once, so that nothing queues behind its locks. */
+  public long refuse(Submission<P> submission, Failure failure) {
+    Long known = submission.key() == null ? null : ledger.idOf(submission.key());
+    if (known != null) {
+      return known;
+    }
+    long id = submitAnew(submission);
+    abandon(ledger.get(id), failure);
+    return id;
+  }
+
   /** Starts a procedure, which takes its key over from any earlier one. */
   public long submitAnew(Submission<P> submission) {
     return add(submission, Procedure.NO_PARENT);

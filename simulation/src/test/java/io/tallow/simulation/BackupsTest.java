@@ -144,6 +144,40 @@ final class BackupsTest {
     assertThat(scene.restore(0, null)).isEqualTo("[[10]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreToANameInUseIsRefusedWithoutWaitingForABackup(boolean all) {
+    Scene scene = new Scene(1, folders);
+    Stage stage = scene.stage;
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 0))).isEmpty();
+    var toCopy =
+        new AdminRequest.StartOperation(new Operation.Restore("copy", scene.folder, null), "copy");
+    long copied = stage.await(stage.ask(toCopy)).id();
+    stage.until("the copy", () -> stage.ledger().result(copied) != null);
+    long backup = scene.begin(scene.add("east", 0));
+
+    var toEast =
+        new AdminRequest.StartOperation(
+            all
+                ? new Operation.RestoreAll(List.of("free", "east"), scene.folder, 0, null)
+                : new Operation.Restore("east", scene.folder, null),
+            "east");
+    long refused = stage.await(stage.ask(toEast)).id();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.ledger().result(refused))
+        .isNotNull()
+        .extracting(result -> result.failure().code(), result -> result.failure().message())
+        .containsExactly("DUPLICATE_DATABASE", "database \"east\" already exists");
+    scene.write("east", "fresh", 0, 1);
+    assertThat(stage.await(stage.ask(toCopy)).id()).isEqualTo(copied);
+    assertThat(stage.ledger().result(copied).status()).isEqualTo(Status.SUCCEEDED);
+    scene.cancel(backup);
+    scene.ask("DROP DATABASE east");
+    assertThat(stage.await(stage.ask(toEast)).id()).isEqualTo(refused);
+  }
+
   @Test
   void copiesThatOutlastEveryTimeOutStillEnd() {
     Scene scene = new Scene(5, folders);

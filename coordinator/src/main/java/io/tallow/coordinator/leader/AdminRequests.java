@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
@@ -10,10 +11,12 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
+import io.tallow.procedure.Failure;
 import io.tallow.procedure.Hold;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Status;
+import io.tallow.procedure.Submission;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CoordinatorRequest;
@@ -87,7 +90,10 @@ final class AdminRequests {
     if (operation instanceof Operation.ForceSeal seal) {
       membership.revokeIfDead(seal.lease());
     }
-    long id = executor.submit(Operations.submission(operation).withKey("operation:" + key));
+    Submission<Task> submission = Operations.submission(operation).withKey("operation:" + key);
+    // While it waits for its folder, a restore holds up changes to any database of its name.
+    Failure refusal = Restore.refusal(catalog, workspace.ledger(), Operations.restores(operation));
+    long id = refusal == null ? executor.submit(submission) : executor.refuse(submission, refusal);
     return report(reporter.procedure(id));
   }
 

@@ -10,6 +10,7 @@ import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Operation;
+import java.util.List;
 
 /** Says which procedure carries out each of the operators' operations. */
 final class Operations {
@@ -26,6 +27,15 @@ final class Operations {
       case Operation.Backup o -> Backup.of(o);
       case Operation.Restore o -> Restore.of(o);
       case Operation.RestoreAll o -> Restore.of(o);
+    };
+  }
+
+  /** The names of the databases that an operation would make from a backup. */
+  static List<String> restores(Operation operation) {
+    return switch (operation) {
+      case Operation.Restore o -> List.of(o.database());
+      case Operation.RestoreAll o -> o.databases();
+      default -> List.of();
     };
   }
 }

@@ -21,10 +21,14 @@ sealed interface CreateDatabase extends Task {
     }
   }
 
+  static TallowException taken(String name) {
+    return new TallowException(
+        ErrorCode.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
+  }
+
   static Database define(Context context, String name, Database.Options options) {
     if (context.catalog().findDatabase(name) != null) {
-      throw new TallowException(
-          ErrorCode.DUPLICATE_DATABASE, "database \"" + name + "\" already exists");
+      throw taken(name);
     }
     if (name.equals("system")) {
       throw new TallowException(ErrorCode.INVALID_DEFINITION, "the name \"system\" is reserved");

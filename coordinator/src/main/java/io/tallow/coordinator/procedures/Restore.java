@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
@@ -13,8 +14,11 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Failure;
+import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
+import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Done;
@@ -61,6 +65,24 @@ public sealed interface Restore extends Task {
     List<Lock> locks = new ArrayList<>(List.of(Locks.folder(folder, false)));
     databases.forEach(database -> locks.addAll(Locks.database(database)));
     return new Submission<>("restore", what + " from " + folder, tenant, null, locks, first);
+  }
+
+  /** Why a restore can only fail, if one of its names is in use and is not about to be freed. */
+  static @Nullable Failure refusal(Catalog catalog, Ledger<Task> ledger, List<String> databases) {
+    for (String name : databases) {
+      if (catalog.findDatabase(name) != null
+          && ledger.unfinished().stream().noneMatch(procedure -> frees(procedure, name))) {
+        TallowException taken = CreateDatabase.taken(name);
+        return new Failure(taken.code().name(), taken.getMessage());
+      }
+    }
+    return null;
+  }
+
+  private static boolean frees(Procedure<Task> procedure, String database) {
+    return (procedure.type().equals(SchemaChanges.DROP_DATABASE)
+            || procedure.step() instanceof Rollback)
+        && procedure.locks().containsAll(Locks.database(database));
   }
 
   /**

@@ -16,12 +16,15 @@ import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -380,6 +383,28 @@ final class BackupsUnderChangeTest {
 
     assertThat(asked).noneMatch(RegionRequest.Export.class::isInstance);
     assertThat(stage.ledger().result(scene.backup).failure()).asString().contains("run it again");
+  }
+
+  /** A leader of 0.3.0 takes a region that is older than the note says for an UNDROP. */
+  @Test
+  void theNotesOfABackupThatBeganAgainNameRealRegions() throws IOException {
+    Scene scene = new Scene(-2, RebootedCoordinatorsTest.atVersion(3));
+    Stage stage = scene.stage;
+    scene.begin("east");
+    RebootedCoordinatorsTest.reboot(stage, stage.cluster.machines());
+    scene.suspend(false);
+    stage.until("the copies", () -> stage.isAt("backup", "write_schemas"));
+
+    try (Stream<Path> files = Files.walk(folders)) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .filteredOn(name -> name.matches("\\d+(_-?\\d+){4}"))
+          .hasSizeGreaterThanOrEqualTo(TABLES)
+          .allSatisfy(name -> {
+            long table = Long.parseLong(name.substring(0, name.indexOf('_')));
+            var ids = stage.state().regions().ofTable(table).stream().mapToLong(Region::id);
+            assertThat(name).endsWith("_" + ids.min().orElse(0));
+          });
+    }
   }
 
   @Test

@@ -398,9 +398,15 @@ public sealed interface Backup extends Task {
                   parts.size());
       if (next.isEmpty()) {
         int version = context.state().version();
+        // A leader of 0.3.0 compares it with the table's regions, so it cannot be an alias.
+        long oldestRegion =
+            DroppedTables.visibleRegions(context, tableId).stream()
+                .mapToLong(Region::id)
+                .min()
+                .orElse(0);
         return context.call(
             progress,
-            io -> new BackupIndex(io, job.folder()).writeParts(this, version),
+            io -> new BackupIndex(io, job.folder()).writeParts(this, oldestRegion, version),
             _ -> tableAfter(context, job, tableId));
       }
       return export(

@@ -190,9 +190,8 @@ record BackupIndex(BackupFolder folder) {
         .thenApply(files -> files.map(List::of).orElse(List.of()));
   }
 
-  CompletableFuture<Done> writeParts(Backup.Copy copy, int clusterVersion) {
+  CompletableFuture<Done> writeParts(Backup.Copy copy, long oldestRegion, int clusterVersion) {
     Backup.Job job = copy.job();
-    long oldestRegion = copy.parts().stream().mapToLong(Part::regionId).min().orElse(0);
     var stamp = requireNonNullElse(copy.stamp(), new BackupContents.Stamp(0, 0));
     var copied = new Copied(copy.tableId(), job.catchUps(), stamp, oldestRegion);
     byte[] bytes = Codec.encode(new Parts(copy.parts()));

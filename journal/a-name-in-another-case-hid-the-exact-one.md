@@ -14,3 +14,11 @@ It is taken if the statement quotes the inner name somewhere. Otherwise the name
 **Cost.** That refusal, of a query that ran. Other stored views follow the new rule.
 
 **Test.** `NamesInOtherCasesTest`.
+
+**Left.** A tester of the fix found three faults. No fix was tried for them, and they have no test yet.
+
+- Of 30 views that 0.3.0 stored, made to probe such names, 20 changed their answer or failed. `NamesUsed.has` takes even a heading `AS "Turbine"` for a quoted use, so the subquery above is true for every row after all.
+- Those views keep 0.3.0's marks of used columns, so a column that they now read can be dropped.
+- In `GROUP BY`, any other use of the name in the select list keeps the old, wrong choice.
+
+The fix stays, since the old bug gave a stale row to an everyday query. Binding older views wholly by the old rule needs a mark of the release in each view.

@@ -17,3 +17,6 @@ A former disk's handover meets the same limit, and that disk keeps its folder me
 Writes still fill the room that is left, and faster than before, since fewer disks share them.
 
 **Tests.** `RepairRoomTest.writesGoOnAfterOneIsLost` and `ThirdCopiesTest`. Both are simulated; no real disk was filled.
+
+**Left.** A tester of the fix showed on real processes that an added host gets no copies while third copies wait. `RepairPlan.balance` needs every disk node of the cell to have caught up.
+No fix was tried, and it has no test yet. The change stays, since before it the writes stopped.

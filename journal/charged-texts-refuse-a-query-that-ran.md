@@ -21,3 +21,6 @@ A gateway counts what the texts take. The node's charge stays: without it, a lar
 **Limit that stays.** The texts must fit in a gateway's memory for one statement, where 0.3.0 used whatever heap was free. With `--role all` that is a sixteenth of the heap.
 
 **Tests.** `RefusedTextsTest`, and `LongTextGroupsTest` on real processes.
+
+**Also left.** A tester of the fix found that such groups are still refused under an outer aggregate. `GroupParts.cut` cuts times only for plain groups, and a plan of whole series stops at one series.
+No fix was tried, and it has no test yet.

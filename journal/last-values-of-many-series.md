@@ -12,4 +12,4 @@
 
 **Cost.** The refused tries. One farm's series share half of their key, so they take up to nine, and a series that is too large by itself up to 17.
 
-**Limits that stay.** The groups must fit in the gateway's memory. Other aggregates with a group for each series, unless they [keep texts](charged-texts-refuse-a-query-that-ran.md), must fit in a storage node's, since each refused try would read the history.
+**Limits that stay.** The groups must fit in the gateway's memory. Other aggregates with a group for each series, unless they [keep texts](bugs/charged-texts-refuse-a-query-that-ran.md), must fit in a storage node's, since each refused try would read the history.

@@ -70,7 +70,7 @@ Only the chosen option of each was built.
 The compaction took 8.4 s. A remote write of five years, with 525,000 samples and a label of 4,000 bytes, was stored.
 
 **Stopping.** Seven costly kinds of query were each ended by a time-out, a cancel, and a closed connection on either port, while we watched the state of every worker thread.
-On idle cores all were asleep within 60 ms in 54 of 56 tries. The other two were [a cancel that found no memory](what-a-hostile-tenant-found.md). After that fix, on a machine with three times
+On idle cores all were asleep within 60 ms in 54 of 56 tries. The other two were [a cancel that found no memory](bugs/what-a-hostile-tenant-found.md). After that fix, on a machine with three times
 more work than cores, 27 of 28 took under 200 ms, and one 330 ms. On ten cores of their own, at f2d19d43, all 28 took under 75 ms.
 
 **Idle regions.** With 20,000 tables on four cores, a killed storage node got no healthy one given up, and every table took writes again after 2.9 s. In 0.1.0 that
@@ -79,5 +79,5 @@ took 23 s, since each flush made the node sort all its regions.
 ## What failed
 
 - The hold on fatal flushes did not hold. Five nodes died in the simulator where three should, because a move flushes its region too. Procedures now ask the leader as well.
-- Budgets cover only what someone charges. [A hostile tenant](what-a-hostile-tenant-found.md) found nine more gaps.
+- Budgets cover only what someone charges. [A hostile tenant](bugs/what-a-hostile-tenant-found.md) found nine more gaps.
 - A storage node's shares add up to about its whole heap. No run has filled them all at once, but nothing prevents it.

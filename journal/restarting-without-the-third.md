@@ -42,7 +42,7 @@ B had kept its promise. In another, A was only cut off, and B had committed entr
 With four witnesses, both cases survive the loss of any host. With three, the same argument applies to whole hosts: only A's and B's are up in one case, and only B's and C's
 in the other, and B's cannot be trusted. We kept the restart, so there voiding needs the disk node of A's host. Pacts made before cluster version 3 have no witnesses, and bind as before.
 
-A record was at first not copied to a replaced disk; [now it is](a-void-pact-forgotten-by-new-disks.md).
+A record was at first not copied to a replaced disk; [now it is](bugs/a-void-pact-forgotten-by-new-disks.md).
 
 ## The search
 

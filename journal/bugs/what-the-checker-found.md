@@ -13,8 +13,8 @@ No run has lost an acknowledged write, given a stale answer or shown a mixed sch
 | `overload`, 6c498f8 | Offered 5.9 million samples/s on one core, the cluster stored 0.43 million, against 1.79 million before. | Gateways worked on requests that would time out anyway. | Gateways now refuse those at once (058147a). At 7b2a279, offered 7.4 million, it stored 1.96 million, against 1.74 million before (busy). |
 | `coordinator-burst`, 9ecbd07, busy | After 1,000,000 procedures a cold start took 9.3 s, against 2.7 s. On a quiet host it was 3.6 s against 2.5 s. | Up to 45 MB of Raft log lay between snapshots, and was replayed. | Snapshots are taken sooner. At cba168f the disk peaked at 19 MB instead of 49, and that cold start took 3.0 s. The same run missed the 10 s limit in its first burst, with 10.9 s at a load average of about 150. |
 | Seed 405, 7b2a279 | **Promise 4 was broken**: 36 s without service, until the fault was undone. | The leader was cut from the gateways only. It still heard 10 of 12 nodes, so it stayed leader. Regions moved, and no gateway could learn where to. | The leader now hands over, and followers serve routes too (8cab9ec). About 90 seeds had passed before, since a region had to move during that cut. The schedule now kills a node beside such a leader: seeds 501 and 524 then failed, and pass with the fix. |
-| `soak --minutes 27`, 6004957 | The disk nodes' use stepped from 500 MB to 660 MB at minute 24, which fails the check. | Each disk node stayed at the most 64 MB journal files that it had ever needed. | [Fixed](one-journal-per-disk.md#space-in-steps) in 8ba8cdb |
-| `PromisesTest` on two cores, busy | Writes of the first seconds went unanswered for over 10 s, before any fault. | One turn of a cold gateway's loop took many seconds. | [Fixed](a-cold-gateway.md) in 83779f8 |
+| `soak --minutes 27`, 6004957 | The disk nodes' use stepped from 500 MB to 660 MB at minute 24, which fails the check. | Each disk node stayed at the most 64 MB journal files that it had ever needed. | [Fixed](../one-journal-per-disk.md#space-in-steps) in 8ba8cdb |
+| `PromisesTest` on two cores, busy | Writes of the first seconds went unanswered for over 10 s, before any fault. | One turn of a cold gateway's loop took many seconds. | [Fixed](../a-cold-gateway.md) in 83779f8 |
 | Seed 733, 6255048, busy | It passed, but a host that stopped receiving blinded its regions for 8.2 s. | The brake on cascades: two hosts had been given up just before, and the lease was revoked exactly 15 s after the first of them. | Kept, as the price of that brake |
 
 ## A real full disk

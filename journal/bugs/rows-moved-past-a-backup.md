@@ -1,6 +1,6 @@
 # Rows moved past a backup
 
-**Found** while [backups learned to catch up](backups-that-catch-up.md), and listed as a limit. A model-run outside test showed it: 100 rows were inserted into a table that had been copied, their own was truncated, and the backup had them in neither.
+**Found** while [backups learned to catch up](../backups-that-catch-up.md), and listed as a limit. A model-run outside test showed it: 100 rows were inserted into a table that had been copied, their own was truncated, and the backup had them in neither.
 By the code, a table that changed over 16 times could also come back with an empty column.
 
 **Cause.** A table was copied again only for its own changes, and the limits ended in success.

@@ -4,7 +4,7 @@
 
 0.1.0 had ten known inputs that took nodes down. Mending those says nothing of the eleventh, so `tallow check hostile-tenant` draws
 statements from a grammar, and writes from a dozen shapes, with sizes spread over every order of magnitude. The budgets and queues of
-[one principle](one-principle-for-overload.md) were in place before any of the failures below.
+[one principle](../one-principle-for-overload.md) were in place before any of the failures below.
 
 | Input | What happened | Cause | Fix |
 |---|---|---|---|

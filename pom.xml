@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tallow</groupId>
   <artifactId>tallow</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A distributed time-series database whose every multi-step operation is resumable</description>
 
@@ -18,7 +18,9 @@
     <module>sql</module>
     <module>gateway</module>
     <module>client</module>
+    <module>transfer</module>
     <module>check</module>
+    <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
     <module>acceptance</module>
@@ -89,7 +91,17 @@
       </dependency>
       <dependency>
         <groupId>io.tallow</groupId>
+        <artifactId>tallow-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallow</groupId>
         <artifactId>tallow-check</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallow</groupId>
+        <artifactId>tallow-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

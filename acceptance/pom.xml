@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallow-acceptance</artifactId>
   <description>Tests that drive a real cluster of processes</description>
@@ -16,6 +16,16 @@
     <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-transfer</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-bench</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

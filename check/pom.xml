@@ -4,15 +4,11 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallow-check</artifactId>
-  <description>Load, faults, history checking and benchmarks</description>
+  <description>Load, faults and history checking</description>
   <dependencies>
-    <dependency>
-      <groupId>io.tallow</groupId>
-      <artifactId>tallow-wire</artifactId>
-    </dependency>
     <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-client</artifactId>
@@ -26,12 +22,9 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.httpcomponents.core5</groupId>
-      <artifactId>httpcore5</artifactId>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>
@@ -40,11 +33,6 @@
     <dependency>
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

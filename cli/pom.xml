@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallow-cli</artifactId>
   <description>The tallow command</description>
@@ -25,9 +25,21 @@
       <groupId>io.tallow</groupId>
       <artifactId>tallow-client</artifactId>
     </dependency>
+    <!-- These go to lib/tools, which is not on the nodes' class path. -->
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-transfer</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-check</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-bench</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -36,10 +48,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
@@ -90,6 +98,17 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tools</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>provided</includeScope>
+              <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
             </configuration>
           </execution>
         </executions>

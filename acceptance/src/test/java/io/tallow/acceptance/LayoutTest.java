@@ -31,7 +31,9 @@ class LayoutTest {
           entry("storage", Set.of("model", "wire", "disk", "engine")),
           entry("gateway", Set.of("model", "wire", "sql")),
           entry("client", Set.of()),
-          entry("check", Set.of("model", "wire", "client")),
+          entry("transfer", Set.of("model", "wire", "gateway", "client")),
+          entry("check", Set.of("client")),
+          entry("bench", Set.of("model", "wire", "client", "check")),
           entry(
               "cli",
               Set.of(
@@ -44,7 +46,9 @@ class LayoutTest {
                   "storage",
                   "gateway",
                   "client",
-                  "check")));
+                  "transfer",
+                  "check",
+                  "bench")));
 
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -90,7 +94,7 @@ class LayoutTest {
   }
 
   @Test
-  void onlyTheEntryPointNamesTheTestHarness() {
+  void onlyTheEntryPointNamesWhatNodesCannotLoad() {
     noClasses()
         .that()
         .resideInAPackage(allOf("cli"))
@@ -98,7 +102,7 @@ class LayoutTest {
         .doNotBelongToAnyOf(Tallow.class)
         .should()
         .dependOnClassesThat()
-        .resideInAPackage(allOf("check"))
+        .resideInAnyPackage(allOf("check"), allOf("bench"), allOf("transfer"))
         .check(SOURCE);
   }
 
@@ -106,9 +110,9 @@ class LayoutTest {
   void theHarnessSeesAClusterFromOutside() {
     noClasses()
         .that()
-        .resideInAPackage(allOf("check"))
+        .resideInAPackage(allOf("bench"))
         .and()
-        .resideOutsideOfPackage(allOf("check.bench.coordinator"))
+        .resideOutsideOfPackage(allOf("bench.coordinator"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(allOf("model"), allOf("wire"))

@@ -1,7 +1,7 @@
 package io.tallow.cli;
 
-import io.tallow.check.bench.BenchCommand;
-import io.tallow.check.demo.DemoCommand;
+import io.tallow.bench.BenchCommand;
+import io.tallow.bench.demo.DemoCommand;
 import io.tallow.check.scenario.CheckCommand;
 import io.tallow.cli.admin.BackupCommand;
 import io.tallow.cli.admin.BackupsCommand;
@@ -18,9 +18,9 @@ import io.tallow.cli.cluster.OptimizeCommand;
 import io.tallow.cli.common.TypedText;
 import io.tallow.cli.server.CredentialsCommand;
 import io.tallow.cli.server.ServerCommand;
-import io.tallow.cli.transfer.ExportCommand;
-import io.tallow.cli.transfer.ImportCommand;
 import io.tallow.model.TallowException;
+import io.tallow.transfer.ExportCommand;
+import io.tallow.transfer.ImportCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -29,6 +29,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,11 +81,14 @@ public final class Tallow {
     System.exit(status);
   }
 
-  private static List<Class<?>> subcommands() {
+  /** The launcher gives these only the nodes' class path, where the other commands cannot load. */
+  private static List<Class<?>> nodeCommands() {
     return List.of(
-        ServerCommand.class,
-        ClusterCommand.class,
-        HostCommand.class,
+        ServerCommand.class, ClusterCommand.class, HostCommand.class, OptimizeCommand.class);
+  }
+
+  private static List<Class<?>> toolCommands() {
+    return List.of(
         CredentialsCommand.class,
         SqlCommand.class,
         ImportCommand.class,
@@ -96,24 +101,30 @@ public final class Tallow {
         RegionsCommand.class,
         TokensCommand.class,
         CoordinatorsCommand.class,
-        OptimizeCommand.class,
         DemoCommand.class,
         BenchCommand.class,
         CheckCommand.class);
   }
 
+  /** The one with this name, or else all. Reading all their options would slow every start. */
+  private static List<Class<?>> subcommands(String name) {
+    return named(name, nodeCommands())
+        .or(() -> named(name, toolCommands()))
+        .map(List::<Class<?>>of)
+        .orElseGet(() -> Stream.concat(nodeCommands().stream(), toolCommands().stream()).toList());
+  }
+
+  private static Optional<Class<?>> named(String name, List<Class<?>> commands) {
+    return commands.stream()
+        .filter(type -> name.equals(type.getAnnotation(Command.class).name()))
+        .findFirst();
+  }
+
   /** Returns the command, ready to execute these arguments. */
   public static CommandLine commandLine(String... arguments) {
     var commandLine = new CommandLine(new Tallow());
-    // Reading every subcommand's options would slow the start of every node.
-    List<Class<?>> named =
-        subcommands().stream()
-            .filter(type ->
-                arguments.length > 0
-                    && arguments[0].equals(type.getAnnotation(Command.class).name()))
-            .toList();
     if (!List.of(arguments).equals(List.of("--version"))) {
-      (named.isEmpty() ? subcommands() : named).forEach(commandLine::addSubcommand);
+      subcommands(arguments.length > 0 ? arguments[0] : "").forEach(commandLine::addSubcommand);
     }
     addHelp(commandLine);
     commandLine

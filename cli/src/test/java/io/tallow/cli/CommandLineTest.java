@@ -61,7 +61,9 @@ class CommandLineTest {
   @Test
   void aConfigFileSuppliesOptionsAndFlagsOverrideIt() throws IOException {
     Path file =
-        Files.writeString(folder.resolve("conf"), "role = disk\ndir = unused\ncopies = 7\n");
+        Files.writeString(
+            folder.resolve("conf"),
+            "role = disk\ndir = %s\ncopies = 7\n".formatted(folder.resolve("node")));
 
     assertThat(failureOf(1, "server", "--config=" + file)).contains("--copies must be");
     assertThat(failureOf(1, "server", "--copies=2", "--config=" + file)).contains("--coordinators");

@@ -2,7 +2,7 @@ package io.tallow.simulation;
 
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
-import io.tallow.gateway.routing.Errand;
+import io.tallow.gateway.routing.ReadContext;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Column;
@@ -152,7 +152,7 @@ final class RowClient {
             schema,
             table.routesOf(plan.keyRanges(KeyRange.ALL)),
             plan,
-            Errand.of(router.loop(), "", limit))
+            ReadContext.of(router.loop(), "", limit))
         .thenApply(
             results -> results.map(found -> cellsOf(ScanResults.finish(plan, found), fields)));
   }

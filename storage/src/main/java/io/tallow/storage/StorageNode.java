@@ -6,7 +6,10 @@ import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.VersionRange;
+import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Inheritances;
+import io.tallow.storage.region.ReplayMemory;
+import io.tallow.storage.region.Services;
 import io.tallow.wire.CoordinatorRequest.AcquireLease;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Metric;
@@ -39,7 +42,7 @@ public final class StorageNode {
   private final Network network;
   private final Services services;
   private final Presence presence;
-  private @Nullable Tenure tenure;
+  private @Nullable LeaseWork tenure;
   private long attempt;
 
   public StorageNode(
@@ -116,7 +119,7 @@ public final class StorageNode {
 
   private void begin(Lease lease) {
     attempt++;
-    Tenure started = new Tenure(services, lease);
+    LeaseWork started = new LeaseWork(services, lease);
     tenure = started;
     started
         .ended()

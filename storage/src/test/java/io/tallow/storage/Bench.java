@@ -17,6 +17,8 @@ import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.storage.config.HeapShare;
+import io.tallow.storage.config.StorageConfig;
 import io.tallow.wire.Address;
 import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;

@@ -7,6 +7,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.ApplyRegions;

@@ -6,6 +6,9 @@ import io.tallow.engine.Engine;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.storage.backup.CopyMemory;
+import io.tallow.storage.config.HeapShare;
+import io.tallow.storage.config.StorageConfig;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -38,7 +41,7 @@ class MemorySharesTest {
     assertThat(charged).isLessThan(heap - heap / 8);
     assertThat(config.replayLimit() + config.untoldLimit())
         .isLessThanOrEqualTo(HeapShare.ROWS.of(heap));
-    assertThat(config.mostRegions() * RegionMemory.BYTES_PER_REGION)
+    assertThat(config.mostRegions() * StorageConfig.BYTES_PER_REGION)
         .isLessThan(HeapShare.ofCaches(heap));
     assertThat(HeapShare.BACKUPS.of(heap)).isGreaterThanOrEqualTo(2L * Engine.MOST_OBJECT_BYTES);
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.acceptance.Relay;
-import io.tallow.check.bench.load.ServerProcess;
-import io.tallow.check.bench.load.SingleServer;
+import io.tallow.bench.load.ServerProcess;
+import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;

@@ -6,7 +6,7 @@ import static io.tallow.acceptance.gateway.PostgresMessages.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.bench.load.SingleServer;
+import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Pause;
 import io.tallow.client.TallowClient;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallow.acceptance.Relay;
-import io.tallow.check.bench.load.SingleServer;
+import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.Programs;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallow.check.bench.load.SingleServer;
+import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import java.io.IOException;

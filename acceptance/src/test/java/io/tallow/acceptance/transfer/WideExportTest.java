@@ -3,7 +3,7 @@ package io.tallow.acceptance.transfer;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.check.bench.load.SingleServer;
+import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,12 +3,12 @@ package io.tallow.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.cli.server.NodeFolder;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
+import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,6 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.admin.NodeClient;
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
@@ -10,6 +9,7 @@ import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
+import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.tallow.cli.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.Programs;
 import io.tallow.wire.netty.Credentials;
+import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.tallow.cli.server;
 
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
+import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.node.CoordinatorClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;

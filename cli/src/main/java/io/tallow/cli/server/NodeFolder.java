@@ -3,9 +3,9 @@ package io.tallow.cli.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
+import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
 import java.io.StringWriter;

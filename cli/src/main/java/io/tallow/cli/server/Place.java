@@ -2,7 +2,7 @@ package io.tallow.cli.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.cli.common.DurableFiles;
+import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.tallow.cli.server;
 
-import io.tallow.cli.common.DurableFiles;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
 import io.tallow.model.TallowException;
 import io.tallow.wire.VersionReport;
+import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;

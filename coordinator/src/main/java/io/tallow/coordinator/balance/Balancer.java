@@ -44,13 +44,13 @@ public final class Balancer {
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
-  private final Cures cures;
+  private final RebalanceBudget cures;
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private int regionsLastRound;
 
-  public Balancer(Term term, ClusterState state, Liveness liveness, Cures cures) {
+  public Balancer(Term term, ClusterState state, Liveness liveness, RebalanceBudget cures) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.Task;
@@ -20,7 +20,7 @@ import java.util.function.Function;
 
 /**
  * Moves regions that would be better off elsewhere, the most urgent first, as far as the {@link
- * Cures} allow. These are planned moves, which fail no request.
+ * RebalanceBudget} allow. These are planned moves, which fail no request.
  */
 public final class Relief {
   private static final long FIRST_DEADLINE_NANOS = Duration.ofSeconds(15).toNanos();
@@ -34,10 +34,10 @@ public final class Relief {
   private final Context context;
   private final ClusterState state;
   private final Liveness liveness;
-  private final Cures cures;
+  private final RebalanceBudget cures;
   private Map<Long, Opening> openings = new HashMap<>();
 
-  public Relief(Term term, Context context, Cures cures) {
+  public Relief(Term term, Context context, RebalanceBudget cures) {
     this.term = term;
     this.context = context;
     this.cures = cures;
@@ -46,7 +46,7 @@ public final class Relief {
   }
 
   public void start() {
-    term.every(Cures.PERIOD, this::round);
+    term.every(RebalanceBudget.PERIOD, this::round);
   }
 
   private void round() {
@@ -93,8 +93,8 @@ public final class Relief {
   private void relieve(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
     long moving = regions.stream().filter(cures::includes).count();
-    Verdict verdict = liveness.finding(lease.node().name()).verdict();
-    long atOnce = verdict == Verdict.SLOW ? regions.size() : MOVES_AT_ONCE_WITHOUT_HASTE;
+    HealthState verdict = liveness.finding(lease.node().name()).verdict();
+    long atOnce = verdict == HealthState.SLOW ? regions.size() : MOVES_AT_ONCE_WITHOUT_HASTE;
     for (Region region : byGroup(regions)) {
       if (moving < atOnce
           && !region.hidden()

@@ -110,7 +110,7 @@ final class Advisor {
   /** A probe may still reach a node whose answers reach nobody. */
   private boolean isUnheard(NodeIdentity node) {
     return !liveness.isUp(node.name())
-        && liveness.finding(node.name()).verdict() == Verdict.DEAD
+        && liveness.finding(node.name()).verdict() == HealthState.DEAD
         && !liveness.isTrusted(node.name());
   }
 
@@ -131,7 +131,7 @@ final class Advisor {
     crowdedFrom = 100 - CROWDED_IDLE_SHARE * (100 - usualLoad);
     forGateways =
         state.nodes(Role.STORAGE).stream()
-            .filter(node -> liveness.finding(node.name()).verdict() == Verdict.PROBATION)
+            .filter(node -> liveness.finding(node.name()).verdict() == HealthState.PROBATION)
             .limit(MOST_WATCHED)
             .map(node -> node.identity().address())
             .toList();

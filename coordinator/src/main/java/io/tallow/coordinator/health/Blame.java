@@ -62,14 +62,14 @@ final class Blame {
     Set<String> witnesses = slowTo.get(node);
     return witnesses == null || health.isBusy(node)
         ? forCuts(node)
-        : new Finding(Verdict.SLOW, "it answers " + list(witnesses) + " late");
+        : new Finding(HealthState.SLOW, "it answers " + list(witnesses) + " late");
   }
 
   /** A node that needs no detour itself would gain nothing by giving up its work. */
   private Finding forCuts(NodeWatch node) {
     Finding ofHost = hosts.getOrDefault(node.identity.host(), Finding.HEALTHY);
     return ofHost.verdict().isImpaired() && !endsOfCuts.contains(node)
-        ? new Finding(Verdict.SUSPECT, ofHost.reason())
+        ? new Finding(HealthState.SUSPECT, ofHost.reason())
         : ofHost;
   }
 
@@ -89,7 +89,7 @@ final class Blame {
     }
     Set<String> witnesses = new TreeSet<>();
     slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
-    return new Finding(Verdict.SLOW, host.name + " answers " + list(witnesses) + " late");
+    return new Finding(HealthState.SLOW, host.name + " answers " + list(witnesses) + " late");
   }
 
   /** Blames the host with the most cuts, and so on until every cut has one end blamed. */
@@ -102,7 +102,7 @@ final class Blame {
       Set<String> others = cuts.getOrDefault(host, Set.of());
       cuts.remove(host);
       // With one cut, either end may be at fault.
-      Verdict verdict = others.size() > 1 ? Verdict.CUT_OFF : Verdict.SUSPECT;
+      HealthState verdict = others.size() > 1 ? HealthState.CUT_OFF : HealthState.SUSPECT;
       hosts.put(host, new Finding(verdict, host + " is cut from " + list(others)));
       others.forEach(other ->
           cuts.computeIfPresent(
@@ -110,7 +110,7 @@ final class Blame {
     }
     if (hosts.values().stream().filter(each -> each.verdict().isImpaired()).count()
         > mostImpaired) {
-      hosts.replaceAll((_, finding) -> new Finding(Verdict.SUSPECT, finding.reason()));
+      hosts.replaceAll((_, finding) -> new Finding(HealthState.SUSPECT, finding.reason()));
     }
   }
 

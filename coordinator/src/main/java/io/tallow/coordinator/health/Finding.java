@@ -1,8 +1,8 @@
 package io.tallow.coordinator.health;
 
 /** A verdict, and its reason in words for an operator. */
-public record Finding(Verdict verdict, String reason) {
-  static final Finding HEALTHY = new Finding(Verdict.HEALTHY, "");
+public record Finding(HealthState verdict, String reason) {
+  static final Finding HEALTHY = new Finding(HealthState.HEALTHY, "");
 
   /** This one, unless the other is worse. */
   Finding orWorse(Finding other) {

@@ -162,7 +162,7 @@ final class Health {
 
   /** A lease can be lost between two reviews, and for reasons that they do not see. */
   void lostLease(String name, String reason) {
-    note(name, node -> node.conclude(new Finding(Verdict.DEAD, reason), now));
+    note(name, node -> node.conclude(new Finding(HealthState.DEAD, reason), now));
   }
 
   @Nullable NodeWatch find(String name) {

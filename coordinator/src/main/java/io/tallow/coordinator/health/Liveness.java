@@ -32,7 +32,8 @@ public final class Liveness {
   /** The {@link #load} from which requests queue on a node. */
   public static final int SATURATED = 80;
 
-  private static final Finding UNKNOWN = new Finding(Verdict.SUSPECT, "it has not been heard yet");
+  private static final Finding UNKNOWN =
+      new Finding(HealthState.SUSPECT, "it has not been heard yet");
 
   /** After a blackout, nodes are waited for until none has returned for so long. */
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
@@ -44,7 +45,7 @@ public final class Liveness {
   private final CoordinatorConfig config;
 
   /** For each role, the best verdict that at least half of its working nodes reach. */
-  private final Map<Role, Verdict> usual = new EnumMap<>(Role.class);
+  private final Map<Role, HealthState> usual = new EnumMap<>(Role.class);
 
   private final long firstIdOfTerm;
   private long reviewedAt;
@@ -95,7 +96,7 @@ public final class Liveness {
         && !watch
             .finding
             .verdict()
-            .isWorseThan(usual.getOrDefault(watch.identity.role(), Verdict.HEALTHY));
+            .isWorseThan(usual.getOrDefault(watch.identity.role(), HealthState.HEALTHY));
   }
 
   /** Whether the node's work should go to others, which do better. */
@@ -130,7 +131,7 @@ public final class Liveness {
   public boolean isAtEase(Lease lease) {
     return canServe(lease)
         && isTrusted(lease.node().name())
-        && !watch(lease).finding.verdict().isWorseThan(Verdict.PROBATION)
+        && !watch(lease).finding.verdict().isWorseThan(HealthState.PROBATION)
         && !health.isBehind(watch(lease))
         && !health.hostOf(watch(lease)).isCrowded
         && !state.isDraining(lease);
@@ -310,7 +311,7 @@ public final class Liveness {
   void review() {
     new Review(health, config.self()).run(this::isDraining);
     followBlackout();
-    Map<Role, List<Verdict>> verdicts = new EnumMap<>(Role.class);
+    Map<Role, List<HealthState>> verdicts = new EnumMap<>(Role.class);
     for (NodeWatch node : health.nodes()) {
       if (health.isUp(node)) {
         verdicts
@@ -321,11 +322,11 @@ public final class Liveness {
     usual.clear();
     verdicts.forEach((role, all) -> {
       Collections.sort(all);
-      Verdict median = all.get((all.size() - 1) / 2);
+      HealthState median = all.get((all.size() - 1) / 2);
       // The others could not carry the work of more than a third that only seem unproven.
       boolean fewProven =
-          median == Verdict.HEALTHY && all.get((2 * all.size() - 1) / 3) != Verdict.HEALTHY;
-      usual.put(role, fewProven ? Verdict.PROBATION : median);
+          median == HealthState.HEALTHY && all.get((2 * all.size() - 1) / 3) != HealthState.HEALTHY;
+      usual.put(role, fewProven ? HealthState.PROBATION : median);
     });
   }
 

@@ -81,7 +81,7 @@ final class NodeWatch {
   }
 
   boolean isDead() {
-    return evidence.verdict() == Verdict.DEAD;
+    return evidence.verdict() == HealthState.DEAD;
   }
 
   Probe.Cores cores() {
@@ -90,13 +90,13 @@ final class NodeWatch {
 
   /** The way back from anything worse than suspicion is a wait, which doubles with each strike. */
   void conclude(Finding found, long now) {
-    if (found.verdict().isWorseThan(Verdict.SUSPECT)) {
-      boolean dies = found.verdict() == Verdict.DEAD;
+    if (found.verdict().isWorseThan(HealthState.SUSPECT)) {
+      boolean dies = found.verdict() == HealthState.DEAD;
       if (now >= probationUntil || (dies && !hasDied)) {
         boolean forgiven = now - probationUntil > PROBATIONS_UNTIL_FORGIVEN * probationNanos();
         strikes = forgiven ? 0 : strikes;
         strikes = dies ? strikes + 1 : Math.max(STRIKES_FOR_BAD_SERVICE, strikes + 2);
-        probation = new Finding(Verdict.PROBATION, "until lately, " + found.reason());
+        probation = new Finding(HealthState.PROBATION, "until lately, " + found.reason());
       }
       hasDied |= dies;
       probationUntil = now + probationNanos();

@@ -74,7 +74,7 @@ final class Review {
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
         node.evidence = node.gone ? own : ofHost.orWorse(own);
-        if (node.finding.verdict() != Verdict.HEALTHY && draining.test(node.identity.name())) {
+        if (node.finding.verdict() != HealthState.HEALTHY && draining.test(node.identity.name())) {
           node.excuse();
         }
         node.conclude(node.evidence, now);
@@ -112,7 +112,7 @@ final class Review {
     }
     Finding served = blame.of(host).orWorse(judgeCores(host));
     return silence > 2 * health.inquiry
-        ? served.orWorse(new Finding(Verdict.SUSPECT, host.name + " is silent"))
+        ? served.orWorse(new Finding(HealthState.SUSPECT, host.name + " is silent"))
         : served;
   }
 
@@ -134,7 +134,7 @@ final class Review {
       host.fedAt = health.uptime;
     }
     return health.uptime - host.fedAt > 3 * SECOND
-        ? new Finding(Verdict.STARVED, host.name + " has lost cores to other work")
+        ? new Finding(HealthState.STARVED, host.name + " has lost cores to other work")
         : Finding.HEALTHY;
   }
 
@@ -161,20 +161,20 @@ final class Review {
     Finding finding = blame.of(node);
     // A sync is timed on the node's loop.
     if (!health.isBusy(node) && hasSlowDisk(node)) {
-      finding = finding.orWorse(new Finding(Verdict.SLOW, "its disk is slow"));
+      finding = finding.orWorse(new Finding(HealthState.SLOW, "its disk is slow"));
     }
     if (node.reply != null && !node.reply.healthy()) {
-      finding = finding.orWorse(new Finding(Verdict.SUSPECT, "it cannot write"));
+      finding = finding.orWorse(new Finding(HealthState.SUSPECT, "it cannot write"));
     }
     return health.isUp(node)
         ? finding
-        : finding.orWorse(new Finding(Verdict.SUSPECT, "its answer is overdue"));
+        : finding.orWorse(new Finding(HealthState.SUSPECT, "its answer is overdue"));
   }
 
   /** For a process that runs. One that is slow could not hand its regions over in time. */
   private long patienceWith(NodeWatch node) {
     if (node.identity.role() == Role.STORAGE
-        && node.evidence.verdict().isWorseThan(Verdict.CUT_OFF)
+        && node.evidence.verdict().isWorseThan(HealthState.CUT_OFF)
         && !health.isBusy(node)) {
       return 3 * health.hostSilence;
     }
@@ -228,6 +228,6 @@ final class Review {
   }
 
   private static Finding dead(String reason) {
-    return new Finding(Verdict.DEAD, reason);
+    return new Finding(HealthState.DEAD, reason);
   }
 }

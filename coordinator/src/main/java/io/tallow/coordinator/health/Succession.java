@@ -42,18 +42,18 @@ public final class Succession {
   private void check() {
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
-    periodsCutOff = own.verdict() == Verdict.CUT_OFF ? periodsCutOff + 1 : 0;
+    periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
-      handOver(Verdict.SLOW, "it is draining");
-    } else if (own.verdict() == Verdict.CUT_OFF
+      handOver(HealthState.SLOW, "it is draining");
+    } else if (own.verdict() == HealthState.CUT_OFF
         ? periodsCutOff > PERIODS_CUT_OFF
         : own.verdict().isImpaired()) {
-      handOver(Verdict.PROBATION, own.reason());
+      handOver(HealthState.PROBATION, own.reason());
     }
   }
 
-  private void handOver(Verdict worstHeir, String reason) {
+  private void handOver(HealthState worstHeir, String reason) {
     List<Consensus.Member> members = consensus.members();
     state.nodes(Role.COORDINATOR).stream()
         .filter(peer -> !peer.draining())

@@ -28,7 +28,7 @@ public final class Watchdog {
   private final CoordinatorConfig config;
   private final Witnesses witnesses;
   private final BiConsumer<Long, String> revoke;
-  private final Map<NodeWatch, Verdict> logged = new HashMap<>();
+  private final Map<NodeWatch, HealthState> logged = new HashMap<>();
   private int ticksSinceReview;
   private boolean anyDoomed;
 
@@ -144,10 +144,10 @@ public final class Watchdog {
 
   /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
   private void log(NodeWatch node) {
-    Verdict verdict = node.finding.verdict();
+    HealthState verdict = node.finding.verdict();
     if (verdict.isImpaired() && logged.put(node, verdict) != verdict) {
       LOG.warn("{} is {}: {}", node.identity.name(), verdict.label(), node.finding.reason());
-    } else if (verdict == Verdict.HEALTHY && !logged.isEmpty() && logged.remove(node) != null) {
+    } else if (verdict == HealthState.HEALTHY && !logged.isEmpty() && logged.remove(node) != null) {
       LOG.info("{} is healthy again", node.identity.name());
     }
   }

@@ -1,6 +1,6 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.balance.Cures;
+import io.tallow.coordinator.balance.RebalanceBudget;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -28,7 +28,7 @@ final class HeirNamer {
 
   private final Workspace workspace;
   private final ClusterState state;
-  private final Cures cures;
+  private final RebalanceBudget cures;
   private int rounds;
 
   /**
@@ -36,7 +36,7 @@ final class HeirNamer {
    */
   private boolean reviewing;
 
-  HeirNamer(Workspace workspace, Cures cures) {
+  HeirNamer(Workspace workspace, RebalanceBudget cures) {
     this.cures = cures;
     this.workspace = workspace;
     state = workspace.state();

@@ -2,7 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
-import io.tallow.coordinator.balance.Cures;
+import io.tallow.coordinator.balance.RebalanceBudget;
 import io.tallow.coordinator.balance.Relief;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
@@ -41,7 +41,7 @@ public final class Leader {
   private final SchemaRequests schemas;
   private final StatementTries tries;
   private final Reporter reporter;
-  private final Cures cures;
+  private final RebalanceBudget cures;
   private final Balancer balancer;
   private final AdminRequests admin;
   private boolean started;
@@ -79,7 +79,7 @@ public final class Leader {
     tries = new StatementTries(workspace);
     reporter = new Reporter(workspace, consensus);
     cures =
-        new Cures(
+        new RebalanceBudget(
             term,
             workspace.state(),
             workspace.liveness(),

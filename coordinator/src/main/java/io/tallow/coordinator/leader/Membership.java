@@ -4,10 +4,10 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Finding;
+import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Prober;
-import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.health.Watchdog;
 import io.tallow.coordinator.procedures.Failover;
 import io.tallow.coordinator.state.Change;
@@ -187,7 +187,7 @@ final class Membership implements Prober.Listener {
   void revokeIfDead(long leaseId) {
     Lease lease = state.leases().findLive(leaseId);
     Finding finding = lease == null ? null : workspace.liveness().finding(lease.node().name());
-    if (finding != null && finding.verdict() == Verdict.DEAD) {
+    if (finding != null && finding.verdict() == HealthState.DEAD) {
       revoke(leaseId, finding.reason());
     }
   }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.disks.LoneSegments;
 import io.tallow.coordinator.health.Finding;
+import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.health.Verdict;
 import io.tallow.coordinator.placement.RackRisks;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
@@ -234,7 +234,7 @@ final class Reporter {
         liveness.silence(node.name()).toMillis(),
         node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0,
         finding.verdict().label(),
-        finding.verdict() == Verdict.HEALTHY ? null : finding.reason(),
+        finding.verdict() == HealthState.HEALTHY ? null : finding.reason(),
         node.identity().rack());
   }
 

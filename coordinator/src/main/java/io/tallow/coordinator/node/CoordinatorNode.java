@@ -4,9 +4,9 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.HostClocks;
+import io.tallow.coordinator.health.LeaderHostWatch;
 import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.ProbeGaps;
-import io.tallow.coordinator.health.Vigil;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.CatalogHistory;
@@ -50,7 +50,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final Consensus consensus;
   private final Presence presence;
   private final SyncTimer syncTimer;
-  private final Vigil vigil;
+  private final LeaderHostWatch vigil;
   private final ProbeGaps probeGaps;
   private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
@@ -75,7 +75,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     probeGaps = new ProbeGaps(environment.loop(), config);
-    vigil = new Vigil(environment, config, () -> committed.cluster());
+    vigil = new LeaderHostWatch(environment, config, () -> committed.cluster());
     loneGuard =
         config.coordinators().size() == 1
             ? new LoneGuard(environment, config.self().bootId(), () -> committed.cluster())

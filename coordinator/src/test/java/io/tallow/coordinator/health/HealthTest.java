@@ -44,10 +44,10 @@ class HealthTest {
   void aSilentHostIsGivenUpSoonerThanASilentProcess() {
     silent.addAll(List.of("s2", "d2", "s3"));
 
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(500, 600);
-    assertThat(verdict("s3")).isEqualTo(Verdict.SUSPECT);
-    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(150, 250);
-    assertThat(verdict("d3")).isEqualTo(Verdict.HEALTHY);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(500, 600);
+    assertThat(verdict("s3")).isEqualTo(HealthState.SUSPECT);
+    assertThat(millisUntil("s3", HealthState.DEAD)).isBetween(150, 250);
+    assertThat(verdict("d3")).isEqualTo(HealthState.HEALTHY);
   }
 
   @Test
@@ -55,7 +55,7 @@ class HealthTest {
     witnessesAnswer = false;
     silent.addAll(List.of("s2", "d2"));
 
-    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(5000);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isGreaterThan(5000);
   }
 
   @Test
@@ -63,14 +63,14 @@ class HealthTest {
     silent.add("s2");
     busy.add("s2");
 
-    assertThat(millisUntil("s2", Verdict.DEAD)).isGreaterThan(5000);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isGreaterThan(5000);
   }
 
   @Test
   void earlierVerdictsDelayNoLaterOne() {
     for (int host = 2; host <= 6; host++) {
       silent.addAll(List.of("s" + host, "d" + host));
-      assertThat(millisUntil("s" + host, Verdict.DEAD)).isBetween(500, 600);
+      assertThat(millisUntil("s" + host, HealthState.DEAD)).isBetween(500, 600);
       run(2000);
       silent.clear();
       run(200);
@@ -81,11 +81,11 @@ class HealthTest {
   void whenManyHostsHaveJustBeenLateSilenceCountsForLess() {
     silent.addAll(List.of("s2", "s3", "s4"));
     run(1500);
-    assertThat(names).noneMatch(name -> verdict(name) == Verdict.DEAD);
+    assertThat(names).noneMatch(name -> verdict(name) == HealthState.DEAD);
 
     silent.clear();
     silent.addAll(List.of("s5", "d5"));
-    assertThat(millisUntil("s5", Verdict.DEAD)).isBetween(1500, 3000);
+    assertThat(millisUntil("s5", HealthState.DEAD)).isBetween(1500, 3000);
   }
 
   @Test
@@ -95,17 +95,17 @@ class HealthTest {
     }
     silent.addAll(List.of("s4", "d4", "s5", "d5", "s6", "d6"));
 
-    assertThat(millisUntil("s5", Verdict.DEAD)).isBetween(500, 600);
+    assertThat(millisUntil("s5", HealthState.DEAD)).isBetween(500, 600);
   }
 
   @Test
   void slownessTakesWitnessesOnTwoHosts() {
     complain("s1", false, "d2");
-    assertThat(verdict("d2")).isEqualTo(Verdict.HEALTHY);
+    assertThat(verdict("d2")).isEqualTo(HealthState.HEALTHY);
 
     complain("s4", false, "d2");
-    assertThat(verdict("d2")).isEqualTo(Verdict.SLOW);
-    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+    assertThat(verdict("d2")).isEqualTo(HealthState.SLOW);
+    assertThat(verdict("s2")).isEqualTo(HealthState.HEALTHY);
 
     findSlow("s5", "d5");
     assertThat(finding("s5").reason()).isEqualTo("h5 answers h1, h6 late");
@@ -116,14 +116,14 @@ class HealthTest {
     busy.add("s2");
     findSlow("s2");
 
-    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+    assertThat(verdict("s2")).isEqualTo(HealthState.HEALTHY);
   }
 
   @Test
   void aHostWhoseWorkDelaysItsOtherNodesIsNotSlow() {
     busy.add("s2");
     findSlow("s2", "d2");
-    assertThat(verdict("s2")).isEqualTo(Verdict.HEALTHY);
+    assertThat(verdict("s2")).isEqualTo(HealthState.HEALTHY);
   }
 
   @Test
@@ -131,24 +131,24 @@ class HealthTest {
     witnessesAnswer = false;
     findSlow("s2");
     silent.add("s2");
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(1500, 1600);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(1500, 1600);
   }
 
   @Test
   void whenHalfAreSlowNobodyIs() {
     findSlow("s2", "s3", "s4");
 
-    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   @Test
   void theHostThatCutsHaveInCommonIsBlamedWhoeverSawThem() {
     complain("s4", true, "d2");
-    assertThat(List.of(verdict("s2"), verdict("s4"))).containsOnlyOnce(Verdict.SUSPECT);
+    assertThat(List.of(verdict("s2"), verdict("s4"))).containsOnlyOnce(HealthState.SUSPECT);
 
     complain("s3", true, "d4");
-    assertThat(finding("s4")).isEqualTo(new Finding(Verdict.CUT_OFF, "h4 is cut from h2, h3"));
-    assertThat(List.of("s2", "s3")).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(finding("s4")).isEqualTo(new Finding(HealthState.CUT_OFF, "h4 is cut from h2, h3"));
+    assertThat(List.of("s2", "s3")).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   @Test
@@ -156,18 +156,18 @@ class HealthTest {
     complain("s2", true, "d4");
     complain("s3", true, "d4");
 
-    assertThat(verdict("d4")).isEqualTo(Verdict.CUT_OFF);
-    assertThat(finding("s4")).isEqualTo(new Finding(Verdict.SUSPECT, "h4 is cut from h2, h3"));
+    assertThat(verdict("d4")).isEqualTo(HealthState.CUT_OFF);
+    assertThat(finding("s4")).isEqualTo(new Finding(HealthState.SUSPECT, "h4 is cut from h2, h3"));
   }
 
   @Test
   void aNodeThatCannotWriteIsGivenUpUnlessManyCannot() {
     diskless.addAll(List.of("s2", "s3", "s4"));
     run(10_000);
-    assertThat(verdict("s2")).isEqualTo(Verdict.SUSPECT);
+    assertThat(verdict("s2")).isEqualTo(HealthState.SUSPECT);
 
     diskless.retainAll(List.of("s2"));
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(700, 800);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(700, 800);
   }
 
   @Test
@@ -178,8 +178,8 @@ class HealthTest {
       health.lostLease("s2", "it was gone");
       run(STEP_MILLIS);
       assertThat(finding("s2"))
-          .isEqualTo(new Finding(Verdict.PROBATION, "until lately, it was gone"));
-      waits.add(STEP_MILLIS + millisUntil("s2", Verdict.HEALTHY));
+          .isEqualTo(new Finding(HealthState.PROBATION, "until lately, it was gone"));
+      waits.add(STEP_MILLIS + millisUntil("s2", HealthState.HEALTHY));
     }
 
     assertThat(waits).containsExactly(1000, 2000, 4000, 8000, 1000);
@@ -196,20 +196,20 @@ class HealthTest {
       health.expect(node, health.now);
     }
 
-    assertThat(millisUntil("s2", Verdict.HEALTHY)).isEqualTo(4000);
+    assertThat(millisUntil("s2", HealthState.HEALTHY)).isEqualTo(4000);
   }
 
   @Test
   void aDiskNodeThatStallsAgainDuringProbationWaitsTwiceAsLong() {
     for (int stall = 1; stall <= 3; stall++) {
       silent.add("d2");
-      millisUntil("d2", Verdict.DEAD);
+      millisUntil("d2", HealthState.DEAD);
       run(1000);
       silent.clear();
       run(STEP_MILLIS);
     }
 
-    assertThat(millisUntil("d2", Verdict.HEALTHY)).isBetween(3900, 4000);
+    assertThat(millisUntil("d2", HealthState.HEALTHY)).isBetween(3900, 4000);
   }
 
   @Test
@@ -218,7 +218,7 @@ class HealthTest {
     for (int spell = 1; spell <= 3; spell++) {
       findSlow("s2");
       complaints.clear();
-      waits.add(millisUntil("s2", Verdict.HEALTHY));
+      waits.add(millisUntil("s2", HealthState.HEALTHY));
     }
 
     assertThat(waits).containsExactly(8000, 32_000, 128_000);
@@ -229,17 +229,17 @@ class HealthTest {
     for (int millis : new int[] {400, 350, 650, 300, 1000}) {
       silent.addAll(List.of("s2", "d2"));
       run(millis);
-      assertThat(verdict("s2")).as("after %d ms", millis).isNotEqualTo(Verdict.DEAD);
+      assertThat(verdict("s2")).as("after %d ms", millis).isNotEqualTo(HealthState.DEAD);
       silent.clear();
       run(4000);
     }
 
     silent.addAll(List.of("s3", "d3"));
-    assertThat(millisUntil("s3", Verdict.DEAD)).isBetween(500, 600);
+    assertThat(millisUntil("s3", HealthState.DEAD)).isBetween(500, 600);
     silent.clear();
     run(120_000);
     silent.addAll(List.of("s2", "d2"));
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(500, 600);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(500, 600);
   }
 
   @Test
@@ -248,7 +248,7 @@ class HealthTest {
     health.advance(Duration.ofSeconds(10).toNanos());
     run(2000);
 
-    assertThat(names).noneMatch(name -> verdict(name) == Verdict.DEAD);
+    assertThat(names).noneMatch(name -> verdict(name) == HealthState.DEAD);
   }
 
   @Test
@@ -257,7 +257,7 @@ class HealthTest {
     run(1000);
     silent.add("s2");
 
-    assertThat(millisUntil("s2", Verdict.DEAD)).isBetween(20_000, 21_000);
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(20_000, 21_000);
   }
 
   @Test
@@ -266,8 +266,8 @@ class HealthTest {
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));
     cores.put("d2", new Probe.Cores(15, 30, 25, 3));
 
-    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(3000, 3100);
-    assertThat(names).filteredOn(name -> verdict(name) != Verdict.HEALTHY).hasSize(2);
+    assertThat(millisUntil("d2", HealthState.STARVED)).isBetween(3000, 3100);
+    assertThat(names).filteredOn(name -> verdict(name) != HealthState.HEALTHY).hasSize(2);
   }
 
   @Test
@@ -277,7 +277,7 @@ class HealthTest {
     cores.put("d2", new Probe.Cores(8, 12, 6, 8));
     run(60_000);
 
-    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   @Test
@@ -285,7 +285,7 @@ class HealthTest {
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));
     health.expect(new NodeIdentity("d2", Role.DISK, "h2", address("d2"), 2), health.now);
 
-    assertThat(millisUntil("s2", Verdict.STARVED)).isBetween(30_000, 33_000);
+    assertThat(millisUntil("s2", HealthState.STARVED)).isBetween(30_000, 33_000);
   }
 
   @Test
@@ -294,7 +294,7 @@ class HealthTest {
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));
     run(10_000);
 
-    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   @Test
@@ -302,7 +302,7 @@ class HealthTest {
     cores.put("s2", new Probe.Cores(20, 25, 30, 3));
     findSlow("s2", "d2");
 
-    assertThat(verdict("s2")).isEqualTo(Verdict.SLOW);
+    assertThat(verdict("s2")).isEqualTo(HealthState.SLOW);
   }
 
   @Test
@@ -311,7 +311,7 @@ class HealthTest {
     cores.put("s2", new Probe.Cores(15, 70, 25, 150));
     cores.put("d2", new Probe.Cores(15, 50, 25, 20));
 
-    assertThat(millisUntil("d2", Verdict.STARVED)).isBetween(3000, 3100);
+    assertThat(millisUntil("d2", HealthState.STARVED)).isBetween(3000, 3100);
   }
 
   @Test
@@ -323,7 +323,7 @@ class HealthTest {
       run(STEP_MILLIS);
     }
 
-    assertThat(verdict("s1")).isEqualTo(Verdict.STARVED);
+    assertThat(verdict("s1")).isEqualTo(HealthState.STARVED);
   }
 
   @Test
@@ -335,7 +335,7 @@ class HealthTest {
     complain("s4", true, "d2");
     run(60_000);
 
-    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   @Test
@@ -343,7 +343,7 @@ class HealthTest {
     names.forEach(name -> cores.put(name, new Probe.Cores(10, 40, 10, 60)));
     run(60_000);
 
-    assertThat(names).allMatch(name -> verdict(name) == Verdict.HEALTHY);
+    assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
   private void findSlow(String... nodes) {
@@ -357,7 +357,7 @@ class HealthTest {
     run(STEP_MILLIS);
   }
 
-  private int millisUntil(String node, Verdict verdict) {
+  private int millisUntil(String node, HealthState verdict) {
     int millis = 0;
     for (; verdict(node) != verdict && millis < 300_000; millis += STEP_MILLIS) {
       run(STEP_MILLIS);
@@ -391,7 +391,7 @@ class HealthTest {
     return Objects.requireNonNull(health.find(node)).finding;
   }
 
-  private Verdict verdict(String node) {
+  private HealthState verdict(String node) {
     return finding(node).verdict();
   }
 

@@ -16,14 +16,14 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
 
   private static final int STALLED_AFTER_SECONDS = 1;
 
-  private final Heads.Head head;
+  private final HeaderMemory.Head head;
   private long finished;
   private int headerBytes;
   private int length;
   private int missing;
   private boolean watching;
 
-  public TlsRecords(Heads.Head head) {
+  public TlsRecords(HeaderMemory.Head head) {
     this.head = head;
   }
 

@@ -13,9 +13,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.tallow.gateway.connection.Heads;
+import io.tallow.gateway.connection.ConnectionLimiter;
+import io.tallow.gateway.connection.HeaderMemory;
 import io.tallow.gateway.connection.Intake;
-import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.gateway.http.HttpServer.Admitted;
 import io.tallow.model.ErrorCode;
@@ -50,10 +50,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private final Channel channel;
   private final Watchdog watchdog;
   private final ResponseSender sender;
-  private final Places.Place place;
+  private final ConnectionLimiter.Place place;
   private final Intake intake;
   private final RequestFraming framing = new RequestFraming();
-  private final Heads.Head head;
+  private final HeaderMemory.Head head;
 
   /** The end of a request without a body is decoded together with its head. */
   private final Queue<HttpObject> backlog = new ArrayDeque<>(2);
@@ -75,8 +75,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   HttpConnection(
       HttpServer server,
       Channel channel,
-      Places.Place place,
-      Heads.Head head,
+      ConnectionLimiter.Place place,
+      HeaderMemory.Head head,
       MemoryBudget buffers) {
     this.place = place;
     this.server = server;
@@ -115,7 +115,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
     return state == State.RECEIVING ? framing.bodyLeft() : 0;
   }
 
-  Places.Place place() {
+  ConnectionLimiter.Place place() {
     return place;
   }
 

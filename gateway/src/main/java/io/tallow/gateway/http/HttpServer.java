@@ -10,9 +10,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.tallow.gateway.connection.Heads;
+import io.tallow.gateway.connection.ConnectionLimiter;
+import io.tallow.gateway.connection.HeaderMemory;
 import io.tallow.gateway.connection.Holding;
-import io.tallow.gateway.connection.Places;
 import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.gateway.query.Resources;
 import io.tallow.gateway.routing.Deadline;
@@ -62,10 +62,10 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Door door;
   private final MemoryBudget bodies;
   private final MemoryBudget buffers;
-  private final Heads heads;
+  private final HeaderMemory heads;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
-  private final Places places = new Places(MAX_CONNECTIONS);
+  private final ConnectionLimiter places = new ConnectionLimiter(MAX_CONNECTIONS);
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
   private long requests;
@@ -89,14 +89,14 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     this.authenticator = authenticator;
     this.bodies = resources.bodies();
     this.buffers = buffers;
-    this.heads = new Heads(buffers);
+    this.heads = new HeaderMemory(buffers);
     this.spare = new SpareArrays(Math.min(bodies.largest() / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
 
   @Override
   protected void initChannel(Channel channel) {
-    Heads.Head head = heads.of(channel);
+    HeaderMemory.Head head = heads.of(channel);
     var connection = new HttpConnection(this, channel, places.enter(channel), head, buffers);
     connections.add(connection);
     channel

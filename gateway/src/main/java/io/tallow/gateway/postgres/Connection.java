@@ -5,9 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tallow.gateway.connection.ConnectionLimiter;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.Intake;
-import io.tallow.gateway.connection.Places;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -30,7 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   private final Channel channel;
   private final MessageDecoder decoder;
-  private final Places.Place place;
+  private final ConnectionLimiter.Place place;
   private final Intake intake;
   private final Holding unsent;
   private final Deque<Message> waiting = new ArrayDeque<>();
@@ -40,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
   Connection(
       Channel channel,
       MessageDecoder decoder,
-      Places.Place place,
+      ConnectionLimiter.Place place,
       MemoryBudget buffers,
       Function<Connection, Stage> first) {
     this.decoder = decoder;
@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
     return intake;
   }
 
-  Places.Place place() {
+  ConnectionLimiter.Place place() {
     return place;
   }
 

@@ -3,7 +3,7 @@ package io.tallow.gateway.postgres;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
-import io.tallow.gateway.connection.Places;
+import io.tallow.gateway.connection.ConnectionLimiter;
 import io.tallow.gateway.query.SessionKeys;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
@@ -28,7 +28,7 @@ public final class PostgresServer extends ChannelInitializer<Channel> {
   final Seniority seniority = new Seniority();
   private final MemoryBudget buffers;
   private final @Nullable SslContext tls;
-  private final Places places = new Places(MOST_CONNECTIONS);
+  private final ConnectionLimiter places = new ConnectionLimiter(MOST_CONNECTIONS);
 
   /** With a TLS context, clients that do not use it are refused. */
   public PostgresServer(

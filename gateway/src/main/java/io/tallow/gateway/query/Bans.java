@@ -10,8 +10,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queries that the {@link Backstop} refuses. Two deaths can be chance, so a ban lapses, and the
- * next lasts four times as long unless the query has succeeded since. Use it on its loop.
+ * The queries that the {@link PoisonQueryGuard} refuses. Two deaths can be chance, so a ban lapses,
+ * and the next lasts four times as long unless the query has succeeded since. Use it on its loop.
  */
 final class Bans {
   private static final Duration FIRST = Duration.ofMinutes(1);

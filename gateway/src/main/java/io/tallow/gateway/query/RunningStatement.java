@@ -4,7 +4,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.routing.Deadline;
-import io.tallow.gateway.routing.Errand;
+import io.tallow.gateway.routing.ReadContext;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -317,9 +317,9 @@ final class RunningStatement {
         loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
   }
 
-  Errand errand(Errand.Observer observer) {
+  ReadContext errand(ReadContext.Observer observer) {
     Duration left = timer == null ? LONGEST_STEP : deadline().remaining().plus(SLACK);
-    return new Errand(job, Deadline.after(loop, left), patience(), observer);
+    return new ReadContext(job, Deadline.after(loop, left), patience(), observer);
   }
 
   /** All waits since the statement last got anywhere share one limit. */

@@ -112,7 +112,7 @@ final class StatementScan {
   private BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node) {
     statement.nodes().add(node.name());
     long sentAt = router.loop().nanoTime();
-    Backstop backstop = shared.statements.backstop();
+    PoisonQueryGuard backstop = shared.statements.backstop();
     backstop.sent(node, sentAt);
     return (answer, failure) -> {
       statement.nodes().remove(node.name());

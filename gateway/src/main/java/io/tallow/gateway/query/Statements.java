@@ -38,7 +38,7 @@ public final class Statements {
   private final Latencies latencies;
   private final SlowQueryLog slowLog;
   private final OtherGateways others;
-  private final Backstop backstop;
+  private final PoisonQueryGuard backstop;
   private final Map<Long, RunningStatement> running = new LinkedHashMap<>();
   private final IdleResults idleResults;
   private final SessionKeys sessionKeys = new SessionKeys(this::passOnCancel);
@@ -52,7 +52,7 @@ public final class Statements {
     this.latencies = latencies;
     this.slowLog = new SlowQueryLog(router.loop(), slow);
     this.others = new OtherGateways(router, name);
-    this.backstop = new Backstop(router, this::refuseEverywhere);
+    this.backstop = new PoisonQueryGuard(router, this::refuseEverywhere);
     this.firstId = (100_000 + Math.floorMod(self.bootId(), 900_000)) * IDS_PER_GATEWAY;
     this.idleResults = new IdleResults(router.loop(), running.values());
     router.serveGateways(this::answer);
@@ -91,7 +91,7 @@ public final class Statements {
     return firstId + count++ % IDS_PER_GATEWAY;
   }
 
-  Backstop backstop() {
+  PoisonQueryGuard backstop() {
     return backstop;
   }
 

@@ -30,7 +30,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
   }
 
-  private final Errand errand;
+  private final ReadContext errand;
   private final Question<R> request;
   private final Function<R, Outcome> outcomeOf;
   private final List<R> replies = new ArrayList<>();
@@ -41,7 +41,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       List<Part> parts,
       Question<R> request,
       Function<R, Outcome> outcomeOf,
-      Errand errand) {
+      ReadContext errand) {
     super(links, errand.job(), parts, errand.deadline());
     this.errand = errand;
     this.request = request;

@@ -186,7 +186,7 @@ public final class Router {
    * all if the table has changed: then refresh the catalog and plan again (S5).
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
-      TableSchema table, List<Route> regions, ScanPlan plan, Errand errand) {
+      TableSchema table, List<Route> regions, ScanPlan plan, ReadContext errand) {
     return scan(table, regions, plan, null, errand);
   }
 
@@ -196,7 +196,7 @@ public final class Router {
       List<Route> regions,
       ScanPlan plan,
       @Nullable ColumnUse use,
-      Errand errand) {
+      ReadContext errand) {
     return read(
             table,
             regions,
@@ -219,7 +219,7 @@ public final class Router {
             regions,
             (targets, _) -> new StorageRequest.Flush(targets, compact),
             o -> o,
-            Errand.of(loop, "", limit))
+            ReadContext.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
 
@@ -230,7 +230,7 @@ public final class Router {
             regions,
             (targets, _) -> new StorageRequest.Purge(targets),
             o -> o,
-            Errand.of(loop, "", limit))
+            ReadContext.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
 
@@ -284,7 +284,7 @@ public final class Router {
       List<Route> regions,
       ReadDelivery.Question<R> request,
       Function<R, Outcome> outcomeOf,
-      Errand errand) {
+      ReadContext errand) {
     List<Part> parts = new ArrayList<>(regions.size());
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));

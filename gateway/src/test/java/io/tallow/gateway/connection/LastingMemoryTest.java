@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class LastingMemoryTest {
   private final MemoryBudget bodies = new MemoryBudget("bodies", 1000, ErrorCode.LIMIT_EXCEEDED);
-  private final Places places = new Places(100);
+  private final ConnectionLimiter places = new ConnectionLimiter(100);
   private final List<String> closed = new ArrayList<>();
 
   /** The first, whose loop has the timer. */
@@ -57,7 +57,7 @@ class LastingMemoryTest {
 
   private final class Client {
     final EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-    final Places.Place place = places.enter(channel);
+    final ConnectionLimiter.Place place = places.enter(channel);
     final Reservation memory;
 
     Client(String tenant, long bytes) {

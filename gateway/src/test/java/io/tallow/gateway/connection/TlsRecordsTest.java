@@ -17,7 +17,7 @@ class TlsRecordsTest {
       ByteBuffer.allocate(5 + 16_384).put(new byte[] {23, 3, 3, 64, 0}).array();
 
   private final MemoryBudget buffers = new MemoryBudget("buffers", 1 << 20, ErrorCode.OVERLOADED);
-  private final Heads heads = new Heads(buffers);
+  private final HeaderMemory heads = new HeaderMemory(buffers);
 
   @Test
   void aStalledRecordIsChargedUntilItEnds() {

@@ -1,0 +1,254 @@
+package io.tallow.bench.coordinator;
+
+import io.tallow.bench.load.ProcessUsage;
+import io.tallow.bench.load.TextTable;
+import io.tallow.bench.load.WrongAnswerException;
+import io.tallow.client.Pause;
+import io.tallow.client.Ports;
+import io.tallow.client.ScratchFolder;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Route;
+import io.tallow.wire.node.CatalogReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Measures the control plane at a size that one machine could not hold with real nodes. */
+@Command(
+    name = "coordinator",
+    showDefaultValues = true,
+    description = {
+      "Drives three real coordinators with stand-in nodes that hold no data.",
+      "Each host has storage nodes and a disk node, and one in five a gateway. It needs Linux, and"
+          + " a limit of 12 open files for each host."
+    })
+public final class CoordinatorBenchCommand implements Callable<Integer> {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final Pattern LOOP_THREAD = Pattern.compile("coordinator-\\d+-1");
+
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  CommandSpec spec;
+
+  @Option(names = "--hosts", description = "Stand-in hosts, from 10 to 10,000.")
+  int hosts = 1000;
+
+  @Option(names = "--storage-per-host", description = "Stand-in storage nodes on each.")
+  int storagePerHost = 4;
+
+  @Option(names = "--regions", description = "Regions in all.")
+  int regions = 75_000;
+
+  @Option(names = "--table-regions", description = "Regions of each table.")
+  int tableRegions = 64;
+
+  @Option(names = "--fields", description = "Fields of each table.")
+  int fields = 1000;
+
+  @Option(names = "--changes", description = "Schema changes a minute.")
+  int changesAMinute = 3750;
+
+  @Option(names = "--seconds", description = "The steady phase. Half as much warms up before it.")
+  int seconds = 40;
+
+  @Option(names = "--port", description = "The first port to use; 0 picks free ones.")
+  int port;
+
+  @Option(names = "--dir", description = "A new folder that keeps the coordinators' logs.")
+  @Nullable Path folder;
+
+  private final TextTable figures = new TextTable("with stand-ins", "value");
+
+  @Override
+  public Integer call() throws IOException {
+    if (hosts < 10
+        || hosts > 10_000
+        || IntStream.of(storagePerHost, regions, tableRegions, fields, changesAMinute, seconds)
+            .anyMatch(n -> n < 1)) {
+      throw new ParameterException(
+          spec.commandLine(), "--hosts must be from 10 to 10,000, and the other counts above 0");
+    }
+    StandInFleet.checkOpenFileLimit(hosts, storagePerHost);
+    int firstPort = port > 0 ? port : Ports.freeRange(Coordinators.PORTS + 2 + storagePerHost);
+    try (var scratch = new ScratchFolder("tallow-coordinator");
+        var coordinators = new Coordinators(firstPort);
+        var fleet =
+            new StandInFleet(coordinators, firstPort + Coordinators.PORTS, hosts, storagePerHost);
+        var traffic =
+            new SchemaTraffic(
+                coordinators, regions, new SchemaTraffic.Shape(tableRegions, fields))) {
+      coordinators.start(folder == null ? scratch.path() : Files.createDirectory(folder));
+      say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
+      fleet.start();
+      say("creating %,d regions", regions);
+      long start = System.nanoTime();
+      traffic.createTables();
+      figures.add("creating all tables, s", secondsSince(start));
+      say("starting %,d gateways", gatewayCount());
+      fleet.startGateways(gatewayCount());
+      traffic.start(changesAMinute);
+      measureSteadyState(coordinators, fleet, traffic);
+      measureFailures(fleet);
+      measureLeadersStall(coordinators, fleet);
+      measureTakeover(coordinators, fleet, traffic);
+      traffic.finish();
+      verify(coordinators, fleet, traffic);
+    } finally {
+      say("%s", figures);
+    }
+    return 0;
+  }
+
+  private int gatewayCount() {
+    return hosts / 5;
+  }
+
+  private void measureSteadyState(
+      Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic) throws IOException {
+    say("changing schemas %,d times a minute", changesAMinute);
+    long leader = coordinators.leader().pid();
+    Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
+    traffic.takeLatencies();
+    fleet.takeWaits();
+    double loopCpu = ProcessUsage.cpuSeconds(leader, LOOP_THREAD);
+    double cpu = ProcessUsage.cpuSeconds(leader);
+    long start = System.nanoTime();
+    Pause.sleep(Duration.ofSeconds(seconds));
+    figures.add("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
+    figures.add(
+        "leader's loop, % busy",
+        100 * (ProcessUsage.cpuSeconds(leader, LOOP_THREAD) - loopCpu) / secondsSince(start));
+    figures.add("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
+    Histogram latencies = traffic.takeLatencies();
+    figures.add("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);
+    figures.add("schema change p99, ms", latencies.getValueAtPercentile(99) / 1000.0);
+    figures.add(
+        "request that a change affects p99, ms",
+        fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
+  }
+
+  /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
+  private void measureFailures(StandInFleet fleet) throws IOException {
+    say("cutting the power of hosts");
+    int victim = fleet.lastHostWithRegions();
+    fleet.switchDisk(victim, false);
+    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, victim, 1));
+    // Stand-ins never roll their logs, which could not be sealed with a second disk gone.
+    fleet.switchDisk(victim, true);
+    Pause.sleep(Duration.ofSeconds(2));
+    figures.add(
+        "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
+        secondsToReassign(fleet, hosts / 2, hosts / 10));
+  }
+
+  private void measureLeadersStall(Coordinators coordinators, StandInFleet fleet)
+      throws IOException {
+    say("stalling the leader's host");
+    Pause.sleep(Duration.ofSeconds(2));
+    int host = coordinators.leadersHost();
+    coordinators.signal(host, "STOP");
+    fleet.switchDisk(host, false);
+    fleet.cutPowerOfGateway(host);
+    figures.add("the leader's host silent until reassigned, s", secondsToReassign(fleet, host, 1));
+    coordinators.signal(host, "CONT");
+  }
+
+  /** Until every region that they had is open elsewhere, and every gateway knows where. */
+  private static double secondsToReassign(StandInFleet fleet, int firstHost, int count)
+      throws IOException {
+    long start = System.nanoTime();
+    Set<Long> lost = new HashSet<>();
+    for (int host = firstHost; host < firstHost + count; host++) {
+      lost.addAll(fleet.cutPowerOfStorage(host));
+    }
+    poll("regions to be reassigned", () -> lost.stream().allMatch(fleet::isServed));
+    long index = fleet.routesIndex();
+    poll("gateways to learn the new routes", () -> fleet.gatewaysHaveReached(index));
+    return secondsSince(start);
+  }
+
+  private void measureTakeover(Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic)
+      throws IOException {
+    say("killing the leader");
+    Pause.sleep(Duration.ofSeconds(2));
+    Process leader = coordinators.leader();
+    long start = System.nanoTime();
+    leader.destroyForcibly().onExit().join();
+    traffic.addColumn(0).join();
+    figures.add("leader killed until a schema change is done, s", secondsSince(start));
+    Pause.sleep(Duration.ofSeconds(5));
+    long leases = coordinators.nodes().stream().filter(node -> node.lease() != 0).count();
+    figures.add("false failovers", fleet.workingStorageNodes() - leases);
+  }
+
+  /** Every region is open where the catalog says, at its table's version. No change is lost. */
+  private static void verify(Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic)
+      throws IOException {
+    var everything = new CoordinatorRequest.FetchCatalog(0, true, 0);
+    CatalogDelta catalog = CatalogReader.read(everything, coordinators::ask).join();
+    Map<Long, Long> versions = new HashMap<>();
+    Set<String> missing = new TreeSet<>(traffic.acknowledgedColumns());
+    for (TableSchema table : catalog.tables()) {
+      versions.put(table.id(), table.version());
+      table.columns().forEach(column -> missing.remove(column.name()));
+    }
+    if (!missing.isEmpty()) {
+      throw new WrongAnswerException("acknowledged columns are missing: " + missing);
+    }
+    // The balancer may be moving a region just now, so a mismatch must last to count.
+    List<Route> doubtful = catalog.routes();
+    for (int look = 0; !doubtful.isEmpty(); look++) {
+      if (look == 10) {
+        throw new WrongAnswerException(doubtful.getFirst() + " is not open at its table's version");
+      }
+      Set<Long> ids = doubtful.stream().map(Route::regionId).collect(Collectors.toSet());
+      doubtful =
+          CatalogReader.read(everything, coordinators::ask).join().routes().stream()
+              .filter(route -> ids.contains(route.regionId()))
+              .filter(route -> {
+                StandInFleet.Held held = fleet.heldAsRouted(route);
+                return held == null
+                    || !Objects.equals(versions.get(route.tableId()), held.version());
+              })
+              .toList();
+    }
+  }
+
+  private static void poll(String what, BooleanSupplier condition) throws IOException {
+    Pause.until(what, LIMIT, condition::getAsBoolean);
+  }
+
+  private static double secondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void say(String format, Object... arguments) {
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(format.formatted(arguments));
+    out.flush();
+  }
+}

@@ -1,0 +1,141 @@
+package io.tallow.bench.coordinator;
+
+import io.tallow.client.Pause;
+import io.tallow.client.Programs;
+import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Reports;
+import io.tallow.wire.netty.Hello;
+import io.tallow.wire.netty.NettyLoop;
+import io.tallow.wire.netty.NettyNetwork;
+import io.tallow.wire.netty.Transport;
+import io.tallow.wire.node.CoordinatorClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three real coordinator processes, and a client of theirs. */
+final class Coordinators implements AutoCloseable {
+  /** Each coordinator has a second port for Raft. */
+  static final int PORTS = 6;
+
+  /** They share hosts with stand-ins, but not with the gateway whose routes are watched. */
+  private static final int FIRST_HOST = 1;
+
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private final List<Address> addresses;
+  private final List<Process> processes = new ArrayList<>();
+  private final Transport transport = new Transport(Optional.empty());
+  private final NettyLoop loop = new NettyLoop("client");
+  private final NettyNetwork network = transport.network(loop, new Address("127.0.0.1", 0));
+  private final CoordinatorClient client;
+  private final Thread stopAtExit = new Thread(this::stop);
+
+  Coordinators(int firstPort) {
+    addresses = addressesFrom(firstPort);
+    client = new CoordinatorClient(loop, network, addresses);
+  }
+
+  static List<Address> addressesFrom(int firstPort) {
+    return IntStream.range(0, 3)
+        .mapToObj(i -> new Address("127.0.0.1", firstPort + 2 * i))
+        .toList();
+  }
+
+  void start(Path folder) throws IOException {
+    Runtime.getRuntime().addShutdownHook(stopAtExit);
+    String all = addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+    for (Address address : addresses) {
+      Path own = folder.resolve("coordinator-" + (processes.size() + 1));
+      List<String> arguments =
+          List.of(
+              "server",
+              "--role=coordinator",
+              "--dir=" + own,
+              "--port=" + address.port(),
+              "--host=" + Loopback.labelOf(FIRST_HOST + processes.size()),
+              "--coordinators=" + all);
+      var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
+      process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
+      processes.add(process.redirectOutput(Path.of(own + ".log").toFile()).start());
+    }
+    Pause.until("the coordinators to start", LIMIT, () -> !clusterId().isEmpty());
+    transport.join(clusterId());
+    Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
+  }
+
+  List<Address> addresses() {
+    return addresses;
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  /** Asks from any thread, and again for as long as the answer is to try later. */
+  <R> CompletableFuture<R> ask(CoordinatorRequest<R> request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(_ -> insist(request), loop)
+        .orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  List<Reports.Node> nodes() {
+    return ask(new AdminRequest.ListNodes()).join().nodes();
+  }
+
+  Process leader() {
+    return processes.get(leadersHost() - FIRST_HOST);
+  }
+
+  /** Signals the coordinator on a host. */
+  void signal(int host, String signal) throws IOException {
+    long pid = processes.get(host - FIRST_HOST).pid();
+    Programs.run(List.of("sh", "-c", "kill -" + signal + " " + pid));
+  }
+
+  int leadersHost() {
+    Address leader =
+        nodes().stream().filter(Reports.Node::isLeader).findAny().orElseThrow().address();
+    return FIRST_HOST + addresses.indexOf(leader);
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(stopAtExit);
+    stop();
+    loop.close();
+  }
+
+  /** Empty until the first coordinator has founded the cluster. */
+  String clusterId() {
+    return CompletableFuture.completedFuture(addresses.getFirst())
+        .thenComposeAsync(network::greet, loop)
+        .thenApply(Hello::clusterId)
+        .orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS)
+        .exceptionally(_ -> "")
+        .join();
+  }
+
+  private <R> CompletableFuture<R> insist(CoordinatorRequest<R> request) {
+    return client
+        .call(request, StandIn.CALL_LIMIT)
+        .exceptionallyCompose(failure ->
+            TallowException.of(failure).code().isTemporary()
+                ? loop.sleep(Duration.ofMillis(50)).thenCompose(_ -> insist(request))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private void stop() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+}

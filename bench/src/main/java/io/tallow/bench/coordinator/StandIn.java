@@ -1,0 +1,93 @@
+package io.tallow.bench.coordinator;
+
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.Presence;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node that talks to the coordinators over real sockets, as often as a real one, and holds no
+ * data. It runs on its host's loop.
+ */
+abstract class StandIn {
+  static final Duration CALL_LIMIT = Duration.ofSeconds(5);
+
+  final NodeIdentity identity;
+  final Loop loop;
+  final CoordinatorClient coordinator;
+  final Presence presence;
+  private volatile boolean powered = true;
+
+  StandIn(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
+    this.identity = identity;
+    this.loop = loop;
+    this.coordinator = coordinator;
+    presence = new Presence(loop, coordinator, this::state);
+  }
+
+  abstract void start();
+
+  abstract Probe.Reply state();
+
+  abstract Object answer(Request<?> request);
+
+  /** Without power, its connections stay open and it answers nothing. */
+  final void setPowered(boolean on) {
+    powered = on;
+  }
+
+  final boolean isPowered() {
+    return powered;
+  }
+
+  final CompletableFuture<?> handle(Request<?> request) {
+
+    return request instanceof Probe probe
+        ? presence.answer(probe).thenCompose(this::unlessPowerIsLost)
+        : CompletableFuture.completedFuture(answer(request));
+  }
+
+  final <R> CompletableFuture<R> ask(CoordinatorRequest<R> request) {
+    return powered ? coordinator.call(request, CALL_LIMIT) : new CompletableFuture<>();
+  }
+
+  /** Asks until it is answered. */
+  final <R> CompletableFuture<R> insist(CoordinatorRequest<R> request) {
+    return ask(request)
+        .exceptionallyCompose(
+            _ -> loop.sleep(Duration.ofMillis(200)).thenCompose(_ -> insist(request)));
+  }
+
+  /**
+   * Joins once. A real node would join again whenever probes stop, but one without power cannot.
+   */
+  final CompletableFuture<Done> register() {
+    return insist(new CoordinatorRequest.Register(identity));
+  }
+
+  /** Runs a chore at a steady pace, starting at a random moment. */
+  final void every(Duration period, Runnable chore) {
+    repeat(Duration.ofNanos(loop.random().nextLong(period.toNanos())), period, chore);
+  }
+
+  private void repeat(Duration delay, Duration period, Runnable chore) {
+    loop.schedule(
+        delay,
+        () -> {
+          if (powered) {
+            chore.run();
+          }
+          repeat(period, period, chore);
+        });
+  }
+
+  private CompletableFuture<Probe.Reply> unlessPowerIsLost(Probe.Reply reply) {
+    return powered ? CompletableFuture.completedFuture(reply) : new CompletableFuture<>();
+  }
+}

@@ -1,0 +1,53 @@
+package io.tallow.bench.coordinator;
+
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskHealth;
+import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.Request;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+
+/** Answers fences as an empty replica, and asks for its duties as often as a real disk node. */
+final class StandInDisk extends StandIn {
+  private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
+  private static final Duration REGION_PERIOD = Duration.ofSeconds(20);
+  private static final DiskHealth HEALTH = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
+
+  StandInDisk(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
+    super(identity, loop, coordinator);
+  }
+
+  @Override
+  void start() {
+    String name = identity.name();
+    register()
+        .thenRun(() -> {
+          every(LOG_PERIOD, () -> ask(new CoordinatorRequest.FetchDuties(name, List.of(), null)));
+          every(
+              REGION_PERIOD,
+              () -> ask(new CoordinatorRequest.FetchDuties(name, List.of(), List.of())));
+        });
+  }
+
+  @Override
+  Probe.Reply state() {
+    return new Probe.Reply(identity.bootId(), 0, true, List.of(), HEALTH);
+  }
+
+  @Override
+  Object answer(Request<?> request) {
+    return switch (request) {
+      case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
+      default -> Done.DONE;
+    };
+  }
+
+  private DiskRequest.Tail emptyFrom(long entry) {
+    return new DiskRequest.Tail(identity.bootId(), entry, entry);
+  }
+}

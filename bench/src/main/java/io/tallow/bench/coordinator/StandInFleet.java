@@ -1,0 +1,253 @@
+package io.tallow.bench.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.tallow.client.Pause;
+import io.tallow.client.Programs;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.Route;
+import io.tallow.wire.netty.NettyLoop;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
+final class StandInFleet implements AutoCloseable {
+  private static final int GATEWAYS_A_WAVE = 20;
+
+  /** A node's port, a connection from each coordinator, and two for bulk. */
+  private static final int FILES_A_NODE = 6;
+
+  /** A host's own connections to the coordinators, in two lanes. */
+  private static final int FILES_A_HOST = 6;
+
+  private static final int FILES_A_PROCESS = 300;
+
+  /** What a storage node has said of a region. */
+  record Held(long epoch, long version) {}
+
+  private final Coordinators coordinators;
+  private final Loopback loopback;
+  private final int hosts;
+  private final int storagePerHost;
+  private final int hostsAShard;
+  private final List<Process> shards = new ArrayList<>();
+
+  private final List<NettyLoop> gatewayLoops = Loopback.newLoops("gateways");
+
+  private final List<StandInGateway> gateways = new ArrayList<>();
+  private final Set<String> working = ConcurrentHashMap.newKeySet();
+  private final Map<String, Map<Long, Held>> heldByNode = new ConcurrentHashMap<>();
+
+  private final Recorder waitMicros = new Recorder(3);
+
+  /** The routes, as the first gateway knows them. */
+  private final Map<Long, Route> routes = new ConcurrentHashMap<>();
+
+  StandInFleet(Coordinators coordinators, int firstPort, int hosts, int storagePerHost) {
+    this.coordinators = coordinators;
+    this.hosts = hosts;
+    this.storagePerHost = storagePerHost;
+    loopback = new Loopback(coordinators.transport(), coordinators.addresses(), firstPort);
+    long filesAHost = FILES_A_HOST + FILES_A_NODE * (storagePerHost + 1L);
+    int most = Math.clamp((openFileLimit() - FILES_A_PROCESS) / filesAHost, 1, hosts);
+    hostsAShard = Math.ceilDiv(hosts, Math.ceilDiv(hosts, most));
+  }
+
+  /** The leader has a connection to each node and some from each host, and cannot be split. */
+  static void checkOpenFileLimit(int hosts, int storagePerHost) throws IOException {
+    long needed = FILES_A_PROCESS + hosts * (storagePerHost + 2L + FILES_A_HOST);
+    if (openFileLimit() < needed) {
+      throw new IOException(
+          "%d hosts need `ulimit -n %d`, and the limit is %d; raise it, or lower --hosts"
+              .formatted(hosts, needed, openFileLimit()));
+    }
+  }
+
+  private static long openFileLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
+  }
+
+  void start() throws IOException {
+    for (int first = 0; first < hosts; first += hostsAShard) {
+      Process shard = launch(first, Math.min(first + hostsAShard, hosts));
+      shards.add(shard);
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> shard.inputReader(UTF_8).lines().forEach(this::hear));
+    }
+    Pause.until(
+        "every stand-in to hold a lease",
+        Duration.ofMinutes(2),
+        () -> {
+          if (!shards.stream().allMatch(Process::isAlive)) {
+            throw new IOException("a process of stand-ins has ended");
+          }
+          return working.size() == hosts * storagePerHost;
+        });
+  }
+
+  /** Starts gateways on the first hosts, a few at a time, each fetching the whole catalog. */
+  void startGateways(int count) throws IOException {
+    for (int number = 0; number < count; number++) {
+      NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
+      Consumer<CatalogDelta> listener = number == 0 ? this::follow : _ -> {};
+      var gateway =
+          new StandInGateway(
+              loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT),
+              loop,
+              loopback.clientOf(number, loop),
+              listener);
+      loopback.listen(gateway, loop);
+      loop.execute(gateway::start);
+      gateways.add(gateway);
+      if (gateways.size() % GATEWAYS_A_WAVE == 0 || gateways.size() == count) {
+        Pause.until("gateways to start", Duration.ofMinutes(1), () -> gatewaysHaveReached(1));
+      }
+    }
+  }
+
+  /** The index up to which {@link #isServed} knows the routes. */
+  long routesIndex() {
+    return gateways.getFirst().index();
+  }
+
+  /** How long requests have waited for the leader's word on a version, since the last call. */
+  Histogram takeWaits() {
+    return waitMicros.getIntervalHistogram();
+  }
+
+  int workingStorageNodes() {
+    return working.size();
+  }
+
+  int lastHostWithRegions() {
+    return IntStream.range(0, hosts)
+        .filter(host ->
+            IntStream.range(0, storagePerHost)
+                .anyMatch(i -> !heldBy(storageName(host, i)).isEmpty()))
+        .max()
+        .orElseThrow();
+  }
+
+  void switchDisk(int host, boolean on) throws IOException {
+    switchPower(host, Loopback.DISK_SLOT, on);
+  }
+
+  void cutPowerOfGateway(int host) throws IOException {
+    if (host < gateways.size()) {
+      gateways.get(host).setPowered(false);
+      switchPower(host, Loopback.GATEWAY_SLOT, false);
+    }
+  }
+
+  /** Gives the regions that the host's storage nodes had. */
+  List<Long> cutPowerOfStorage(int host) throws IOException {
+    List<Long> lost = new ArrayList<>();
+    for (int i = 0; i < storagePerHost; i++) {
+      String node = storageName(host, i);
+      working.remove(node);
+      switchPower(host, Loopback.FIRST_STORAGE_SLOT + i, false);
+      lost.addAll(heldBy(node).keySet());
+    }
+    return lost;
+  }
+
+  /** Whether the region is gone, or routed to a working stand-in that has opened it. */
+  boolean isServed(long regionId) {
+    Route route = routes.get(regionId);
+    return route == null || heldAsRouted(route) != null;
+  }
+
+  @Nullable Held heldAsRouted(Route route) {
+    NodeIdentity owner = route.owner();
+    Held held =
+        owner == null || !working.contains(owner.name())
+            ? null
+            : heldBy(owner.name()).get(route.regionId());
+    return held != null && held.epoch() == route.epoch() ? held : null;
+  }
+
+  /** Whether every gateway has seen this index. */
+  boolean gatewaysHaveReached(long index) {
+    return gateways.stream()
+        .filter(StandIn::isPowered)
+        .allMatch(gateway -> gateway.index() >= index);
+  }
+
+  @Override
+  public void close() {
+    // Through the handle, which leaves the pipe open for its reader to finish.
+    shards.forEach(shard -> shard.toHandle().destroyForcibly());
+    shards.forEach(shard -> shard.onExit().join());
+    gatewayLoops.forEach(NettyLoop::close);
+  }
+
+  private Process launch(int firstHost, int endHost) throws IOException {
+    List<String> arguments =
+        List.of(
+            "bench",
+            "stand-ins",
+            "--cluster-id=" + coordinators.clusterId(),
+            "--port=" + loopback.firstPort(),
+            "--first-host=" + firstHost,
+            "--end-host=" + endHost,
+            "--storage-per-host=" + storagePerHost,
+            "--coordinator-port=" + coordinators.addresses().getFirst().port());
+    return new ProcessBuilder(Programs.tallow(arguments))
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  private void hear(String line) {
+    String[] words = line.split(" ", -1);
+    switch (words[0]) {
+      case "ready" -> working.add(words[1]);
+      case "opened" ->
+          heldBy(words[1])
+              .put(
+                  Long.valueOf(words[2]),
+                  new Held(Long.parseLong(words[3]), Long.parseLong(words[4])));
+      case "waited" -> waitMicros.recordValue(Long.parseLong(words[1]));
+      case "closed" -> heldBy(words[1]).remove(Long.valueOf(words[2]));
+      default -> System.err.println(line);
+    }
+  }
+
+  private Map<Long, Held> heldBy(String node) {
+    return heldByNode.computeIfAbsent(node, _ -> new ConcurrentHashMap<>());
+  }
+
+  private static String storageName(int host, int number) {
+    return Loopback.nameOf(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + number);
+  }
+
+  private void switchPower(int host, int slot, boolean on) throws IOException {
+    loopback.setPowered(loopback.addressOf(host, slot), on);
+    for (Process shard : shards) {
+      var orders = shard.outputWriter(UTF_8);
+      orders.write(host + " " + slot + " " + on + "\n");
+      orders.flush();
+    }
+  }
+
+  private void follow(CatalogDelta delta) {
+    delta.routes().forEach(route -> routes.put(route.regionId(), route));
+    delta.removed().forEach(routes::remove);
+  }
+}

@@ -1,0 +1,179 @@
+package io.tallow.bench.coordinator;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Request;
+import io.tallow.wire.Segment;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a lease, opens regions at once, and commits flushes and trims at a real node's pace. While
+ * a region is marked, it asks the leader for the requests that the change affects (S6).
+ */
+final class StandInStorage extends StandIn {
+  private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
+  private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
+
+  /** For each region, on average, between two requests that a change affects. */
+  private static final Duration REQUEST_GAP = Duration.ofMillis(100);
+
+  /** What a stand-in remembers of a region. */
+  private record Held(
+      long epoch, long index, TableSchema schema, long placement, @Nullable ObjectName manifest) {}
+
+  private final Map<Long, Held> regions = new HashMap<>();
+  private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Map<Long, CoordinatorRequest.TableVersion> marked = new HashMap<>();
+  private final Shard.Events events;
+  private long lease;
+  private long entries;
+
+  StandInStorage(
+      NodeIdentity identity, Loop loop, CoordinatorClient coordinator, Shard.Events events) {
+    super(identity, loop, coordinator);
+    this.events = events;
+  }
+
+  @Override
+  void start() {
+    insist(new CoordinatorRequest.AcquireLease(identity, 0))
+        .thenCompose(granted -> {
+          lease = granted.id();
+          return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease));
+        })
+        .thenCompose(chosen ->
+            insist(
+                new CoordinatorRequest.RollSegment(
+                    new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
+        .thenRun(() -> {
+          events.ready(identity.name());
+          every(TRIM_PERIOD, this::flushAndTrim);
+        });
+  }
+
+  @Override
+  Probe.Reply state() {
+    return new Probe.Reply(identity.bootId(), lease, true, List.of());
+  }
+
+  @Override
+  Object answer(Request<?> request) {
+    return switch (request) {
+      case StorageRequest.ApplyRegions orders -> apply(orders);
+      case RegionRequest.WarmUp _ -> Done.DONE;
+      case RegionRequest.HandDown _ -> new RegionRequest.HandedDown(0, null, true, 0L);
+      case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
+      case RegionRequest.ReportLoad _ ->
+          new RegionRequest.Load(
+              regions.entrySet().stream()
+                  .map(r -> new RegionRequest.RegionLoad(r.getKey(), r.getValue().epoch(), 0, 0, 0))
+                  .toList());
+      default -> throw new TallowException(ErrorCode.NOT_SUPPORTED, "this is a stand-in");
+    };
+  }
+
+  private StorageRequest.Applied apply(StorageRequest.ApplyRegions orders) {
+    for (StorageRequest.Closure closure : orders.closures()) {
+      if (isNews(closure.regionId(), closure.index())) {
+        regions.remove(closure.regionId());
+        marked.remove(closure.regionId());
+        events.closed(identity.name(), closure.regionId());
+        closedAt.put(closure.regionId(), closure.index());
+      }
+    }
+    List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
+    for (RegionSpec spec : orders.wholeSpecs(this::schemaOf)) {
+      if (isNews(spec.regionId(), spec.index())) {
+        long version = spec.schema().version();
+        regions.put(
+            spec.regionId(),
+            new Held(
+                spec.epoch(),
+                spec.index(),
+                spec.schema(),
+                spec.placement().version(),
+                spec.manifest()));
+        noteMark(spec);
+        events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
+        StorageRequest.RegionState state =
+            spec.goal() == RegionSpec.Goal.SERVE
+                ? StorageRequest.RegionState.SERVING
+                : StorageRequest.RegionState.RELEASED;
+        statuses.add(
+            new StorageRequest.RegionStatus(
+                spec.regionId(), spec.epoch(), spec.index(), state, entries));
+      }
+    }
+    return new StorageRequest.Applied(statuses);
+  }
+
+  private @Nullable TableSchema schemaOf(long regionId) {
+    Held held = regions.get(regionId);
+    return held == null ? null : held.schema();
+  }
+
+  private void noteMark(RegionSpec spec) {
+    var table = new CoordinatorRequest.TableVersion(spec.schema().id(), spec.schema().version());
+    if (spec.mark() == RegionSpec.Mark.NONE) {
+      marked.remove(spec.regionId());
+    } else if (!table.equals(marked.put(spec.regionId(), table))) {
+      awaitRequest(spec.regionId(), table);
+    }
+  }
+
+  private void awaitRequest(long regionId, CoordinatorRequest.TableVersion table) {
+    long gap = (long) (loop.random().nextExponential() * (double) REQUEST_GAP.toNanos());
+    loop.schedule(
+        Duration.ofNanos(gap),
+        () -> {
+          if (table.equals(marked.get(regionId))) {
+            long start = loop.nanoTime();
+            ask(new CoordinatorRequest.CheckVersions(List.of(table)))
+                .whenComplete((_, _) -> events.waited(loop.nanoTime() - start));
+            awaitRequest(regionId, table);
+          }
+        });
+  }
+
+  private boolean isNews(long regionId, long index) {
+    Held held = regions.get(regionId);
+    return index >= (held == null ? closedAt.getOrDefault(regionId, 0L) : held.index());
+  }
+
+  private void flushAndTrim() {
+    ask(new CoordinatorRequest.TrimLog(lease, ++entries));
+    regions.forEach((id, held) -> {
+      if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
+        flush(id, held);
+      }
+    });
+  }
+
+  private void flush(long id, Held held) {
+    ObjectName manifest = new ObjectName(held.epoch(), entries);
+    Held flushed = new Held(held.epoch(), held.index(), held.schema(), held.placement(), manifest);
+    ask(new CoordinatorRequest.CommitManifest(
+            lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries))
+        .thenAccept(committed -> {
+          if (committed.accepted()) {
+            regions.replace(id, held, flushed);
+          }
+        });
+  }
+}

@@ -1,0 +1,35 @@
+package io.tallow.bench.fleet;
+
+import io.tallow.bench.fleet.FleetResult.Fault;
+import io.tallow.bench.fleet.FleetResult.Round;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** From a fault until every region has acknowledged a write and given a right last-hour answer. */
+final class BlindTime {
+  private BlindTime() {}
+
+  /** In seconds, or NaN if some tenant finished no probe that began after the fault. */
+  static double of(Fault fault, List<Round> rounds) {
+    Map<String, Long> firstEnds = new HashMap<>();
+    long blind = 0;
+    for (Round round : rounds) {
+      if (round.start() >= fault.since()) {
+        firstEnds.merge(round.tenant(), round.end(), Math::min);
+        // The harm may come later than the time given, so a later, longer round counts too.
+        if (round.start() <= fault.end()) {
+          blind = Math.max(blind, round.end() - round.start());
+        }
+      }
+    }
+    if (fault.planned()) {
+      return blind / 1e6;
+    }
+    if (firstEnds.isEmpty() || !rounds.stream().allMatch(r -> firstEnds.containsKey(r.tenant()))) {
+      return Double.NaN;
+    }
+    return Math.max(blind, Collections.max(firstEnds.values()) - fault.since()) / 1e6;
+  }
+}

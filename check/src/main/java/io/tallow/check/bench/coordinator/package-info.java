@@ -1,5 +1,0 @@
-/** Real coordinators under stand-in nodes: the one benchmark that speaks the internal protocol. */
-@NullMarked
-package io.tallow.check.bench.coordinator;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Times every feature through every interface, on data that nothing was tuned for. */
-@NullMarked
-package io.tallow.check.bench.features;
-
-import org.jspecify.annotations.NullMarked;

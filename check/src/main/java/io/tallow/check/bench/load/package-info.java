@@ -1,5 +1,0 @@
-/** What all benchmarks need to apply load and to measure it. */
-@NullMarked
-package io.tallow.check.bench.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Benchmarks that drive Tallow through its public interfaces and check every answer. */
-@NullMarked
-package io.tallow.check.bench;
-
-import org.jspecify.annotations.NullMarked;

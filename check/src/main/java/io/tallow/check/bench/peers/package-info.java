@@ -1,5 +1,0 @@
-/** Tallow beside other time-series databases, on the same bytes, queries and cores. */
-@NullMarked
-package io.tallow.check.bench.peers;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * The data and queries of the Time Series Benchmark Suite's cpu-only and iot cases, with their
- * answers.
- */
-@NullMarked
-package io.tallow.check.bench.tsbs;
-
-import org.jspecify.annotations.NullMarked;

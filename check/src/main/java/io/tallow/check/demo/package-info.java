@@ -1,5 +1,0 @@
-/** A short tour of Tallow on a throwaway cluster. */
-@NullMarked
-package io.tallow.check.demo;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Import and export of CSV and line protocol, through a gateway's HTTP interface. */
-@NullMarked
-package io.tallow.cli.transfer;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,132 @@
+package io.tallow.coordinator.balance;
+
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.procedures.Task;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.procedure.Executor;
+import io.tallow.procedure.Ledger;
+import io.tallow.procedure.Submission;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The one budget for the work that the leader starts unasked: moves, splits and the filling of new
+ * heirs. Each adds load before it takes any away. So it may go only to a node that is at ease, and
+ * the fewer of those there are, the less of it runs. Failovers need no budget.
+ */
+public final class RebalanceBudget {
+  /** Counts are renewed this often. The leader never learns when an heir is full. */
+  static final Duration PERIOD = Duration.ofMillis(100);
+
+  /** The requests that waited for it go first. */
+  private static final Duration AFTER_A_FAILOVER = Duration.ofSeconds(1);
+
+  private static final int PLACES_ON_A_NODE = 16;
+  private static final int PLACES_FOR_EACH_NODE_AT_EASE = 4;
+  private static final int FEWEST_PLACES = 32;
+
+  /** A move that is stuck must not keep others from starting. */
+  private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private record Cure(long procedure, long target, long since) {}
+
+  private final Term term;
+  private final ClusterState state;
+  private final Liveness liveness;
+  private final Ledger<Task> ledger;
+  private final Executor<Task, Change> executor;
+  private final Map<Long, Cure> byRegion = new HashMap<>();
+
+  /** For each lease that is at ease, its free places. */
+  private final Map<Long, Integer> freeOn = new HashMap<>();
+
+  private final Map<Long, Long> givenAt = new HashMap<>();
+
+  private int free;
+
+  public RebalanceBudget(
+      Term term,
+      ClusterState state,
+      Liveness liveness,
+      Ledger<Task> ledger,
+      Executor<Task, Change> executor) {
+    this.term = term;
+    this.state = state;
+    this.liveness = liveness;
+    this.ledger = ledger;
+    this.executor = executor;
+  }
+
+  /** Takes stock. A node is not at ease while it opens regions that were not its cures. */
+  void renew() {
+    byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
+    Set<Long> opening = new HashSet<>();
+    for (Region region : state.regions().unconfirmed()) {
+      if (region.tenure().confirmedAt() == 0 && !includes(region)) {
+        opening.add(region.lease());
+      }
+    }
+    freeOn.clear();
+    for (Lease lease : state.leases().all()) {
+      if (liveness.isAtEase(lease) && !opening.contains(lease.id())) {
+        // A node that has few regions has run little of its code, and must show that it copes.
+        int proven = 1 + state.regions().countOwnedBy(lease.id()) / 2;
+        freeOn.put(lease.id(), Math.min(proven, PLACES_ON_A_NODE));
+      }
+    }
+    free =
+        freeOn.isEmpty() || liveness.isRecovering(AFTER_A_FAILOVER)
+            ? 0
+            : Math.max(FEWEST_PLACES, PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size());
+    long now = term.nanoTime();
+    givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
+    for (Cure cure : byRegion.values()) {
+      if (now - cure.since() < LONGEST_STAY_NANOS) {
+        take(cure.target());
+      }
+    }
+  }
+
+  /** How many more may start now, in the whole cluster. */
+  public int free() {
+    return Math.max(0, free);
+  }
+
+  /** Whether a cure that gives this lease work may start now. */
+  public boolean admits(long lease) {
+    return free > 0 && freeOn.getOrDefault(lease, 0) > 0;
+  }
+
+  /** Takes a place on a lease until the next renewal. */
+  public void take(long lease) {
+    free--;
+    freeOn.computeIfPresent(lease, (_, places) -> places - 1);
+  }
+
+  /** Starts a procedure, which keeps its place on the target until it ends. */
+  void start(long regionId, long target, Submission<Task> submission) {
+    byRegion.put(regionId, new Cure(executor.submit(submission), target, term.nanoTime()));
+    take(target);
+    givenAt.put(target, term.nanoTime());
+  }
+
+  /** Such a lease may be busy only because it is still opening and warming what it was given. */
+  boolean hasJustGiven(long lease) {
+    return givenAt.containsKey(lease);
+  }
+
+  boolean includes(Region region) {
+    return byRegion.containsKey(region.id());
+  }
+
+  int underWay() {
+    return byRegion.size();
+  }
+}

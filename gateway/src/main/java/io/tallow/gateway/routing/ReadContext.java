@@ -1,0 +1,43 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.wire.Caller;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request takes along to the storage nodes.
+ *
+ * @param deadline when it gives up, even if the nodes are working on it
+ * @param patience when it gives up if it is waiting for a region
+ */
+public record ReadContext(Job job, Deadline deadline, Deadline patience, Observer observer) {
+  /** Enough to confirm a lease, so that a try after a late failover can still succeed. */
+  private static final int LEAST_WAIT_MILLIS = 300;
+
+  /** Hears where a read runs. */
+  public interface Observer {
+    Observer NONE = _ -> (_, _) -> {};
+
+    /** Returns who is to hear of the call's reply or failure, before the router acts on it. */
+    BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node);
+  }
+
+  /** An errand that no client can stop. */
+  public static ReadContext of(Loop loop, String tenant, Duration limit) {
+    Duration patience = limit.compareTo(Router.PATIENCE) < 0 ? limit : Router.PATIENCE;
+    return new ReadContext(
+        Job.unmetered(loop, tenant),
+        Deadline.after(loop, limit),
+        Deadline.after(loop, patience),
+        Observer.NONE);
+  }
+
+  Caller caller() {
+    int wait = Math.max(LEAST_WAIT_MILLIS, (int) patience.remaining().toMillis());
+    return new Caller(job.tenant(), job.id(), (int) deadline.remaining().toMillis(), wait);
+  }
+}

@@ -1,0 +1,107 @@
+package io.tallow.storage;
+
+import io.tallow.disk.LogWriter;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.storage.heir.Inheritances;
+import io.tallow.storage.read.Scans;
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Regions;
+import io.tallow.storage.region.Services;
+import io.tallow.storage.region.VersionCheck;
+import io.tallow.storage.upkeep.Briefer;
+import io.tallow.storage.upkeep.Census;
+import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.storage.upkeep.Purges;
+import io.tallow.storage.write.Writes;
+import io.tallow.wire.CoordinatorRequest.Lease;
+import io.tallow.wire.Done;
+import io.tallow.wire.Metric;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.StorageRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Everything that lives and ends with one lease. */
+final class LeaseWork {
+  private final Lease lease;
+  private final LogWriter log;
+  private final Inheritances inheritances;
+  private final Regions regions;
+  private final Writes writes;
+  private final Scans scans;
+  private final Census census;
+  private final Housekeeper housekeeper;
+  private final Briefer briefer;
+  private final ProcedureWork procedureWork;
+
+  LeaseWork(Services services, Lease lease) {
+    this.lease = lease;
+    log = services.log().openWriter(lease.id());
+    inheritances = services.inheritances();
+    regions = new Regions(services);
+    housekeeper = new Housekeeper(services, lease.id(), regions);
+    briefer = new Briefer(services, regions);
+    procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
+    VersionCheck versions = new VersionCheck(services.coordinator());
+    writes = new Writes(services, log, regions, versions, housekeeper, briefer);
+    scans = new Scans(services, log, regions, versions);
+    census = new Census(services, regions);
+    log.ended()
+        .thenRun(() -> {
+          housekeeper.stop();
+          briefer.stop();
+          regions.closeAll();
+        });
+  }
+
+  Lease lease() {
+    return lease;
+  }
+
+  boolean reachesDisks() {
+    return log.reachesDisks();
+  }
+
+  CompletableFuture<Done> ended() {
+    return log.ended();
+  }
+
+  void end() {
+    log.close();
+  }
+
+  List<Metric> metrics() {
+    double unflushed = regions.all().stream().mapToDouble(Region::unflushedBytes).sum();
+    return List.of(
+        Metric.of("tallow_storage_regions", "Regions on this node", regions.all().size()),
+        Metric.of("tallow_storage_scans", "Scans that run or wait", scans.running()),
+        Metric.of("tallow_storage_unflushed_bytes", "Memory held by unflushed rows", unflushed),
+        Metric.of(
+            "tallow_storage_log_pending_bytes",
+            "Appended and not yet synced",
+            (double) log.pendingBytes()));
+  }
+
+  CompletableFuture<?> handle(StorageRequest<?> request) {
+    return switch (request) {
+      case StorageRequest.Write write -> {
+        inheritances.giveWay();
+        yield writes.write(write);
+      }
+      case StorageRequest.Scan scan -> scans.scan(scan);
+      case StorageRequest.Measure measure -> census.measure(measure);
+      case StorageRequest.Flush flush -> housekeeper.flushNow(flush);
+      case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
+      case StorageRequest.Brief brief -> inheritances.brief(brief);
+      case RegionRequest<?> work -> procedureWork.handle(work);
+      case StorageRequest.ApplyRegions command -> {
+        if (command.lease() != lease.id()) {
+          throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease");
+        }
+        briefer.logLiesIn(command.log());
+        yield regions.apply(command);
+      }
+    };
+  }
+}

@@ -1,0 +1,163 @@
+package io.tallow.storage.backup;
+
+import io.tallow.disk.backup.BackupFolder;
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+import io.tallow.storage.config.HeapShare;
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Copies objects to and from backups. A request that is repeated joins the copy that is running.
+ */
+public final class BackupCopies {
+  /** Not the request, whose table version may differ from one try to the next. */
+  private record Export(Region region, String backupId, long cut, long filedUnder) {}
+
+  /** What a region's latest backup has found or put in its folder, and need not read again. */
+  private record Checked(String backupId, Set<String> files) {}
+
+  private final Services services;
+  private final CopyMemory memory;
+  private final Map<Region, Checked> checked = new WeakHashMap<>();
+  private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
+  private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
+  private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
+      new HashMap<>();
+
+  public BackupCopies(Services services) {
+    this.services = services;
+    memory =
+        new CopyMemory(
+            services.loop(),
+            HeapShare.BACKUPS.of(services.config().heap()),
+            services.engine()::displaceCaches);
+  }
+
+  public CompletableFuture<RegionRequest.Exported> export(
+      RegionRequest.Export request, Region region, Supplier<CompletableFuture<Done>> flush) {
+    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
+    return join(
+        exports,
+        new Export(region, request.backupId(), request.cut(), request.filedUnder()),
+        () ->
+            folder
+                .checkClaim(request.backupId())
+                .thenCompose(_ -> flush.get())
+                .thenCompose(_ -> copyObjects(region, folder, request)));
+  }
+
+  public CompletableFuture<Done> importObject(RegionRequest.Import copy) {
+    return join(
+        imports,
+        copy,
+        () ->
+            memory.fromFolder(
+                copy.folder(),
+                parcel ->
+                    new BackupFolder(services.loop(), copy.folder())
+                        .read(BackupFolder.objectFile(copy.sourceId(), copy.object()), parcel),
+                bytes ->
+                    services
+                        .objects()
+                        .put(copy.placement(), copy.regionId(), copy.object(), bytes)));
+  }
+
+  public CompletableFuture<RegionRequest.Oldest> findOldest(RegionRequest.FindOldest request) {
+    return join(searches, request, () -> readManifests(request));
+  }
+
+  private static <K, R> CompletableFuture<R> join(
+      Map<K, CompletableFuture<R>> running, K key, Supplier<CompletableFuture<R>> start) {
+    CompletableFuture<R> work = running.get(key);
+    if (work == null) {
+      work = start.get();
+      running.put(key, work);
+      work.whenComplete((_, _) -> running.remove(key));
+    }
+    // A caller that gives up must not end it for the next.
+    return work.copy();
+  }
+
+  private CompletableFuture<RegionRequest.Exported> copyObjects(
+      Region region, BackupFolder folder, RegionRequest.Export request) {
+    RegionStore.Snapshot pinned = region.store().pinObjects();
+    // Newest first: the manifest is the one object that the next flush deletes despite the pin.
+    List<ObjectName> objects =
+        region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
+    var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
+    CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
+    for (ObjectName object : objects) {
+      String file = BackupFolder.objectFile(request.filedUnder(), object);
+      copied = copied.thenCompose(_ -> copy(region, object, folder, file, request.backupId()));
+    }
+    return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
+  }
+
+  /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
+  private CompletableFuture<Done> copy(
+      Region region, ObjectName object, BackupFolder to, String file, String backupId) {
+    long regionId = region.spec().regionId();
+    if (region.state() == RegionState.CLOSED) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
+    }
+    Set<String> known = checkedFor(region, backupId);
+    if (known.contains(file)) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    return memory
+        .toFolder(
+            to.path(),
+            () -> region.folder().read(object, 0, -1),
+            parcel ->
+                to.holds(file, parcel)
+                    .thenCompose(held ->
+                        held
+                            ? CompletableFuture.completedFuture(Done.DONE)
+                            : to.checkClaim(backupId).thenCompose(_ -> to.write(file, parcel))))
+        .thenApply(done -> {
+          known.add(file);
+          return done;
+        });
+  }
+
+  private Set<String> checkedFor(Region region, String backupId) {
+    return checked
+        .compute(
+            region,
+            (_, last) ->
+                last != null && last.backupId().equals(backupId)
+                    ? last
+                    : new Checked(backupId, new HashSet<>()))
+        .files();
+  }
+
+  private CompletableFuture<RegionRequest.Oldest> readManifests(RegionRequest.FindOldest request) {
+    BackupFolder folder = new BackupFolder(services.loop(), request.folder());
+    CompletableFuture<Long> oldest = CompletableFuture.completedFuture(Long.MAX_VALUE);
+    for (RegionRequest.Source region : request.regions()) {
+      String file = BackupFolder.objectFile(region.regionId(), region.manifest());
+      oldest =
+          oldest.thenCompose(soFar ->
+              folder
+                  .read(file)
+                  .thenApply(bytes ->
+                      Math.min(soFar, services.engine().oldestTime(region.manifest(), bytes))));
+    }
+    return oldest.thenApply(RegionRequest.Oldest::new);
+  }
+}

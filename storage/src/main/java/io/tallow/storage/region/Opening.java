@@ -1,0 +1,73 @@
+package io.tallow.storage.region;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.Backoff;
+import io.tallow.model.TallowException;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds a region from its manifest and its earlier owners' logs, trying until it is not needed.
+ */
+final class Opening {
+  private static final Logger logger = LoggerFactory.getLogger(Opening.class);
+  private static final Backoff BACKOFF =
+      Backoff.linear(Duration.ofMillis(50), Duration.ofMillis(500));
+  private static final int FAILURES_BEFORE_WARNING = 5;
+
+  private final Services services;
+  private final Region region;
+  private final long started;
+  private int failures;
+
+  Opening(Services services, Region region) {
+    this.services = services;
+    this.region = region;
+    this.started = services.loop().nanoTime();
+  }
+
+  /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
+  void attempt() {
+    if (region.state() == RegionState.OPENING) {
+      finish(region.spec(), Replay.whole(services, region.spec(), region.folder()));
+    }
+  }
+
+  private void finish(RegionSpec spec, CompletableFuture<RegionStore> rebuilt) {
+    rebuilt.whenComplete((store, failure) -> {
+      if (failure != null) {
+        retry(failure);
+      } else if (region.state() == RegionState.OPENING) {
+        serve(spec, store);
+      } else {
+        store.close();
+      }
+    });
+  }
+
+  private void serve(RegionSpec spec, RegionStore store) {
+    if (!spec.replay().isEmpty()) {
+      region.tail().inherit();
+    }
+    region.folder().committed(spec.manifest());
+    region.opened(store);
+    logger.debug(
+        "Region {} opened in {} ms",
+        spec.regionId(),
+        (services.loop().nanoTime() - started) / 1_000_000);
+  }
+
+  private void retry(Throwable failure) {
+    if (++failures == FAILURES_BEFORE_WARNING) {
+      logger.warn(
+          "Region {} cannot open yet: {}",
+          region.spec().regionId(),
+          TallowException.of(failure).getMessage());
+    }
+    services.loop().schedule(BACKOFF.after(failures), this::attempt);
+  }
+}

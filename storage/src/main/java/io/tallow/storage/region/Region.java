@@ -1,0 +1,179 @@
+package io.tallow.storage.region;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ColumnUse;
+import io.tallow.model.FieldChange;
+import io.tallow.model.TableSchema;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of one region on this node: opening, serving, releasing, released, closed. */
+public final class Region {
+  /** Gateways hear of a change within a second. */
+  private static final int STEPS_KEPT = 8;
+
+  /** The steps that led to {@link #schema}, the latest first. */
+  private final List<FieldChange> lastSteps = new ArrayList<>();
+
+  private final RegionFolder folder;
+  private final HotFields hotFields;
+  private final LogTail tail = new LogTail();
+  private RegionSpec spec;
+  private TableSchema schema;
+  private RegionState state = RegionState.OPENING;
+  private CompletableFuture<Done> settled = new CompletableFuture<>();
+  private @Nullable RegionStore store;
+  private int writesInLog;
+  private long writtenBytes;
+  private long scans;
+
+  public Region(RegionSpec spec, RegionFolder folder, HotFields hotFields) {
+    this.hotFields = hotFields;
+    this.spec = spec;
+    this.schema = spec.schema();
+    if (spec.lastStep() != null) {
+      lastSteps.add(spec.lastStep());
+    }
+    this.folder = folder;
+  }
+
+  public RegionSpec spec() {
+    return spec;
+  }
+
+  /** Returns the newest version that is known to be committed. It can be ahead of the spec's. */
+  public TableSchema schema() {
+    return schema;
+  }
+
+  public RegionState state() {
+    return state;
+  }
+
+  public RegionFolder folder() {
+    return folder;
+  }
+
+  public HotFields hotFields() {
+    return hotFields;
+  }
+
+  public LogTail tail() {
+    return tail;
+  }
+
+  public RegionStore store() {
+    return Objects.requireNonNull(store);
+  }
+
+  public boolean hasOpened() {
+    return store != null;
+  }
+
+  public RegionRequest.RegionLoad load() {
+    return new RegionRequest.RegionLoad(
+        spec.regionId(), spec.epoch(), writtenBytes, scans, store().storedBytes());
+  }
+
+  public void scanned(int[] fields) {
+    hotFields.add(fields);
+    scans++;
+  }
+
+  public long unflushedBytes() {
+    return store == null ? 0 : store.unflushedBytes();
+  }
+
+  /** Completes when the region has finished opening or releasing. */
+  CompletableFuture<Done> settled() {
+    return settled;
+  }
+
+  public void adopt(RegionSpec newer) {
+    spec = newer;
+    learn(newer.schema());
+    folder.learn(newer.placement());
+    if (newer.goal() == RegionSpec.Goal.RELEASE
+        && (state == RegionState.OPENING || state == RegionState.SERVING)) {
+      settle(RegionState.RELEASING);
+      settled = new CompletableFuture<>();
+      releaseOnceDrained();
+    }
+  }
+
+  /**
+   * A change waits for all its table's regions to confirm the version before (S6). So one that is
+   * further behind may have been truncated off, and must keep its rows under its own schema (S5).
+   */
+  boolean mayLearn(TableSchema current) {
+    return current.id() == spec.schema().id() && current.version() <= spec.schema().version() + 1;
+  }
+
+  public void learn(TableSchema committed) {
+    if (committed.version() > schema.version()) {
+      FieldChange step = FieldChange.between(schema, committed);
+      if (step == null) {
+        lastSteps.clear();
+      } else {
+        lastSteps.addFirst(step);
+      }
+      if (lastSteps.size() > STEPS_KEPT) {
+        lastSteps.removeLast();
+      }
+      schema = committed;
+    }
+  }
+
+  /** Whether a request of this version means the same in the newest one that is known (S5). */
+  public boolean suits(long version, @Nullable ColumnUse use) {
+    long steps = schema.version() - version;
+    return steps <= 0
+        || (steps <= lastSteps.size()
+            && lastSteps.stream().limit(steps).allMatch(step -> FieldChange.spares(step, use)));
+  }
+
+  public void opened(RegionStore replayed) {
+    store = replayed;
+    settle(RegionState.SERVING);
+  }
+
+  public void writeBegan() {
+    writesInLog++;
+  }
+
+  /** Makes a durable write visible (S10). */
+  public void writeLogged(LogPosition position, byte[] rows) {
+    writesInLog--;
+    if (state != RegionState.CLOSED) {
+      tail.add(position, rows.length);
+      writtenBytes += rows.length;
+      store().apply(rows);
+      releaseOnceDrained();
+    }
+  }
+
+  public void close() {
+    if (store != null) {
+      store.close();
+    }
+    settle(RegionState.CLOSED);
+  }
+
+  private void releaseOnceDrained() {
+    if (state == RegionState.RELEASING && writesInLog == 0) {
+      settle(RegionState.RELEASED);
+    }
+  }
+
+  private void settle(RegionState next) {
+    state = next;
+    settled.complete(Done.DONE);
+  }
+}

@@ -1,0 +1,122 @@
+package io.tallow.storage.region;
+
+import io.tallow.engine.object.RegionObjects;
+import io.tallow.model.ObjectName;
+import io.tallow.model.ObjectPart;
+import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch's view of a region's objects: where they are, how they are named, which are garbage.
+ */
+public final class RegionFolder implements RegionObjects {
+  private final Services services;
+  private final long regionId;
+  private final long epoch;
+  private Placement placement;
+  private Placement rewritePlacement;
+  private @Nullable ObjectName manifest;
+  private long nextSequence;
+  private long firstOfRewrite;
+
+  /** The objects of rewrites whose commits were refused since the last accepted one. */
+  private final List<ObjectName> inDoubt = new ArrayList<>();
+
+  private @Nullable ObjectName garbageBound;
+  private @Nullable List<ObjectName> retained;
+
+  public RegionFolder(Services services, RegionSpec spec) {
+    this.services = services;
+    this.regionId = spec.regionId();
+    this.epoch = spec.epoch();
+    this.placement = spec.placement();
+    this.rewritePlacement = placement;
+  }
+
+  public void learn(Placement newer) {
+    if (newer.version() >= placement.version()) {
+      placement = newer;
+    }
+  }
+
+  public @Nullable ObjectName manifest() {
+    return manifest;
+  }
+
+  /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
+  public long beginRewrite() {
+    rewritePlacement = placement;
+    firstOfRewrite = nextSequence;
+    return placement.version();
+  }
+
+  /** Notes the committed manifest. No later one can add an object that is named by now. */
+  public void committed(@Nullable ObjectName current) {
+    manifest = current;
+    garbageBound = current == null ? null : new ObjectName(epoch, nextSequence);
+    retained = null;
+    inDoubt.clear();
+  }
+
+  /**
+   * A refusal proves nothing, since an earlier try of that commit may have been accepted and then
+   * built on by the next owner.
+   */
+  public void refused() {
+    LongStream.range(firstOfRewrite, nextSequence)
+        .forEach(sequence -> inDoubt.add(new ObjectName(epoch, sequence)));
+  }
+
+  /** No commit of the rewrite was or can be accepted, so no manifest will list its objects. */
+  public void failed() {
+    garbageBound = new ObjectName(epoch, nextSequence);
+    retained = null;
+  }
+
+  /** Deletes what neither a manifest nor a running scan may need. */
+  public void collectGarbage(List<ObjectName> inUse) {
+    List<ObjectName> live = Stream.concat(inUse.stream(), inDoubt.stream()).toList();
+    if (garbageBound == null || live.equals(retained)) {
+      return;
+    }
+    retained = live;
+    services
+        .objects()
+        .retain(placement, regionId, live, garbageBound)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            retained = null;
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
+    return onLoop(() -> {
+      byte[] inherited =
+          services.inheritances().take(regionId, new ObjectPart(name, offset, length));
+      return inherited != null
+          ? CompletableFuture.completedFuture(inherited)
+          : services.objects().get(placement, regionId, name, offset, length);
+    });
+  }
+
+  @Override
+  public CompletableFuture<ObjectName> write(byte[] bytes) {
+    return onLoop(() -> {
+      ObjectName name = new ObjectName(epoch, nextSequence++);
+      return services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
+    });
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, services.loop()).thenCompose(reply -> reply);
+  }
+}

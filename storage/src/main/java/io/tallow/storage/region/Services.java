@@ -1,0 +1,26 @@
+package io.tallow.storage.region;
+
+import io.tallow.disk.ObjectStore;
+import io.tallow.disk.SharedLog;
+import io.tallow.engine.Engine;
+import io.tallow.storage.config.StorageConfig;
+import io.tallow.storage.heir.Inheritances;
+import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.node.WitnessedClock;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+
+/** What a storage node is given. */
+public record Services(
+    Loop loop,
+    Network network,
+    StorageConfig config,
+    CoordinatorClient coordinator,
+    SharedLog log,
+    ObjectStore objects,
+    Engine engine,
+    SharedWorkers workers,
+    ReplayMemory replays,
+    Inheritances inheritances,
+    WitnessedClock clock) {}

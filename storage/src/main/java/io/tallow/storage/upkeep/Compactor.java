@@ -1,0 +1,125 @@
+package io.tallow.storage.upkeep;
+
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Compacts one region at a time, and only beside no flush, which writes may be waiting for. A
+ * region is looked at soon after it has changed, and then ever more seldom while nothing is due.
+ */
+final class Compactor {
+  private static final int FLUSH_AGES_PER_LOOK = 3;
+  private static final long LONGEST_REST_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final int LOOKS_PER_TTL = 16;
+
+  /** A look sends a few messages, and thousands of regions can be due together. */
+  private static final int LOOKS_AT_ONCE = 32;
+
+  private static final Duration PAUSE = Duration.ofMillis(10);
+
+  private final Services services;
+  private final BooleanSupplier mayStart;
+  private final Function<Region, Rewriter> rewriters;
+  private final Map<Region, Look> looks = new HashMap<>();
+  private final NavigableSet<Look> soonestFirst =
+      new TreeSet<>(Comparator.comparingLong(Look::due).thenComparingLong(Look::number));
+  private long lookCount;
+  private boolean isRunning;
+
+  private record Look(Region region, long due, long restNanos, long number) {}
+
+  Compactor(Services services, BooleanSupplier mayStart, Function<Region, Rewriter> rewriters) {
+    this.services = services;
+    this.mayStart = mayStart;
+    this.rewriters = rewriters;
+  }
+
+  /** Has a region looked at soon. Returns true if it was not known yet. */
+  boolean wake(Region region) {
+    Look planned = looks.get(region);
+    if (planned == null || planned.restNanos > shortestRest()) {
+      plan(region, shortestRest());
+    }
+    return planned == null;
+  }
+
+  void forget(Region region) {
+    Look planned = looks.remove(region);
+    if (planned != null) {
+      soonestFirst.remove(planned);
+    }
+  }
+
+  private long shortestRest() {
+    return services.config().flushAge().toNanos() / FLUSH_AGES_PER_LOOK;
+  }
+
+  private void plan(Region region, long restNanos) {
+    forget(region);
+    if (region.state() == RegionState.SERVING) {
+      long rest = (long) (restNanos * Housekeeper.jitter(services.loop()));
+      Look look = new Look(region, services.loop().nanoTime() + rest, restNanos, lookCount++);
+      looks.put(region, look);
+      soonestFirst.add(look);
+    }
+  }
+
+  void startNext() {
+    for (int done = 0; !isRunning && mayStart.getAsBoolean() && isOneDue(); done++) {
+      if (done == LOOKS_AT_ONCE) {
+        isRunning = true;
+        goOnSoon();
+      } else {
+        look(soonestFirst.first());
+      }
+    }
+  }
+
+  private boolean isOneDue() {
+    return !soonestFirst.isEmpty() && soonestFirst.first().due <= services.loop().nanoTime();
+  }
+
+  private void look(Look look) {
+    Region region = look.region;
+    Rewriter rewriter = rewriters.apply(region);
+    if (region.state() != RegionState.SERVING || rewriter.isBusy()) {
+      plan(region, shortestRest());
+      return;
+    }
+    long ttl = region.schema().ttlNanos();
+    long longest = Math.min(LONGEST_REST_NANOS, ttl == 0 ? Long.MAX_VALUE : ttl / LOOKS_PER_TTL);
+    plan(region, Math.max(shortestRest(), Math.min(2 * look.restNanos, longest)));
+    region.folder().collectGarbage(region.store().liveObjects());
+    CompletableFuture<Boolean> compaction = rewriter.compactUnlessHeld();
+    if (!compaction.isDone()) {
+      isRunning = true;
+      compaction.thenAccept(committed -> {
+        // One merge often makes the next one due.
+        plan(region, committed ? 0 : shortestRest());
+        goOnSoon();
+      });
+    }
+  }
+
+  private void goOnSoon() {
+    services
+        .loop()
+        .schedule(
+            PAUSE,
+            () -> {
+              isRunning = false;
+              startNext();
+            });
+  }
+}

@@ -1,0 +1,168 @@
+package io.tallow.storage.upkeep;
+
+import io.tallow.storage.region.LogPosition;
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Regions;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Flushes the regions that have unflushed rows, each when the {@link FlushPolicy} says so. */
+final class Flusher {
+  /** A survey looks at every such region, so it is repeated only once for so many of them. */
+  private static final int REGIONS_SURVEYED_PER_EVENT = 32;
+
+  private final Services services;
+  private final FlushPolicy policy;
+  private final Pace pace;
+  private final LogTrimmer trimmer;
+  private final Regions regions;
+  private final Function<Region, Rewriter> rewriters;
+  private final Map<Region, Unflushed> watched = new LinkedHashMap<>();
+
+  /** As of the last survey, the longest tail first. */
+  private final Deque<Unflushed> due = new ArrayDeque<>();
+
+  private int running;
+  private int eventsSinceSurvey;
+  private boolean isWaking;
+  private boolean lastFailed;
+  private boolean stopped;
+
+  private final class Unflushed {
+    final Region region;
+    final double patience = Housekeeper.jitter(services.loop());
+    long since = services.loop().nanoTime();
+    long restUntil = Long.MIN_VALUE;
+
+    Unflushed(Region region) {
+      this.region = region;
+    }
+
+    boolean isDue(long now) {
+      return region.state() == RegionState.SERVING
+          && region.tail().isDirty()
+          && now >= restUntil
+          && policy.isDue(region, (now - since) / patience)
+          && !rewriters.apply(region).isBusy();
+    }
+
+    boolean isOver() {
+      return region.state() == RegionState.CLOSED
+          || (!region.tail().isDirty() && !rewriters.apply(region).isBusy());
+    }
+  }
+
+  Flusher(
+      Services services,
+      FlushPolicy policy,
+      Pace pace,
+      LogTrimmer trimmer,
+      Regions regions,
+      Function<Region, Rewriter> rewriters) {
+    this.services = services;
+    this.policy = policy;
+    this.pace = pace;
+    this.trimmer = trimmer;
+    this.regions = regions;
+    this.rewriters = rewriters;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Flushes that fail may lack the very space that a compaction would free. */
+  boolean leavesRoomForCompaction() {
+    return (running == 0 || lastFailed) && !stopped;
+  }
+
+  /** Must be told of every region that takes rows, since the log is trimmed by these alone. */
+  void watch(Region region) {
+    if (region.tail().isDirty()) {
+      watched.computeIfAbsent(region, Unflushed::new);
+      if (running < services.config().parallelRewrites() && policy.isUrgent(region)) {
+        wake();
+      }
+    }
+  }
+
+  /** No flush may start inside an append's completion, when an entry may be half applied. */
+  private void wake() {
+    if (!isWaking) {
+      isWaking = true;
+      services
+          .loop()
+          .execute(() -> {
+            isWaking = false;
+            if (++eventsSinceSurvey * REGIONS_SURVEYED_PER_EVENT >= watched.size()) {
+              survey();
+            } else {
+              startDue();
+            }
+          });
+    }
+  }
+
+  void survey() {
+    if (stopped) {
+      return;
+    }
+    eventsSinceSurvey = 0;
+    watched.values().removeIf(Unflushed::isOver);
+    LogPosition needed = firstNeeded();
+    policy.logIsNeededFrom(needed);
+    policy.weigh(watched.keySet());
+    long now = services.loop().nanoTime();
+    due.clear();
+    watched.values().stream()
+        .filter(each -> each.isDue(now))
+        .sorted(Comparator.comparingLong(each -> -each.region.tail().bytes()))
+        .forEach(due::add);
+    startDue();
+    trimmer.trimBefore(needed);
+  }
+
+  /** Released regions count too, until the coordinator has recorded their tails and closed them. */
+  private LogPosition firstNeeded() {
+    LogPosition needed = regions.logEnd();
+    for (Region region : watched.keySet()) {
+      LogPosition first = region.tail().firstNeeded();
+      if (first != null && first.entry() < needed.entry()) {
+        needed = first;
+      }
+    }
+    return needed;
+  }
+
+  private void startDue() {
+    long now = services.loop().nanoTime();
+    while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
+      Unflushed next = due.remove();
+      if (next.isDue(now)
+          && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(watched.size())))) {
+        running++;
+        rewriters
+            .apply(next.region)
+            .flushUnlessHeld()
+            .thenAccept(committed -> ended(next, now, committed));
+      }
+    }
+  }
+
+  private void ended(Unflushed flushed, long began, boolean committed) {
+    running--;
+    lastFailed = !committed;
+    if (committed) {
+      flushed.since = began;
+    } else {
+      flushed.restUntil = services.loop().nanoTime() + Housekeeper.PERIOD.toNanos();
+    }
+    wake();
+  }
+}

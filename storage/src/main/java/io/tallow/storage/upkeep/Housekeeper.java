@@ -1,0 +1,116 @@
+package io.tallow.storage.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Regions;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs a lease's background work. None of it looks at a region that has nothing due. */
+public final class Housekeeper {
+  public static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final Services services;
+  private final long lease;
+  private final Regions regions;
+  private final Map<Region, Rewriter> rewriters = new HashMap<>();
+  private final FlushPolicy policy;
+  private final Pace pace;
+  private final Flusher flusher;
+  private final Compactor compactor;
+  private final Warmer warmer;
+  private Loop.Timer nextRound;
+
+  public Housekeeper(Services services, long lease, Regions regions) {
+    this.services = services;
+    this.lease = lease;
+    this.regions = regions;
+    policy = new FlushPolicy(services, regions);
+    pace = new Pace(services.loop());
+    flusher =
+        new Flusher(
+            services, policy, pace, new LogTrimmer(services, lease), regions, this::rewriterOf);
+    compactor =
+        new Compactor(
+            services,
+            () -> !pace.isResting() && flusher.leavesRoomForCompaction(),
+            this::rewriterOf);
+    warmer = new Warmer(services.loop());
+    regions.tell(this::changed);
+    regions.tell(new RegionMemory(services.engine())::changed);
+    nextRound = services.loop().schedule(PERIOD, this::round);
+  }
+
+  public void stop() {
+    nextRound.cancel();
+    flusher.stop();
+  }
+
+  public boolean hasRoomFor(Region region) {
+    return policy.hasRoomFor(region);
+  }
+
+  public void grew(Region region, int bytes) {
+    policy.grew(region, bytes);
+    flusher.watch(region);
+  }
+
+  public CompletableFuture<Outcome> flushNow(StorageRequest.Flush request) {
+    CompletableFuture<Boolean> all = completedFuture(true);
+    for (StorageRequest.Target target : request.targets()) {
+      Region region = regions.serving(target);
+      if (region == null) {
+        return completedFuture(Outcome.NOT_SERVING);
+      }
+      Rewriter rewriter = rewriterOf(region);
+      Supplier<CompletableFuture<Boolean>> flush =
+          request.mayBeHeld() ? rewriter::flushUnlessHeld : rewriter::flush;
+      all = all.thenCompose(done -> done ? flush.get() : completedFuture(false));
+      if (request.compact()) {
+        all = all.thenCompose(done -> done ? rewriter.compactFully() : completedFuture(false));
+      }
+    }
+    return all.thenApply(done -> done ? Outcome.DONE : Outcome.BUSY);
+  }
+
+  public Rewriter rewriterOf(Region region) {
+    return rewriters.computeIfAbsent(
+        region, _ -> new Rewriter(services, lease, regions, region, () -> compactor.wake(region)));
+  }
+
+  /** A region has opened, closed or got new orders, which may have changed its TTL. */
+  private void changed(Region region) {
+    if (region.state() == RegionState.CLOSED) {
+      rewriters.remove(region);
+      compactor.forget(region);
+    } else if (region.state() == RegionState.SERVING) {
+      if (compactor.wake(region)) {
+        warmer.add(region);
+      }
+      flusher.watch(region);
+    }
+  }
+
+  private void round() {
+    nextRound = services.loop().schedule(PERIOD, this::round);
+    pace.beginRound();
+    policy.reclaimFlushedRows();
+    flusher.survey();
+    compactor.startNext();
+    warmer.startNext();
+  }
+
+  /** Regions that opened together must not do their chores together. */
+  static double jitter(Loop loop) {
+    return loop.random().nextDouble(0.6, 1.2);
+  }
+}

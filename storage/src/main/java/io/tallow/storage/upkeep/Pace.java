@@ -1,0 +1,50 @@
+package io.tallow.storage.upkeep;
+
+import io.tallow.wire.runtime.CoreTimes;
+import io.tallow.wire.runtime.Loop;
+
+/**
+ * Spreads out the flushes and compactions that no write waits for. Regions that opened together
+ * fall due together, and would take the cores just when the node is catching up.
+ */
+final class Pace {
+  private static final long ROUND_NANOS = Housekeeper.PERIOD.toNanos();
+
+  /** A loop that waits this long for a core in one round shares a host that is full. */
+  private static final long CROWDED_WAIT_NANOS = ROUND_NANOS / 4;
+
+  /** A host that is always full still gets one round in four. */
+  private static final int MOST_RESTS = 3;
+
+  private final Loop loop;
+  private CoreTimes lastRound;
+  private int rests;
+  private long nextFlush;
+
+  Pace(Loop loop) {
+    this.loop = loop;
+    lastRound = loop.coreTimes();
+    nextFlush = loop.nanoTime();
+  }
+
+  void beginRound() {
+    CoreTimes total = loop.coreTimes();
+    boolean crowded = total.since(lastRound).waitedNanos() > CROWDED_WAIT_NANOS;
+    lastRound = total;
+    rests = crowded && rests < MOST_RESTS ? rests + 1 : 0;
+  }
+
+  boolean isResting() {
+    return rests > 0;
+  }
+
+  /** Says whether a flush may start now, and if so keeps the next one back by the gap. */
+  boolean takeTurn(long gapNanos) {
+    long now = loop.nanoTime();
+    if (isResting() || nextFlush - now > 0) {
+      return false;
+    }
+    nextFlush = now - Math.min(now - nextFlush, ROUND_NANOS) + gapNanos;
+    return true;
+  }
+}

@@ -1,0 +1,219 @@
+package io.tallow.storage.upkeep;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.RegionFolder;
+import io.tallow.storage.region.Regions;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
+import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one region's flushes and compactions in turn, each through to its commit (S14). */
+public final class Rewriter {
+  private static final Logger logger = LoggerFactory.getLogger(Rewriter.class);
+  private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+  private static final Duration COMMIT_PAUSE = Duration.ofMillis(200);
+
+  /** A region with this share of a full flush is summarized in less time than an object is read. */
+  private static final int FLUSHES_TOO_SMALL_FOR_MINUTES = 512;
+
+  private final Services services;
+  private final long lease;
+  private final Regions regions;
+  private final Region region;
+  private final Runnable installed;
+  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+
+  public Rewriter(
+      Services services, long lease, Regions regions, Region region, Runnable installed) {
+    this.installed = installed;
+    this.services = services;
+    this.lease = lease;
+    this.regions = regions;
+    this.region = region;
+  }
+
+  boolean isBusy() {
+    return !latest.isDone();
+  }
+
+  /** Flushes all that is applied by now. Gives false if that was not committed. */
+  public CompletableFuture<Boolean> flush() {
+    return inTurn(this::flushNow);
+  }
+
+  /** The leader is asked first, so that it can count the owners that are lost in a flush. */
+  public CompletableFuture<Boolean> flushUnlessHeld() {
+    return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
+  }
+
+  /** Leaves live objects that all exist, and from which any part of the region's range can open. */
+  public CompletableFuture<Boolean> flushForCopy() {
+    return flushUnlessHeld()
+        .thenCompose(
+            flushed -> flushed ? relistIfLost() : CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> relistIfLost() {
+    return services
+        .loop()
+        .adopt(region.store().listsLostObjects())
+        .thenCompose(isLost ->
+            isLost
+                ? inTurn(() -> run(region.store().relist(region.schema(), expiryClock()), null))
+                : CompletableFuture.completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> flushNow() {
+    if (!region.tail().isDirty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    RegionStore.Rewrite flush =
+        region.store().flush(region.schema(), expiryClock(), storesMinutes());
+    region.tail().flushBegan(regions.logEnd().entry());
+    return run(flush, regions.logEnd().entry())
+        .whenComplete(
+            (committed, failure) -> region.tail().flushEnded(failure == null && committed));
+  }
+
+  private boolean storesMinutes() {
+    return services.coordinator().isVersionOn(3)
+        && region.unflushedBytes()
+            >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
+  }
+
+  CompletableFuture<Boolean> compactFully() {
+    return inTurn(() -> {
+      RegionStore.Rewrite compaction = region.store().compact(region.schema(), expiryClock(), true);
+      return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
+    });
+  }
+
+  CompletableFuture<Boolean> compactUnlessHeld() {
+    return inTurn(() -> {
+      RegionStore.Rewrite compaction =
+          region.store().compact(region.schema(), expiryClock(), false);
+      return compaction == null
+          ? CompletableFuture.completedFuture(true)
+          : ifPermitted(false, () -> run(compaction, null));
+    });
+  }
+
+  private CompletableFuture<Boolean> ifPermitted(
+      boolean isFlush, Supplier<CompletableFuture<Boolean>> rewrite) {
+    return services
+        .coordinator()
+        .call(new BeginRewrite(lease, region.spec().regionId(), isFlush), COMMIT_LIMIT)
+        .thenCompose(permit ->
+            permit.granted() && region.state() != RegionState.CLOSED
+                ? rewrite.get()
+                : CompletableFuture.completedFuture(false));
+  }
+
+  /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
+  private long expiryClock() {
+    return region.spec().mark() == RegionSpec.Mark.FULL ? 0 : services.clock().wallNanos();
+  }
+
+  private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {
+    latest =
+        latest
+            .thenCompose(_ ->
+                region.state() != RegionState.CLOSED
+                    ? rewrite.get()
+                    : CompletableFuture.completedFuture(false))
+            .exceptionally(this::failed);
+    return latest;
+  }
+
+  private boolean failed(Throwable failure) {
+    if (region.state() == RegionState.SERVING
+        && !TallowException.of(failure).code().isTemporary()) {
+      logger.error("Region {} could not write its objects", region.spec().regionId(), failure);
+    }
+    return false;
+  }
+
+  private CompletableFuture<Boolean> run(
+      RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
+    RegionFolder folder = region.folder();
+    RegionSpec spec = region.spec();
+    long placementVersion = folder.beginRewrite();
+    return services
+        .loop()
+        .adopt(rewrite.write())
+        .thenCompose(manifest ->
+            commit(
+                new CommitManifest(
+                    lease,
+                    spec.regionId(),
+                    spec.epoch(),
+                    placementVersion,
+                    folder.manifest(),
+                    manifest,
+                    flushedBefore)))
+        .whenComplete((committed, failure) -> {
+          if (region.state() == RegionState.CLOSED) {
+            return;
+          }
+          if (failure != null) {
+            rewrite.abandon();
+            // Its objects may be what has filled the disk.
+            folder.failed();
+            folder.collectGarbage(region.store().liveObjects());
+          } else if (committed) {
+            rewrite.install();
+            folder.collectGarbage(region.store().liveObjects());
+            installed.run();
+          } else {
+            rewrite.abandon();
+            folder.refused();
+          }
+        });
+  }
+
+  /** Asks until it knows, because no other rewrite can start while this one's fate is open. */
+  private CompletableFuture<Boolean> commit(CommitManifest request) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    ask(request, outcome);
+    return outcome;
+  }
+
+  private void ask(CommitManifest request, CompletableFuture<Boolean> outcome) {
+    if (region.state() == RegionState.CLOSED) {
+      outcome.complete(false);
+      return;
+    }
+    services
+        .coordinator()
+        .call(request, COMMIT_LIMIT)
+        .whenComplete((reply, failure) -> {
+          if (failure != null) {
+            services.loop().schedule(COMMIT_PAUSE, () -> ask(request, outcome));
+            return;
+          }
+          if (reply.placement() != null) {
+            region.folder().learn(reply.placement());
+          }
+          if (reply.accepted()) {
+            region.folder().committed(request.manifest());
+          }
+          if (reply.neverAccepted()) {
+            outcome.completeExceptionally(
+                new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks"));
+          } else {
+            outcome.complete(reply.accepted());
+          }
+        });
+  }
+}

@@ -1,0 +1,329 @@
+package io.tallow.transfer;
+
+import static io.tallow.transfer.TransferException.quote;
+
+import io.tallow.transfer.CsvFile.Line;
+import io.tallow.transfer.CsvRows.Source;
+import io.tallow.transfer.TableShape.Field;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The first pass over a file, which learns how to read it. It guesses nothing that is open. */
+final class CsvSurvey {
+  private static final int SKIPS_SHOWN = 10;
+
+  private final CsvHeader header;
+  private final CsvOptions options;
+  private final Progress progress;
+  private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
+  private final TimeSurvey times;
+  private final HiddenRows hiddenRows;
+  private final List<Integer> halvesOfDay;
+  private final Map<Integer, ValueType> declared = new HashMap<>();
+  private final List<ColumnSurvey> columns = new ArrayList<>();
+
+  /** By position, the type that the table or the user gives. */
+  private final List<@Nullable ValueType> known = new ArrayList<>();
+
+  private final BitSet skipped = new BitSet();
+  private final BitSet likeHeader = new BitSet();
+  private List<Integer> tags = List.of();
+  private long rows;
+
+  CsvSurvey(CsvHeader header, CsvOptions options, Progress progress) throws TransferException {
+    this.header = header;
+    this.options = options;
+    this.progress = progress;
+    missing.addAll(options.missing);
+    times = new TimeSurvey(options.timeSpellings(), header.timeNames());
+    hiddenRows = new HiddenRows(header, options);
+    halvesOfDay = HalfOfDay.columnsIn(header);
+    for (var type : options.types.entrySet()) {
+      declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
+    }
+    for (String name : header.names()) {
+      boolean numeric = declared.getOrDefault(columns.size(), ValueType.TEXT).isNumeric();
+      columns.add(new ColumnSurvey(name, missing, options.decimal, numeric));
+    }
+  }
+
+  /** Returns the file's rows, as they fit the table if it exists. */
+  CsvRows run(String table, Optional<TableShape> existing) throws IOException {
+    List<String> names = existing.isPresent() ? header.namesIn(existing.get()) : header.names();
+    tags = tagColumns(names, existing.map(TableShape::tags).orElse(List.of()));
+    for (int position = 0; position < names.size(); position++) {
+      ValueType ofTable =
+          existing.isEmpty() ? null : existing.get().typeOf(names.get(position)).orElse(null);
+      known.add(
+          tags.contains(position)
+              ? ValueType.TEXT
+              : ofTable != null ? ofTable : declared.get(position));
+    }
+    for (Line units : header.units()) {
+      progress.note("passed over line %d, which describes the columns".formatted(units.number()));
+    }
+    var statedZone = new StatedZone(header, options, tags);
+    header
+        .file()
+        .readBatches(
+            1, batch -> observeAll(batch, statedZone), seen -> progress.show("reading", seen, 0));
+    statedZone.checkColumns();
+    if (!skipped.isEmpty()) {
+      if (rows == 0) {
+        throw new TransferException(
+            "every row is bad; check --header, --separator, --time and --time-format");
+      }
+      progress.note("left out %,d bad rows".formatted(skipped.cardinality()));
+    }
+    Optional<NumberStyle> fileStyle = fileStyle();
+    if (!likeHeader.isEmpty()) {
+      settleLinesLikeHeader(holdsOnlyText(fileStyle));
+    }
+    var fields = new ArrayList<Field>();
+    var sources = new ArrayList<Source>();
+    for (int position = 0; position < columns.size(); position++) {
+      String name = names.get(position);
+      ColumnSurvey column = columns.get(position);
+      if (header.time().contains(position) || tags.contains(position)) {
+        continue;
+      }
+      // In a column of text, None and NA are values.
+      boolean kept = declared.containsKey(position) || known.get(position) == ValueType.TEXT;
+      if (name.isEmpty() || (column.isEmpty() && !kept)) {
+        if (!name.isEmpty() || !column.isEmpty()) {
+          progress.note(
+              "left out column %d, which has no %s"
+                  .formatted(position + 1, name.isEmpty() ? "name" : "values: " + quote(name)));
+        }
+        continue;
+      }
+      ValueType type = typeOf(position, fileStyle);
+      fields.add(new Field(name, type));
+      if (known.get(position) == null && type == ValueType.TEXT && holdsTimes(position)) {
+        progress.note(
+            "kept the times in column %s as text, since a table has one time column"
+                .formatted(quote(name)));
+      }
+      NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
+      boolean mayRound = declared.containsKey(position);
+      sources.add(new Source(position, style, column.unit(), column.hasFractions(), mayRound));
+    }
+    var shape =
+        new TableShape(
+            table,
+            options.noTime ? null : existing.map(TableShape::time).orElse(options.newTimeName),
+            tags.stream().map(names::get).toList(),
+            options.firstTag,
+            fields);
+    var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
+    var surveyed =
+        new CsvRows(
+            header,
+            shape,
+            times.conclusion(),
+            repeatedHours,
+            tags,
+            sources,
+            missing,
+            Set.copyOf(options.missing),
+            skipped,
+            rows);
+    if (times.hasRepeatedHour()) {
+      repeatedHours.survey(surveyed);
+    }
+    return surveyed;
+  }
+
+  private boolean holdsTimes(int position) {
+    List<String> cells =
+        header.top().below(header.line()).stream()
+            .filter(line -> !header.isDecoration(line))
+            .map(line -> line.cell(position))
+            .filter(cell -> !cell.isEmpty() && !missing.contains(cell))
+            .toList();
+    return !cells.isEmpty() && cells.stream().allMatch(header.top()::isTime);
+  }
+
+  private ValueType typeOf(int position, Optional<NumberStyle> fileStyle) throws TransferException {
+    ValueType type = known.get(position);
+    ColumnSurvey column = columns.get(position);
+    return type != null ? type : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
+  }
+
+  private boolean holdsOnlyText(Optional<NumberStyle> fileStyle) throws TransferException {
+    for (int position = 0; position < columns.size(); position++) {
+      if (typeOf(position, fileStyle) != ValueType.TEXT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Without a time or a number, nothing tells a repeat of the names from a row. */
+  private void settleLinesLikeHeader(boolean mayBeRows) throws TransferException {
+    if (!mayBeRows || options.skipBadRows) {
+      progress.note("passed over %,d repeats of the header".formatted(likeHeader.cardinality()));
+      skipped.or(likeHeader);
+    } else if (options.headerAssumed) {
+      throw new TransferException(
+          ("line %d may be a row or a repeat of the names; give --header 1 if that is the only"
+                  + " line of names, or --skip-bad-rows to leave it out")
+              .formatted(likeHeader.nextSetBit(0)));
+    } else {
+      for (int number : likeHeader.stream().toArray()) {
+        observe(new Line(number, header.line().cells()));
+      }
+    }
+  }
+
+  private List<Integer> tagColumns(List<String> names, List<String> tagsOfTable)
+      throws TransferException {
+    var positions = new LinkedHashSet<Integer>();
+    for (String tag : options.tags) {
+      String name = header.names().contains(tag) ? tag : tag.strip();
+      positions.add(CsvHeader.position(header.names(), name, "--tags"));
+    }
+    tagsOfTable.stream().filter(names::contains).forEach(tag -> positions.add(names.indexOf(tag)));
+    if (positions.stream().anyMatch(header.time()::contains)) {
+      throw new TransferException("--tags: the time column cannot be a tag");
+    }
+    if (options.noTime && !names.containsAll(tagsOfTable)) {
+      throw new TransferException(
+          "the file needs every column of the table's key: " + CsvHeader.list(tagsOfTable));
+    }
+    List<String> lacking =
+        tagsOfTable.stream()
+            .filter(tag -> !names.contains(tag) && !options.withoutTags.contains(tag))
+            .toList();
+    if (!lacking.isEmpty()) {
+      throw new TransferException(
+          ("the file has no column for the table's tag %s, so its rows could overwrite those of"
+                  + " other files; it has %s. Add or rename a column, or give --without-tags %s")
+              .formatted(
+                  CsvHeader.list(lacking),
+                  CsvHeader.list(header.names()),
+                  quote(String.join(",", lacking))));
+    }
+    return List.copyOf(positions);
+  }
+
+  /** Returns the number of rows so far. */
+  private long observeAll(List<Line> batch, StatedZone statedZone) throws TransferException {
+    for (Line line : batch) {
+      hiddenRows.check(line);
+      if (header.isDecoration(line)) {
+        continue;
+      }
+      if (line.cells().equals(header.line().cells())) {
+        likeHeader.set(Math.toIntExact(line.number()));
+      } else if (observe(line)) {
+        statedZone.check(line);
+      }
+    }
+    return rows;
+  }
+
+  /** Returns whether the line is a row. */
+  private boolean observe(Line line) throws TransferException {
+    String fault = faultOf(line);
+    if (fault == null) {
+      for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
+        if (!header.time().contains(position)) {
+          columns.get(position).observe(line.cells().get(position), line.number());
+        }
+      }
+      rows++;
+    } else if (options.skipBadRows) {
+      if (skipped.cardinality() < SKIPS_SHOWN) {
+        progress.note("line " + line.number() + ": " + fault);
+      }
+      skipped.set(Math.toIntExact(line.number()));
+    } else {
+      throw new TransferException(
+          "line %d: %s. --skip-bad-rows leaves such rows out%s"
+              .formatted(
+                  line.number(),
+                  fault,
+                  rows > 0
+                      ? ""
+                      : ", and --header gives the line of names if it is not line "
+                          + header.line().number()));
+    }
+    return fault == null;
+  }
+
+  private @Nullable String faultOf(Line line) {
+    List<String> cells = line.cells();
+    int named = header.names().size();
+    boolean fits =
+        cells.size() == named
+            || (cells.size() > named
+                ? cells.subList(named, cells.size()).stream().allMatch(String::isBlank)
+                : header.names().subList(cells.size(), named).stream().allMatch(String::isEmpty));
+    if (!fits) {
+      return "it has %d cells, and the header in line %d has %d"
+          .formatted(cells.size(), header.line().number(), named);
+    }
+    if (options.noTime
+        && tags.stream()
+            .map(line::cell)
+            .anyMatch(cell -> cell.isEmpty() || options.missing.contains(cell))) {
+      return "a column of its key has no value";
+    }
+    for (int position : halvesOfDay) {
+      if (!HalfOfDay.isMark(line.cell(position))) {
+        return "%s in column %s is neither AM nor PM"
+            .formatted(quote(line.cell(position)), quote(header.names().get(position)));
+      }
+    }
+    String time = header.time().text(line);
+    try {
+      return times.accepts(time, line.number()) ? null : notATime(time);
+    } catch (TimeSpelling.UnclearTimeException unclear) {
+      return unclear.getMessage();
+    }
+  }
+
+  private String notATime(String time) {
+    boolean joined = header.time().positions().size() > 1;
+    return "%s in column%s %s is not a time%s; --time-format gives another spelling, such as %s"
+        .formatted(
+            quote(time),
+            joined ? "s" : "",
+            header.timeNames(),
+            rows == 0 ? "" : " like those above",
+            joined
+                ? "'yyyy-MM-dd H', and --types keeps a column that is no part of the time as a field"
+                : "s for Unix seconds or excel for day numbers");
+  }
+
+  /**
+   * The style that all telling columns of numbers share. Commas between cells imply points, so a
+   * column that tells otherwise, and may hold lists such as "3,17", leaves the others open.
+   */
+  private Optional<NumberStyle> fileStyle() {
+    var proven = EnumSet.noneOf(NumberStyle.class);
+    if (header.file().separator() == ',') {
+      proven.add(NumberStyle.POINT);
+    }
+    for (int position = 0; position < columns.size(); position++) {
+      ValueType type = known.get(position);
+      ColumnSurvey column = columns.get(position);
+      if (!header.names().get(position).isEmpty()
+          && (type == null ? column.holdsOnlyNumbers() : type.isNumeric())) {
+        column.provenStyle().ifPresent(proven::add);
+      }
+    }
+    return proven.size() == 1 ? proven.stream().findFirst() : Optional.empty();
+  }
+}

@@ -1,0 +1,174 @@
+package io.tallow.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.tallow.client.GatewayOptions;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Writes a table to a file. */
+@Command(
+    name = "export",
+    sortOptions = false,
+    description = "Write a table as CSV or line protocol, in order of time.",
+    footer = {
+      "%nExamples:",
+      "  tallow export turbines.csv --db north --table turbines",
+      "  tallow export --db north --table turbines --format lines --where \"farm = 'marge'\""
+    })
+public final class ExportCommand implements Callable<Integer> {
+  private static final QuoteStrategy QUOTE_BREAKS =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteValue(int line, int position, String value) {
+          return TextCell.hasBreak(value);
+        }
+      };
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "The file, gzipped if it ends in .gz. Default: stdout.")
+  private Path file = Path.of("-");
+
+  @Option(names = "--db", required = true, paramLabel = "NAME", description = "The database.")
+  private String database = "";
+
+  @Option(names = "--table", required = true, description = "The table.")
+  private String table = "";
+
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description = "Only rows that meet this SQL.")
+  private String filter = "true";
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|lines",
+      description = "Default: lines for .lp, else csv.")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--with-types",
+      description = "Start a CSV file with a line from which import makes the same table.")
+  private boolean withTypes;
+
+  @Option(names = "--force", description = "Replace the file if it exists.")
+  private boolean force;
+
+  @Mixin private GatewayOptions gateway = new GatewayOptions();
+  @Spec private CommandSpec command = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException {
+    Format chosen = Format.ofExport(file, format);
+    OneTable source = OneTable.open(gateway.client(), database, table, filter);
+    TableShape shape = source.shape();
+    if (chosen == Format.LINES && shape.time() == null) {
+      throw new TransferException(
+          table + " has no time column, which line protocol needs; export as CSV");
+    }
+    var progress = new Progress(command.commandLine().getErr());
+    var reader = new TableReader(source, progress);
+    // Not System.out, which hides a full disk and a closed pipe.
+    long rows =
+        file.toString().equals("-")
+            ? write(new FileOutputStream(FileDescriptor.out), chosen, reader, shape)
+            : ExportFile.write(file, force, bytes -> write(bytes, chosen, reader, shape));
+    progress.note(String.format(Locale.ROOT, "exported %,d rows", rows));
+    return 0;
+  }
+
+  private long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
+      throws IOException {
+    try (bytes) {
+      return switch (format) {
+        case CSV -> {
+          List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
+          bytes.write(
+              ((withTypes ? TypeLine.of(shape) : "") + csv(List.of(names))).getBytes(UTF_8));
+          yield reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
+        }
+        case LINES -> reader.copyTo(bytes, rows -> lines(rows, shape));
+      };
+    }
+  }
+
+  private static String csv(List<List<String>> records) throws IOException {
+    var text = new StringWriter();
+    try (CsvWriter csv =
+        CsvWriter.builder()
+            .lineDelimiter(LineDelimiter.LF)
+            .quoteStrategy(QUOTE_BREAKS)
+            .build(text)) {
+      records.forEach(csv::writeRecord);
+    }
+    return text.toString();
+  }
+
+  private static List<List<String>> cells(List<Row> rows, TableShape shape) {
+    var types = new ArrayList<>(Collections.nCopies(shape.tags().size(), ValueType.TEXT));
+    shape.fields().forEach(field -> types.add(field.type()));
+    // Rows of one moment come together.
+    var times = new HashMap<Instant, String>();
+    var records = new ArrayList<List<String>>(rows.size());
+    for (Row row : rows) {
+      var cells = new ArrayList<String>(1 + types.size());
+      for (String value : row.values()) {
+        cells.add(value == null ? "" : cell(value, types.get(cells.size())));
+      }
+      if (shape.time() != null) {
+        cells.addFirst(times.computeIfAbsent(row.time(), Instant::toString));
+      }
+      records.add(cells);
+    }
+    return records;
+  }
+
+  private static String cell(String value, ValueType type) {
+    if (type == ValueType.TEXT) {
+      return TextCell.guard(value);
+    }
+    if (type == ValueType.DOUBLE && NumberStyle.isWhole(value)) {
+      return value + ".0";
+    }
+    return value.equals("NaN") ? NumberStyle.NOT_A_NUMBER : value;
+  }
+
+  private static String lines(List<Row> rows, TableShape shape) throws TransferException {
+    var writer = new LineWriter(shape);
+    var lines = new StringBuilder();
+    for (Row row : rows) {
+      String line = writer.write(row);
+      if (line.isEmpty()) {
+        throw new TransferException(
+            "line protocol cannot carry the row at %s, which has no field, a number that is not finite, an unusual tag or too long a text; export as CSV"
+                .formatted(row.time()));
+      }
+      lines.append(line);
+    }
+    return lines.toString();
+  }
+}

@@ -1,0 +1,106 @@
+package io.tallow.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.gateway.lineprotocol.LineParser;
+import io.tallow.transfer.TableShape.Field;
+import java.util.List;
+
+/** Writes a table's rows as line protocol. */
+final class LineWriter {
+
+  private static final int USUAL_LINE_LENGTH = 160;
+
+  private final TableShape shape;
+  private final String measurement;
+  private final List<String> tagKeys;
+  private final List<String> fieldKeys;
+  private final boolean namesFit;
+
+  LineWriter(TableShape shape) {
+    this.shape = shape;
+    measurement = shape.name().replaceAll("[, ]", "\\\\$0");
+    tagKeys = shape.tags().stream().map(tag -> "," + escape(tag) + "=").toList();
+    fieldKeys = shape.fields().stream().map(field -> escape(field.name()) + "=").toList();
+    namesFit =
+        shape.time() != null
+            && !shape.name().startsWith("#")
+            && fitsName(shape.name())
+            && shape.columnNames().stream().allMatch(LineWriter::fitsName);
+  }
+
+  /**
+   * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
+   * not finite, a tag that is empty, ends in a backslash or holds a control character, or something
+   * that is too long.
+   */
+  String write(Row row) {
+    var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);
+    if (!namesFit || !appendTags(line, row) || !appendFields(line, row)) {
+      return "";
+    }
+    String text = line.append(' ').append(row.nanos()).append('\n').toString();
+    return isWithin(text, LineParser.MAX_LINE_BYTES) ? text : "";
+  }
+
+  private boolean appendTags(StringBuilder lines, Row row) {
+    for (int index = 0; index < tagKeys.size(); index++) {
+      String tag = row.tags().get(index);
+      if (tag != null) {
+        if (!fits(tag) || !isWithin(tag, LineParser.MAX_TAG_VALUE_BYTES)) {
+          return false;
+        }
+        lines.append(tagKeys.get(index)).append(escape(tag));
+      }
+    }
+    return true;
+  }
+
+  private boolean appendFields(StringBuilder lines, Row row) {
+    char separator = ' ';
+    for (int index = 0; index < fieldKeys.size(); index++) {
+      String value = row.fields().get(index);
+      if (value == null) {
+        continue;
+      }
+      Field field = shape.fields().get(index);
+      if (field.type() == ValueType.DOUBLE && (value.contains("NaN") || value.endsWith("y"))) {
+        return false;
+      }
+      if (!isWithin(value, LineParser.MAX_STRING_BYTES)) {
+        return false;
+      }
+      lines.append(separator).append(fieldKeys.get(index));
+      separator = ',';
+      switch (field.type()) {
+        case BIGINT -> lines.append(value).append('i');
+        case UNSIGNED -> lines.append(value).append('u');
+        case TEXT ->
+            lines.append('"').append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+        case DOUBLE, BOOLEAN, TIMESTAMP -> lines.append(value);
+      }
+    }
+    return separator == ',';
+  }
+
+  private static boolean isWithin(String text, int bytes) {
+    return text.length() <= bytes / 3 || text.getBytes(UTF_8).length <= bytes;
+  }
+
+  private static boolean fitsName(String name) {
+    return fits(name) && isWithin(name, LineParser.MAX_NAME_BYTES);
+  }
+
+  private static boolean fits(String name) {
+    for (int index = 0; index < name.length(); index++) {
+      if (Character.isISOControl(name.charAt(index))) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && !name.endsWith("\\");
+  }
+
+  private static String escape(String name) {
+    return name.replace(",", "\\,").replace(" ", "\\ ").replace("=", "\\=");
+  }
+}

@@ -1,0 +1,91 @@
+package io.tallow.transfer;
+
+import io.tallow.model.expression.NanText;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The two ways to write a number: 1,234.5 and 1.234,5. */
+enum NumberStyle {
+  POINT('.', ','),
+  COMMA(',', '.');
+
+  /** Marks NaN as a value. Plain "NaN" is how many programs write a missing one. */
+  static final String NOT_A_NUMBER = "NaN()";
+
+  private final char decimalMark;
+  private final Pattern spelling;
+
+  NumberStyle(char decimalMark, char groupMark) {
+    this.decimalMark = decimalMark;
+    String whole = "[1-9]\\d{0,2}(?:[%s '\\u2019\\u00A0\\u202F]\\d{3})+|\\d*".formatted(groupMark);
+    this.spelling =
+        Pattern.compile(
+            "([-+\\u2212]?)(?=[%s]?\\d)(%s)(?:[%1$s](\\d*))?([eE][-+]?\\d+)?"
+                .formatted(decimalMark, whole));
+  }
+
+  /** The number as Java and line protocol write it, or null if the text is none in this style. */
+  @Nullable String read(String text) {
+    if (isPlain(text)) {
+      return text.replace(decimalMark, '.');
+    }
+    if (text.endsWith(")") && NanText.read(text).isPresent()) {
+      return text;
+    }
+    return switch (text) {
+      case NOT_A_NUMBER -> "NaN";
+      case "Infinity", "inf", "Inf" -> "Infinity";
+      case "-Infinity", "-inf", "-Inf" -> "-Infinity";
+      default -> text.isEmpty() || Character.isLetter(text.charAt(0)) ? null : readDecorated(text);
+    };
+  }
+
+  private @Nullable String readDecorated(String text) {
+    // Accounting programs write a negative number in brackets, or with the minus behind it.
+    boolean bracketed = text.startsWith("(") && text.endsWith(")");
+    boolean negated = bracketed || text.endsWith("-");
+    Matcher parts =
+        spelling.matcher(
+            negated ? "-" + text.substring(bracketed ? 1 : 0, text.length() - 1) : text);
+    if (!parts.matches()) {
+      return null;
+    }
+    String number =
+        (parts.group(1).isEmpty() || parts.group(1).equals("+") ? "" : "-")
+            + parts.group(2).replaceAll("\\D", "")
+            + (parts.group(3) == null ? "" : "." + parts.group(3))
+            + (parts.group(4) == null ? "" : parts.group(4));
+    return Double.isFinite(Double.parseDouble(number)) ? number : null;
+  }
+
+  static boolean isNumber(String cell) {
+    String text = cell.strip();
+    return POINT.read(text) != null || COMMA.read(text) != null;
+  }
+
+  /** Whether a number that {@link #read} returned has no fraction and no exponent. */
+  static boolean isWhole(String number) {
+    for (int index = number.startsWith("-") ? 1 : 0; index < number.length(); index++) {
+      if (number.charAt(index) < '0' || number.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The common case, which needs no pattern: digits, with a minus and a decimal mark or not. */
+  private boolean isPlain(String text) {
+    int digits = 0;
+    int marks = 0;
+    for (int index = text.startsWith("-") ? 1 : 0; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next >= '0' && next <= '9') {
+        digits++;
+      } else if (next != decimalMark || ++marks > 1) {
+        return false;
+      }
+    }
+    return digits > 0 && digits < 300;
+  }
+}

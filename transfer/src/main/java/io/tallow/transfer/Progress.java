@@ -1,0 +1,39 @@
+package io.tallow.transfer;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Says how far long work has got, at most every two seconds. */
+final class Progress {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final PrintWriter out;
+  private final Map<String, Long> rowsDone = new HashMap<>();
+  private long lastShown = System.nanoTime();
+
+  Progress(PrintWriter out) {
+    this.out = out;
+  }
+
+  /** A total of 0 means that it is not known. */
+  void show(String activity, long rows, long total) {
+    if (System.nanoTime() - lastShown > INTERVAL_NANOS) {
+      lastShown = System.nanoTime();
+      note(
+          "%s: %,d rows%s"
+              .formatted(activity, rows, total == 0 ? "" : ", " + 100 * rows / total + "%"));
+    }
+  }
+
+  /** Adds to the rows of an activity, which begins at none. */
+  void advance(String activity, long rows, long total) {
+    show(activity, rowsDone.merge(activity, rows, Long::sum), total);
+  }
+
+  void note(String message) {
+    out.println(message);
+    out.flush();
+  }
+}

@@ -1,0 +1,76 @@
+package io.tallow.transfer;
+
+import static io.tallow.transfer.TransferException.quote;
+
+import io.tallow.transfer.CsvFile.Line;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Keeps UTC from being assumed for a file that names another zone. */
+final class StatedZone {
+  private final CsvHeader header;
+  private final List<ZoneColumn> columns;
+  private final Optional<String> inHeading;
+  private final LocalTimes localTimes;
+
+  StatedZone(CsvHeader header, CsvOptions options, List<Integer> tags) {
+    this.header = header;
+    boolean assumesUtc = options.zone == null && !header.time().isNone();
+    columns =
+        IntStream.range(0, header.names().size())
+            .filter(at -> assumesUtc && !header.time().contains(at))
+            .mapToObj(at ->
+                new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
+            .toList();
+    inHeading = assumesUtc ? inHeading(header) : Optional.empty();
+    localTimes = new LocalTimes(options);
+  }
+
+  /** Any row may be the first without an offset, or the first of summer time. */
+  void check(Line row) throws TransferException {
+    for (ZoneColumn column : columns) {
+      column.observe(row, this::dependsOnZone);
+    }
+    if (inHeading.isPresent() && dependsOnZone(row)) {
+      throw new TransferException(
+          ("the file's heading says %s, and its times have no offset; give their zone with"
+                  + " --zone, such as Europe/Berlin, +01:00 or UTC")
+              .formatted(quote(inHeading.get())));
+    }
+  }
+
+  /** Some columns tell only once all their cells are known. */
+  void checkColumns() throws TransferException {
+    for (ZoneColumn column : columns) {
+      column.requireUtc();
+    }
+  }
+
+  private static Optional<String> inHeading(CsvHeader header) {
+    Stream<String> inCaptions =
+        Stream.concat(Stream.of(header.line()), header.units().stream())
+            .map(header.time()::text)
+            .flatMap(text -> ZoneNames.inHeading(text).stream());
+    Stream<String> inTitles =
+        ZoneTitles.in(
+            header.top().lines().stream()
+                .filter(
+                    line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
+                .toList());
+    return Stream.concat(inCaptions, inTitles).findFirst();
+  }
+
+  private static boolean isNoteAboveRows(CsvHeader header, Line line) {
+    return line.number() > header.line().number()
+        && line.cell(0).startsWith("#")
+        && header.top().below(header.line()).stream()
+            .takeWhile(each -> each.number() <= line.number())
+            .allMatch(header::isDecoration);
+  }
+
+  private boolean dependsOnZone(Line row) {
+    return localTimes.read(header.time().text(row)) != null;
+  }
+}

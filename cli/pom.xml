@@ -81,8 +81,6 @@
             </manifest>
             <manifestEntries>
               <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-              <Agent-Class>io.tallow.cli.cluster.OldSupervisorAgent</Agent-Class>
-              <Can-Retransform-Classes>true</Can-Retransform-Classes>
             </manifestEntries>
           </archive>
         </configuration>

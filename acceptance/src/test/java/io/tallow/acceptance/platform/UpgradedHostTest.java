@@ -10,6 +10,7 @@ import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -169,64 +170,15 @@ class UpgradedHostTest {
     }
   }
 
-  /** The stand-in takes its release, and holds its lock, as 0.2.0 and 0.3.0 do. */
+  /** Those hold only this one of the two locks. */
   @Test
-  void aSupervisorOfAnEarlierReleaseIsMadeToFollow() throws IOException {
-    Path source =
-        Files.writeString(
-            folder.resolve("NodeLauncher.java"),
-            """
-            package io.tallow.cli.cluster;
+  void aSupervisorOfAReleaseThatIsTooOldIsRefused() throws IOException {
+    try (var lock = new FileOutputStream(folder.resolve("host.lock").toFile())) {
+      lock.getChannel().lock();
 
-            import java.nio.file.Path;
-            import java.util.List;
-
-            record Member(List<String> command) {}
-
-            final class NodeLauncher {
-              static void launch(Object layout, Member node) {
-                IO.println(System.getProperty("java.class.path"));
-              }
-
-              static void main(String[] words) throws Exception {
-                try (var lock = new java.io.FileOutputStream(Path.of(words[1], "host.lock").toFile())) {
-                  lock.getChannel().lock();
-                  for (String line; (line = IO.readln()) != null; ) {
-                    launch(null, new Member(List.of(line.split(","))));
-                  }
-                }
-              }
-            }
-            """);
-    Path jdk = Path.of(System.getProperty("java.home"), "bin");
-    String classes = folder.resolve("classes").toString();
-    String old = jar(folder);
-    Programs.run(List.of(jdk + "/javac", "-d", classes, source.toString()));
-    Programs.run(
-        List.of(
-            jdk + "/jar", "cfe", old, "io.tallow.cli.cluster.NodeLauncher", "-C", classes, "."));
-    Process supervisor =
-        new ProcessBuilder(
-                jdk + "/java", "-Dtallow.launcher=old", "-jar", old, "host", folder.toString())
-            .redirectError(folder.resolve("host.log").toFile())
-            .start();
-    supervisors.add(supervisor);
-    assertThat(jarChosen(supervisor, next)).isEqualTo(old);
-
-    assertThatThrownBy(() -> cluster(next, "version", "--turn-on"))
-        .hasMessageContaining("there is no cluster");
-
-    assertThat(jarChosen(supervisor, next)).isEqualTo(jar(next));
-    assertThat(jarChosen(supervisor, current)).isEqualTo(jar(current));
-    assertThat(jarChosen(supervisor, folder.resolve("deleted"))).isEqualTo(old);
-  }
-
-  private static String jarChosen(Process supervisor, Path recorded) throws IOException {
-    supervisor
-        .outputWriter()
-        .append("java,@%s/bin/jvm.options,-jar,%s\n".formatted(recorded, jar(recorded)))
-        .flush();
-    return supervisor.inputReader().readLine();
+      assertThatThrownBy(() -> cluster(next, "version", "--turn-on"))
+          .hasMessageContaining("restart its service from this release");
+    }
   }
 
   private void supervise(Path release) throws IOException {

@@ -11,10 +11,7 @@ import java.util.Optional;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 
-/**
- * An installation of Tallow, and how to run it in another JVM. {@link OldSupervisorAgent} brings
- * this class into earlier releases, so it needs nothing but the JDK.
- */
+/** An installation of Tallow, and how to run it in another JVM. */
 record Release(Path launcher, Path jar) {
   static final String LAUNCHER_PROPERTY = "tallow.launcher";
   static final String JAR_PROPERTY = "java.class.path";

@@ -7,6 +7,7 @@ import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.Section;
 import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.FlushHistory;
@@ -23,7 +24,9 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -125,6 +128,11 @@ final class ColumnarRegion implements RegionStore {
       memtables.add(active);
     }
     return new Pin(version, readers.open(memtables), viewWith(memtables));
+  }
+
+  @Override
+  public byte[] section(Section section) {
+    return versions.current().manifest.section(section);
   }
 
   private RegionView viewWith(List<Memtable> memtables) {
@@ -343,6 +351,7 @@ final class ColumnarRegion implements RegionStore {
     private final RewritePlan plan;
     private final RunRewriter work;
     private final @Nullable RegionView withMinutes;
+    private final Map<Section, byte[]> sections = new EnumMap<>(Section.class);
     private volatile @Nullable StoredMinutes storedMinutes;
     private volatile @Nullable Written written;
 
@@ -354,6 +363,11 @@ final class ColumnarRegion implements RegionStore {
       this.plan = plan;
       work = RunRewriter.of(resources, folder, plan);
       rewriter = work;
+    }
+
+    @Override
+    public void put(Section section, byte[] contents) {
+      sections.put(section, contents);
     }
 
     @Override
@@ -369,8 +383,16 @@ final class ColumnarRegion implements RegionStore {
       return first
           .thenCompose(_ -> work.run(plan))
           .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
-          .thenApply(output -> plan.manifestWith(output, storedMinutes))
+          .thenApply(output -> withSections(plan.manifestWith(output, storedMinutes)))
           .thenCompose(this::writeManifest);
+    }
+
+    private Manifest withSections(Manifest contents) {
+      Manifest result = contents;
+      for (Map.Entry<Section, byte[]> section : sections.entrySet()) {
+        result = result.withSection(section.getKey(), section.getValue());
+      }
+      return result;
     }
 
     /** Runs that overlap must fit in memory together, so the next try takes fewer. */

@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.Section;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
@@ -22,6 +23,12 @@ public interface RegionStore {
   /** A flush or a compaction. Scans see the same rows before, during and after it. */
   interface Rewrite {
     /**
+     * Sets a section of the new manifest, before {@link #write}. Empty contents remove it. Later
+     * manifests keep it until it is set again, and so do a split's children and a restored backup.
+     */
+    void put(Section section, byte[] contents);
+
+    /**
      * Writes objects and then a manifest, off the calling thread, and gives the manifest's name.
      */
     CompletableFuture<ObjectName> write();
@@ -37,6 +44,9 @@ public interface RegionStore {
   void apply(byte[] batch);
 
   Snapshot pin();
+
+  /** Returns a section of the installed manifest, which is empty if it has none. */
+  byte[] section(Section section);
 
   /** Keeps the installed objects among the {@link #liveObjects}. It cannot be scanned. */
   Snapshot pinObjects();

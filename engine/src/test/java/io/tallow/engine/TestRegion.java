@@ -104,7 +104,7 @@ final class TestRegion {
     return compaction != null;
   }
 
-  private void run(RegionStore.Rewrite rewrite, Runnable meanwhile) {
+  void run(RegionStore.Rewrite rewrite, Runnable meanwhile) {
     CompletableFuture<ObjectName> written = rewrite.write();
     meanwhile.run();
     manifest = written.join();

@@ -12,28 +12,36 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * What a region has stored: runs, of which later ones win over earlier ones, a digest, and {@link
- * StoredMinutes}.
+ * What a region has stored: runs, of which later ones win over earlier ones, a digest, {@link
+ * StoredMinutes} and {@link Section}s.
  *
  * <p>The digest repeats the last row of each series in the oldest runs, and each field's last value
  * there. A scan for last values reads it in their place, and so finds a series that fell silent
  * years ago without reading those years. It may hold more of what was written than that.
  */
 public final class Manifest {
-  public static final Manifest EMPTY = new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE);
+  public static final Manifest EMPTY =
+      new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE);
 
   private static final int VERSION_WITH_DIGEST = 2;
   private static final int VERSION_WITH_MINUTES = 3;
+  private static final int VERSION_WITH_SECTIONS = 4;
 
   private final List<Run> runs;
   private final List<StoredObject> objects;
   private final List<StoredObject> digest;
   private final int digestedRuns;
   private final StoredMinutes minutes;
+  private final Sections sections;
   private final long maxTime;
 
   private Manifest(
-      List<Run> runs, List<StoredObject> digest, int digestedRuns, StoredMinutes minutes) {
+      List<Run> runs,
+      List<StoredObject> digest,
+      int digestedRuns,
+      StoredMinutes minutes,
+      Sections sections) {
+    this.sections = sections;
     this.minutes = minutes.objects().isEmpty() ? StoredMinutes.NONE : minutes;
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
@@ -71,7 +79,16 @@ public final class Manifest {
   }
 
   public Manifest withMinutes(StoredMinutes others) {
-    return new Manifest(runs, digest, digestedRuns, others);
+    return new Manifest(runs, digest, digestedRuns, others, sections);
+  }
+
+  /** Returns a section's contents, which are empty if it has none. */
+  public byte[] section(Section section) {
+    return sections.get(section);
+  }
+
+  public Manifest withSection(Section section, byte[] contents) {
+    return new Manifest(runs, digest, digestedRuns, minutes, sections.with(section, contents));
   }
 
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
@@ -117,11 +134,12 @@ public final class Manifest {
         all,
         digest,
         isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start),
-        minutes);
+        minutes,
+        sections);
   }
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
-    return new Manifest(runs, lastValues, ofRuns, minutes);
+    return new Manifest(runs, lastValues, ofRuns, minutes, sections);
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */
@@ -143,7 +161,8 @@ public final class Manifest {
         kept,
         outlives ? List.of() : lastValues,
         keptDigested,
-        minutes.with(keeping(minutes.objects(), wanted)));
+        minutes.with(keeping(minutes.objects(), wanted)),
+        sections);
   }
 
   private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
@@ -151,10 +170,7 @@ public final class Manifest {
   }
 
   public byte[] encode() {
-    int version =
-        !minutes.objects().isEmpty()
-            ? VERSION_WITH_MINUTES
-            : digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
+    int version = oldestSufficientVersion();
     ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
@@ -178,7 +194,21 @@ public final class Manifest {
       sink.putLong(minutes.from());
       sink.putLong(minutes.before());
     }
+    if (version >= VERSION_WITH_SECTIONS) {
+      sections.writeTo(sink);
+    }
     return Frames.close(sink);
+  }
+
+  /** Earlier releases can thus read a manifest that uses nothing new. */
+  private int oldestSufficientVersion() {
+    if (!sections.isEmpty()) {
+      return VERSION_WITH_SECTIONS;
+    }
+    if (!minutes.objects().isEmpty()) {
+      return VERSION_WITH_MINUTES;
+    }
+    return digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
   }
 
   private static void write(List<StoredObject> objects, ByteSink sink) {
@@ -193,7 +223,7 @@ public final class Manifest {
   public static Manifest decode(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
     ByteSource source =
-        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_MINUTES), Frames.CONTENTS);
+        new ByteSource(Frames.checked(bytes, name, VERSION_WITH_SECTIONS), Frames.CONTENTS);
     List<Run> runs = new ArrayList<>();
     for (int runsLeft = source.getCount(); runsLeft > 0; runsLeft--) {
       long firstFlush = source.getLong();
@@ -201,15 +231,15 @@ public final class Manifest {
       runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
     if (bytes[0] < VERSION_WITH_DIGEST) {
-      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE);
+      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE);
     }
     List<StoredObject> digest = read(source, folder, cache);
     int digestedRuns = source.getCount();
-    return new Manifest(
-        runs,
-        digest,
-        digestedRuns,
-        bytes[0] < VERSION_WITH_MINUTES ? StoredMinutes.NONE : readMinutes(source, folder, cache));
+    StoredMinutes minutes =
+        bytes[0] < VERSION_WITH_MINUTES ? StoredMinutes.NONE : readMinutes(source, folder, cache);
+    Sections sections =
+        bytes[0] < VERSION_WITH_SECTIONS ? Sections.NONE : Sections.readFrom(source, name);
+    return new Manifest(runs, digest, digestedRuns, minutes, sections);
   }
 
   private static StoredMinutes readMinutes(

@@ -1,0 +1,31 @@
+package io.tallow.engine.object;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
+
+/**
+ * A kind of contents that a manifest may hold beside its objects. Only builds of cluster version 5
+ * can open a manifest that has any. A tag is never used for anything else, and a reader refuses one
+ * that it does not know, since a section may change what the objects mean.
+ */
+public enum Section {
+  /** The ids of the batches that the latest flushes covered. */
+  RECENT_BATCHES(1);
+
+  final int tag;
+
+  Section(int tag) {
+    this.tag = tag;
+  }
+
+  static Section withTag(int tag, ObjectName manifest) {
+    for (Section section : values()) {
+      if (section.tag == tag) {
+        return section;
+      }
+    }
+    throw new TallowException(
+        ErrorCode.CORRUPT, manifest + " has a section with tag " + tag + ", which is unknown");
+  }
+}

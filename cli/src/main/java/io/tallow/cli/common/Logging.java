@@ -6,16 +6,11 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
-import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.Logger;
 
 /** Sends logs to standard error. It is code and not XML, which would slow every node's start. */
 public final class Logging extends ContextAwareBase implements Configurator {
-  /** Names the threads of rehearsals, whose lines would be taken for real events. */
-  public static final String UNLOGGED_THREADS = "drill";
-
   @Override
   public ExecutionStatus configure(LoggerContext logs) {
     if (System.getProperty("logback.configurationFile") != null) {
@@ -29,15 +24,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     console.setContext(logs);
     console.setTarget("System.err");
     console.setEncoder(encoder);
-    console.addFilter(
-        new Filter<>() {
-          @Override
-          public FilterReply decide(ILoggingEvent event) {
-            return event.getThreadName().startsWith(UNLOGGED_THREADS)
-                ? FilterReply.DENY
-                : FilterReply.NEUTRAL;
-          }
-        });
     console.addFilter(new RepeatedWarnings(System::nanoTime));
     console.start();
 

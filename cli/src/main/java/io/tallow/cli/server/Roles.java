@@ -2,9 +2,7 @@ package io.tallow.cli.server;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.tallow.cli.common.Logging;
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.drill.Drill;
 import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
@@ -20,7 +18,6 @@ import io.tallow.gateway.GatewayConfig;
 import io.tallow.storage.StorageNode;
 import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.config.StorageConfig;
-import io.tallow.storage.drill.StorageDrill;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -47,7 +44,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +111,6 @@ final class Roles {
     NettyNetwork peerNetwork = transport.network(peerLoop, RaftPort.of(self.address()));
     if (!whole) {
       peerNetwork.listen(options.network.listen());
-      drill(own -> new Drill(own, environment.volume()).run());
     }
     List<Peer> members =
         IntStream.range(0, coordinators.size())
@@ -138,18 +133,6 @@ final class Roles {
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
   }
 
-  /** On a thread of its own, whose log is not shown. A drill that fails only leaves code cold. */
-  private static CompletableFuture<?> drill(Function<Loop, CompletableFuture<?>> drill) {
-    var loop = new NettyLoop(Logging.UNLOGGED_THREADS);
-    return CompletableFuture.completedFuture(loop)
-        .thenComposeAsync(drill::apply, loop)
-        .orTimeout(1, TimeUnit.MINUTES)
-        .handle((_, _) -> {
-          loop.close();
-          return loop;
-        });
-  }
-
   private CoordinatorConfig coordinatorConfig(NodeIdentity self) {
     var config =
         CoordinatorConfig.of(self, coordinators, whole ? 1 : shared.copies())
@@ -168,10 +151,6 @@ final class Roles {
   }
 
   private RunningNode storage(NodeIdentity self, Environment environment) {
-    // In one process, no region is ever handed over.
-    if (!whole) {
-      drill(own -> new StorageDrill(own, environment.volume()).run()).join();
-    }
     Loop loop = environment.loop();
     Network network = environment.network();
     CoordinatorClient leader = leader(environment);

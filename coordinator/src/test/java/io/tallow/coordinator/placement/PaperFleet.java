@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.drill.InstantLog;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;

@@ -1,4 +1,4 @@
-package io.tallow.coordinator.drill;
+package io.tallow.coordinator.placement;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
@@ -12,8 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A log that commits whatever its one leader proposes, at once and only in memory. */
-public record InstantLog(Loop loop, Committed committed, Supplier<Leader> leader)
-    implements Consensus {
+record InstantLog(Loop loop, Committed committed, Supplier<Leader> leader) implements Consensus {
   @Override
   public CompletableFuture<Void> propose(long term, byte[] bytes) {
     return CompletableFuture.runAsync(

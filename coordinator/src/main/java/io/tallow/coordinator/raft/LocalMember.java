@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -33,16 +31,22 @@ final class LocalMember {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
+  private final RatisInbox inbox;
   private final ClientId client = ClientId.randomId();
 
   LocalMember(RaftServer server, ReplicaFeed feed) throws IOException {
     this.server = server;
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
+    this.inbox = new RatisInbox(division, feed);
   }
 
   RaftServer server() {
     return server;
+  }
+
+  RatisInbox inbox() {
+    return inbox;
   }
 
   DivisionInfo info() {
@@ -113,14 +117,6 @@ final class LocalMember {
             HAND_OVER_MILLIS));
   }
 
-  /** Ratis gives each attempt a temporary folder, and leaves those of failed attempts behind. */
-  InstallSnapshotReplyProto receive(InstallSnapshotRequestProto chunk) throws IOException {
-    if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
-      feed.snapshots().dropReceived();
-    }
-    return server.installSnapshot(chunk);
-  }
-
   /** Stands for election at once, as if the leader had asked for that. */
   boolean succeed(String leader) throws IOException {
     var header =
@@ -132,7 +128,7 @@ final class LocalMember {
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(header)
             .setLeaderLastEntry(lastEntry().toProto());
-    return server.startLeaderElection(request.build()).getServerReply().getSuccess();
+    return inbox.campaign(request.build()).getServerReply().getSuccess();
   }
 
   private TermIndex lastEntry() {

@@ -13,7 +13,6 @@ import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -82,7 +80,7 @@ final class RatisReceiver implements Network.Handler {
 
   private CompletableFuture<Delivered> deliver(Deliver delivery)
       throws InvalidProtocolBufferException {
-    RaftServer server = self.server();
+    RatisInbox inbox = self.inbox();
     return switch (delivery.kind()) {
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(delivery.message()), delivery);
       case APPEND -> {
@@ -90,16 +88,15 @@ final class RatisReceiver implements Network.Handler {
         // Ratis refuses a term below its own, and that answer makes the leader step down.
         boolean isOutranked = append.getLeaderTerm() < self.info().getCurrentTerm();
         yield passIf(
-            isOutranked || guard.mayFollow(append.getLeaderTerm()),
-            () -> secured(server.appendEntries(append)));
+            isOutranked || guard.mayFollow(append.getLeaderTerm()), () -> inbox.append(append));
       }
       case SNAPSHOT -> {
         var chunk = InstallSnapshotRequestProto.parseFrom(delivery.message());
-        yield passIf(guard.mayFollow(chunk.getLeaderTerm()), () -> self.receive(chunk));
+        yield passIf(guard.mayFollow(chunk.getLeaderTerm()), () -> inbox.receive(chunk));
       }
       case CAMPAIGN -> {
         var handOver = StartLeaderElectionRequestProto.parseFrom(delivery.message());
-        yield passIf(self.isAdmitted(), () -> server.startLeaderElection(handOver));
+        yield passIf(self.isAdmitted(), () -> inbox.campaign(handOver));
       }
     };
   }
@@ -108,10 +105,7 @@ final class RatisReceiver implements Network.Handler {
     if (!guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())) {
       return refuse("it may have voted in that term already (S15)");
     }
-    // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
-    // and with it two empty members can elect the one that has everything.
-    Callable<MessageLite> vote =
-        () -> secured(self.server().requestVote(request).toBuilder().clearLastEntry().build());
+    Callable<MessageLite> vote = () -> self.inbox().vote(request);
     if (self.isAdmitted() && delivery.senderAdmitted()) {
       return passIf(true, vote);
     }
@@ -120,11 +114,6 @@ final class RatisReceiver implements Network.Handler {
             ? TermIndex.valueOf(request.getCandidateLastEntry())
             : TermIndex.INITIAL_VALUE;
     return peers.isBestOfAll(candidate).thenCompose(isBest -> passIf(isBest, vote));
-  }
-
-  private MessageLite secured(MessageLite reply) throws IOException {
-    self.feed().secureFiles();
-    return reply;
   }
 
   private CompletableFuture<Delivered> passIf(boolean allowed, Callable<MessageLite> intoRatis) {

@@ -113,7 +113,7 @@ final class ReplicaFeed extends BaseStateMachine {
     }
   }
 
-  private long snapshotIndex() {
+  long snapshotIndex() {
     SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
     return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
   }
@@ -303,7 +303,7 @@ final class ReplicaFeed extends BaseStateMachine {
   }
 
   /** A member that has skipped an entry or lost a write must not go on. */
-  private void fail(@Nullable Throwable failure) {
+  void fail(@Nullable Throwable failure) {
     if (failure != null && !stopped) {
       stopped = true;
       onFailure.accept(failure);

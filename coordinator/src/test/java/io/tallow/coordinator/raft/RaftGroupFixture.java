@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final List<Witness> witnesses = new CopyOnWriteArrayList<>();
+  final FaultyLinks links = new FaultyLinks();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   RaftGroupFixture(Path folder, int size, int snapshotEntries) throws IOException {
@@ -82,6 +83,10 @@ final class RaftGroupFixture implements AutoCloseable {
       }
       Thread.sleep(10);
     }
+  }
+
+  List<Throwable> failures() {
+    return List.copyOf(failures);
   }
 
   /** Returns whether a member has asked to be stopped since the last call. */
@@ -173,12 +178,23 @@ final class RaftGroupFixture implements AutoCloseable {
       loop = new NettyLoop(peer.name());
       peerLoop = new NettyLoop(peer.name() + "-peers");
       network = listen(peerLoop, peer.address());
-      consensus = new RatisConsensus(config, loop, peerLoop, network, failures::add);
+      consensus =
+          new RatisConsensus(
+              config,
+              loop,
+              peerLoop,
+              links.around(network, peerLoop, peer.address()),
+              failures::add);
       loop.execute(() -> consensus.start(this));
     }
 
     void disconnect() {
       peerLoop.close();
+    }
+
+    void cutOffFrom(Node other) {
+      links.cut(peer.address(), other.peer.address());
+      links.cut(other.peer.address(), peer.address());
     }
 
     /** Holds back all its traffic until the result is completed. */
@@ -222,6 +238,13 @@ final class RaftGroupFixture implements AutoCloseable {
     void rollBackTo(Path backup) throws IOException {
       wipe();
       Files.move(backup, config.folder());
+    }
+
+    /** Rolls back all but the file of the term and the vote. */
+    void rollBackLogTo(Path backup) throws IOException {
+      String term = RatisSettings.GROUP.getUuid() + "/current/raft-meta";
+      Files.write(backup.resolve(term), Files.readAllBytes(folder().resolve(term)));
+      rollBackTo(backup);
     }
 
     /** Only the stopped member itself is told. */

@@ -1,0 +1,75 @@
+package io.tallow.coordinator.raft;
+
+import io.tallow.wire.Address;
+import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Cuts the links between members, and loses, delays and repeats their messages. */
+final class FaultyLinks {
+  private record Link(Address from, Address to) {}
+
+  private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
+  private volatile Random noise;
+
+  /** Calls fail in this direction only. */
+  void cut(Address from, Address to) {
+    cuts.add(new Link(from, to));
+  }
+
+  void heal() {
+    cuts.clear();
+  }
+
+  /** Disturbs about one call in eight, or with null none. */
+  void disturb(Random random) {
+    noise = random;
+  }
+
+  Network around(Network real, Loop loop, Address self) {
+    return new Network() {
+      @Override
+      public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+        Random random = noise;
+        if (cuts.contains(new Link(self, to))) {
+          return lost();
+        }
+        if (random == null) {
+          return real.call(to, request, timeout);
+        }
+        Duration delay = Duration.ofMillis(random.nextInt(1 << random.nextInt(11)));
+        Runnable copy = () -> real.call(to, request, timeout);
+        return switch (random.nextInt(40)) {
+          case 0 -> lost();
+          case 1 -> real.call(to, request, timeout).thenCompose(_ -> lost());
+          case 2 -> loop.sleep(delay).thenCompose(_ -> real.call(to, request, timeout));
+          case 3 -> {
+            loop.schedule(delay, copy);
+            yield real.call(to, request, timeout);
+          }
+          case 4 -> {
+            loop.schedule(delay, copy);
+            yield lost();
+          }
+          default -> real.call(to, request, timeout);
+        };
+      }
+
+      private <R> CompletableFuture<R> lost() {
+        return loop.sleep(Duration.ofMillis(5))
+            .thenCompose(_ -> CompletableFuture.failedFuture(new IOException("lost")));
+      }
+
+      @Override
+      public void serve(Handler handler) {
+        real.serve(handler);
+      }
+    };
+  }
+}

@@ -33,14 +33,14 @@ public record LimitUse(boolean refused, long aheadNanos, long rows) {
    * Names the writes that two sets of options could judge differently. A rate decides only when a
    * write is taken, so it names none.
    */
-  public static FieldChange between(Database.Options old, Database.Options next) {
+  public static ChangeScope between(Database.Options old, Database.Options next) {
     List<Integer> names = new ArrayList<>();
     addAbove(old.maxSeries(), next.maxSeries(), ROWS, names);
     addAbove(old.maxFutureNanos(), next.maxFutureNanos(), AHEAD, names);
     if (old.maxSeries() != next.maxSeries() || old.maxFutureNanos() != next.maxFutureNanos()) {
       names.add(REFUSED);
     }
-    return new FieldChange(names, List.of());
+    return new ChangeScope(names, List.of());
   }
 
   /** A limit of 0 is none. Series are counted afresh under a new one, even if it is higher. */

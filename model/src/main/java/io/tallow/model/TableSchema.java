@@ -1,6 +1,7 @@
 package io.tallow.model;
 
 import io.tallow.model.version.Since;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One immutable version of a table or a view.
  *
- * @param additiveSince every version after this one only added columns, so a write planned against
- *     it or a later one still means the same
+ * @param additiveSince stores {@link #since} for writes
  * @param columns in the order that {@code SELECT *} shows them
  * @param firstTagId the tag that picks the high half of the series key, or {@link #NO_TAG}
  * @param ttlNanos how long rows are kept, or 0 for ever
  * @param expiredBefore rows before this time stay gone even if the TTL is raised; {@code
  *     Long.MIN_VALUE} when none has expired, or once they are deleted
  * @param view null for a table. A view has no stored columns and no regions.
- * @param rowsSince 0, unless {@code additiveSince} was moved only to renew the database's limits;
- *     see {@link #readsAlikeSince}
- * @param alteredSince 0, unless the latest changes were alterations; see {@link #keepsRowsSince}
+ * @param rowsSince stores {@link #since} for begun reads, or 0 if that is the same as for writes
+ * @param alteredSince stores {@link #since} for rows, or 0 if that is the same as for begun reads
+ * @param changes what this version and the few before it changed, newest first. Without them, more
+ *     requests are planned again.
  */
 public record TableSchema(
     long id,
@@ -33,12 +34,17 @@ public record TableSchema(
     long expiredBefore,
     @Nullable View view,
     @Since(4) long rowsSince,
-    @Since(TableSchema.ALTERED_SINCE) long alteredSince) {
+    @Since(4) long alteredSince,
+    @Since(value = 5, hint = true) @Nullable List<TableChange> changes) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
 
-  /** The cluster version from which {@code alteredSince} is set. */
-  public static final int ALTERED_SINCE = 4;
+  private static final int MOST_CHANGES_KEPT = 8;
+
+  /**
+   * Earlier changes are kept only while all together name this few, so that a schema stays small.
+   */
+  private static final int MOST_COLUMNS_IN_CHANGES = 32;
 
   /** The name of the time column of a table that shows none. All its rows have the time 0. */
   public static final String HIDDEN_TIME = "";
@@ -68,7 +74,8 @@ public record TableSchema(
         expiredBefore,
         null,
         0,
-        0);
+        0,
+        null);
   }
 
   public static TableSchema ofView(long id, long databaseId, String name, long version, View view) {
@@ -85,7 +92,8 @@ public record TableSchema(
         Long.MIN_VALUE,
         view,
         0,
-        0);
+        0,
+        null);
   }
 
   public TableSchema {
@@ -121,7 +129,8 @@ public record TableSchema(
         newExpiredBefore,
         view,
         rowsSince,
-        alteredSince);
+        alteredSince,
+        changes);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -167,14 +176,23 @@ public record TableSchema(
     return column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);
   }
 
-  /** Returns a version that differs only in its number, so that older plans are made again. */
-  public TableSchema nextVersion() {
-    return numbered(version + 1, additiveSince, rowsSince, alteredSince);
-  }
-
-  /** Returns a version under which writes too are planned again, while begun reads may go on. */
-  public TableSchema underNewLimits() {
-    return numbered(version + 1, version + 1, readsAlikeSince(), alteredSince);
+  /** Returns this version with other columns, as when only some of them are sent. */
+  public TableSchema withColumns(List<Column> others) {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version,
+        additiveSince,
+        others,
+        firstTagId,
+        nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        view,
+        rowsSince,
+        alteredSince,
+        changes);
   }
 
   /**
@@ -194,31 +212,89 @@ public record TableSchema(
         expiredBefore,
         view,
         0,
-        0);
+        0,
+        null);
   }
 
-  /** Since this version, only columns were added and the database's limits changed. */
-  public long readsAlikeSince() {
-    return rowsSince == 0 ? additiveSince : rowsSince;
+  /** Returns the next version, for a change that leaves the definition as it is. */
+  public TableSchema after(TableChange.Kind change) {
+    return succeeding(this, change);
   }
 
-  /** Returns this version as one that only added columns to {@code earlier}. */
-  public TableSchema addingTo(TableSchema earlier) {
-    return numbered(version, earlier.additiveSince, earlier.rowsSince, earlier.alteredSince);
+  /**
+   * Returns this definition as the version after {@code old}, with the record of what it changed.
+   *
+   * @param besides what changed without showing in the definition
+   */
+  public TableSchema succeeding(TableSchema old, TableChange.Kind... besides) {
+    TableChange change = TableChange.between(old, this, besides);
+    long writes = old.sinceAfter(change, Reliance.WRITE);
+    long reads = old.sinceAfter(change, Reliance.BEGUN_READ);
+    long rows = old.sinceAfter(change, Reliance.ROWS);
+    return numbered(
+        old.version + 1,
+        writes,
+        reads == writes ? 0 : reads,
+        rows == reads ? 0 : rows,
+        old.changesAfter(change));
   }
 
-  /** Since this version, the table's rows were not replaced, as by a truncation. */
-  public long keepsRowsSince() {
-    return alteredSince == 0 ? readsAlikeSince() : alteredSince;
+  /** Leaves out what a cluster of this version cannot store, so that fewer plans hold. */
+  public TableSchema storableAt(int clusterVersion) {
+    return clusterVersion >= 4 ? this : numbered(version, additiveSince, 0, 0, changes);
   }
 
-  /** Returns this version as one that has the rows of {@code earlier}. */
-  public TableSchema keepingRowsOf(TableSchema earlier) {
-    return numbered(version, additiveSince, rowsSince, earlier.keepsRowsSince());
+  /** The earliest version from which all work of this sort still holds, whatever its columns. */
+  public long since(Reliance reliance) {
+    return switch (reliance) {
+      case SCAN, PLAN -> version;
+      case WRITE -> additiveSince;
+      case BEGUN_READ -> rowsSince == 0 ? additiveSince : rowsSince;
+      case ROWS -> alteredSince == 0 ? since(Reliance.BEGUN_READ) : alteredSince;
+    };
+  }
+
+  /**
+   * Whether no change from the planned version up to this one affects the work (S5).
+   *
+   * @param use null for all columns
+   */
+  public boolean holds(long plannedVersion, Reliance reliance, @Nullable ColumnUse use) {
+    long steps = version - plannedVersion;
+    return plannedVersion >= since(reliance)
+        || (changes != null
+            && steps <= changes.size()
+            && changes.stream().limit(steps).noneMatch(change -> change.affects(reliance, use)));
+  }
+
+  /** The same, and false for another table or for a version after this one. */
+  public boolean holds(TableSchema planned, Reliance reliance, @Nullable ColumnUse use) {
+    return planned.id == id && planned.version <= version && holds(planned.version, reliance, use);
+  }
+
+  private long sinceAfter(TableChange change, Reliance reliance) {
+    return change.affects(reliance, null) ? version + 1 : since(reliance);
+  }
+
+  private List<TableChange> changesAfter(TableChange change) {
+    List<TableChange> kept = new ArrayList<>(List.of(change));
+    int named = change.columnsInScope();
+    for (TableChange earlier : changes == null ? List.<TableChange>of() : changes) {
+      named += earlier.columnsInScope();
+      if (kept.size() == MOST_CHANGES_KEPT || named > MOST_COLUMNS_IN_CHANGES) {
+        break;
+      }
+      kept.add(earlier);
+    }
+    return List.copyOf(kept);
   }
 
   private TableSchema numbered(
-      long newVersion, long newAdditiveSince, long newRowsSince, long newAlteredSince) {
+      long newVersion,
+      long newAdditiveSince,
+      long newRowsSince,
+      long newAlteredSince,
+      @Nullable List<TableChange> newChanges) {
     return new TableSchema(
         id,
         databaseId,
@@ -232,7 +308,8 @@ public record TableSchema(
         expiredBefore,
         view,
         newRowsSince,
-        newAlteredSince);
+        newAlteredSince,
+        newChanges);
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

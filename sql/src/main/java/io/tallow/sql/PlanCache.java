@@ -1,7 +1,7 @@
 package io.tallow.sql;
 
 import io.tallow.model.ColumnUse;
-import io.tallow.model.FieldChange;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.SqlLimits;
@@ -100,7 +100,7 @@ final class PlanCache {
     if (entry == null || entry.table.equals(table)) {
       return entry == null ? null : entry.planned;
     }
-    if (!FieldChange.spares(FieldChange.between(entry.table, table), entry.planned.use)) {
+    if (!table.holds(entry.table, Reliance.PLAN, entry.planned.use)) {
       return null;
     }
     entries.put(key, new Entry(table, entry.planned, entry.bytes));

@@ -1,5 +1,6 @@
 package io.tallow.sql;
 
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.bind.Targets;
@@ -23,7 +24,7 @@ public record Sources(List<TableSchema> read, Targets targets) {
   private boolean couldHaveBeenStoredAtOnce(Backend backend) {
     TableSchema now = backend.presentVersionOf(targets.table());
     return now != null
-        && now.keepsRowsSince() <= targets.table().version()
+        && now.holds(targets.table().version(), Reliance.ROWS, null)
         && Set.copyOf(now.columns()).containsAll(targets.columns());
   }
 }

@@ -8,6 +8,7 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
@@ -100,13 +101,7 @@ class PlanCacheTest {
     switch (random.nextInt(12)) {
       case 0 -> setFifthColumn("pitch", random.nextBoolean() ? ColumnType.DOUBLE : ColumnType.TEXT);
       case 1 -> setFifthColumn(random.nextBoolean() ? "power" : "yaw", ColumnType.DOUBLE);
-      case 2 ->
-          backend.current =
-              MemoryBackend.schema(
-                  random.nextInt(4) == 0 ? "old" : "Fleet",
-                  version,
-                  version,
-                  MemoryBackend.COLUMNS);
+      case 2 -> redefine(random.nextInt(4) == 0 ? "old" : "Fleet", MemoryBackend.COLUMNS);
       case 3 -> {
         String text = "SELECT * FROM fleet WHERE power > " + random.nextInt(9);
         var source =
@@ -131,8 +126,15 @@ class PlanCacheTest {
   private void setFifthColumn(String name, ColumnType type) {
     List<Column> columns = new ArrayList<>(MemoryBackend.COLUMNS);
     columns.add(new Column(5, name, type, ColumnRole.FIELD));
-    long version = backend.current.version() + 1;
-    backend.current = MemoryBackend.schema("Fleet", version, version, columns);
+    redefine("Fleet", columns);
+  }
+
+  private void redefine(String name, List<Column> columns) {
+    TableSchema old = backend.current;
+    backend.current =
+        name.equals(old.name()) && columns.equals(old.columns())
+            ? old.after(TableChange.Kind.ROWS_REPLACED)
+            : MemoryBackend.schema(name, 0, 0, columns).succeeding(old);
   }
 
   /** The rows or the error, and all that was asked of regions. */

@@ -10,6 +10,7 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.sql.api.Result;
@@ -77,7 +78,7 @@ class ReplanningTest {
     backend.mirroredView =
         view("SELECT 'old' FROM (SELECT count(*) FROM fleet WHERE false) t", List.of(fleet));
     backend.view = view("SELECT 'new' FROM fleet LIMIT 1", List.of(fleet));
-    backend.current = backend.current.nextVersion();
+    backend.current = backend.current.after(TableChange.Kind.VIEWS);
     assertThat(client.run("SELECT * FROM v")).containsExactly("new");
     assertThat(backend.refreshes).isZero();
 

@@ -1,8 +1,10 @@
 package io.tallow.wire;
 
-import io.tallow.model.FieldChange;
+import io.tallow.model.ChangeScope;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TableChange;
+import io.tallow.model.TableChange.Kind;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import java.util.List;
@@ -16,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param replay what earlier owners logged after that manifest, oldest first. It and the manifest
  *     are read only while the region opens.
  * @param heir the node that the owner keeps ready to take the region over
- * @param pending all that the marked change does, if it only concerns fields or limits
- * @param lastStep the same for the change that led to {@code schema}, while the region opens
+ * @param pending what the marked change is confined to, if it only concerns fields or limits
  */
 public record RegionSpec(
     long regionId,
@@ -31,8 +32,7 @@ public record RegionSpec(
     @Nullable ObjectName manifest,
     List<LogSpan> replay,
     @Nullable Address heir,
-    @Since(value = 3, hint = true) @Nullable FieldChange pending,
-    @Since(value = 3, hint = true) @Nullable FieldChange lastStep) {
+    @Since(value = 3, hint = true) @Nullable ChangeScope pending) {
 
   public RegionSpec(
       long regionId,
@@ -47,14 +47,24 @@ public record RegionSpec(
       List<LogSpan> replay,
       @Nullable Address heir) {
     this(
-        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
-        null);
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null);
   }
 
   public RegionSpec with(TableSchema table) {
     return new RegionSpec(
         regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir,
-        pending, lastStep);
+        pending);
+  }
+
+  /** All that the marked change may do, or null without a mark. */
+  public @Nullable TableChange pendingChange() {
+    return switch (mark) {
+      case NONE -> null;
+      case ADDITIVE ->
+          new TableChange(List.of(Kind.FIELDS_ADDED, Kind.TAGS_ADDED, Kind.VIEWS), pending);
+      case LIMITS -> new TableChange(List.of(Kind.LIMITS), pending);
+      case FULL -> new TableChange(List.of(Kind.values()), pending);
+    };
   }
 
   /** What the node should do with the region. */

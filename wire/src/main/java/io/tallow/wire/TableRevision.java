@@ -21,14 +21,14 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
         commonStart(
             base.columns().subList(first, base.columns().size()).reversed(),
             columns.subList(first, columns.size()).reversed());
-    TableSchema outline = withColumns(next, columns.subList(first, columns.size() - last));
+    TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
     return new TableRevision(base.version(), outline, first, last);
   }
 
   /** For a receiver that has this very version. */
   public static TableRevision none(TableSchema table) {
     return new TableRevision(
-        table.version(), withColumns(table, List.of()), table.columns().size(), 0);
+        table.version(), table.withColumns(List.of()), table.columns().size(), 0);
   }
 
   public boolean appliesTo(TableSchema known) {
@@ -49,7 +49,7 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
     List<Column> columns = new ArrayList<>(earlier.subList(0, keptFirst));
     columns.addAll(outline.columns());
     columns.addAll(earlier.subList(earlier.size() - keptLast, earlier.size()));
-    return withColumns(outline, columns);
+    return outline.withColumns(columns);
   }
 
   private static int commonStart(List<Column> one, List<Column> other) {
@@ -58,22 +58,5 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
       count++;
     }
     return count;
-  }
-
-  private static TableSchema withColumns(TableSchema table, List<Column> columns) {
-    return new TableSchema(
-        table.id(),
-        table.databaseId(),
-        table.name(),
-        table.version(),
-        table.additiveSince(),
-        columns,
-        table.firstTagId(),
-        table.nextColumnId(),
-        table.ttlNanos(),
-        table.expiredBefore(),
-        table.view(),
-        table.rowsSince(),
-        table.alteredSince());
   }
 }

@@ -2,10 +2,11 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
-import io.tallow.model.FieldChange;
 import io.tallow.model.LimitUse;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
@@ -37,7 +38,7 @@ sealed interface AlterDatabase extends Task {
       if (context.state().version() < MARKS_SINCE) {
         return context.done(commit(context, altered));
       }
-      FieldChange pending = LimitUse.between(old.options(), options);
+      ChangeScope pending = LimitUse.between(old.options(), options);
       return context.next(
           new AwaitMarks(altered), markAll(context, old.id(), RegionSpec.Mark.LIMITS, pending));
     }
@@ -94,15 +95,13 @@ sealed interface AlterDatabase extends Task {
     for (TableSchema table : tablesOf(context, altered.id())) {
       changes.add(
           new Change.TableAltered(
-              context.state().version() < MARKS_SINCE
-                  ? SchemaEditor.supersede(table)
-                  : table.underNewLimits()));
+              table.after(TableChange.Kind.LIMITS).storableAt(context.state().version())));
     }
     return changes;
   }
 
   private static List<Change> markAll(
-      Context context, long databaseId, RegionSpec.Mark mark, @Nullable FieldChange pending) {
+      Context context, long databaseId, RegionSpec.Mark mark, @Nullable ChangeScope pending) {
     return tablesOf(context, databaseId).stream()
         .<Change>map(table -> new Change.TableMarked(table.id(), mark, pending))
         .toList();

@@ -1,10 +1,12 @@
 package io.tallow.coordinator.procedures;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
-import io.tallow.model.FieldChange;
+import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
@@ -114,13 +116,7 @@ sealed interface AlterTable extends Task {
       Context context, TableSchema old, List<AlterAction> actions, long now) {
     TableSchema altered = SchemaEditor.alter(old, actions, now);
     context.room().require(old.databaseId(), CatalogBytes.of(altered) - CatalogBytes.of(old));
-    boolean onlyAdds = altered.additiveSince() == old.additiveSince();
-    // Rows that are stored after a longer TTL would escape the expiry that came before it.
-    boolean raisesTtl =
-        old.ttlNanos() != 0 && (altered.ttlNanos() == 0 || altered.ttlNanos() > old.ttlNanos());
-    return onlyAdds || raisesTtl || context.state().version() < TableSchema.ALTERED_SINCE
-        ? altered
-        : altered.keepingRowsOf(old);
+    return altered.storableAt(context.state().version());
   }
 
   static Outcome<Task, Change> mark(Context context, TableSchema old, List<AlterAction> actions) {
@@ -133,10 +129,11 @@ sealed interface AlterTable extends Task {
       throw SchemaChanges.duplicateTable(altered.name());
     }
     new Views(context.catalog(), old.databaseId()).check(old, altered, actions);
-    boolean additive = altered.additiveSince() == old.additiveSince();
+    boolean additive = altered.holds(old, Reliance.WRITE, null);
     RegionSpec.Mark mark = additive ? RegionSpec.Mark.ADDITIVE : RegionSpec.Mark.FULL;
     return context.next(
         new AwaitMarks(old.id(), actions),
-        new Change.TableMarked(old.id(), mark, FieldChange.between(old, altered)));
+        new Change.TableMarked(
+            old.id(), mark, requireNonNull(altered.changes()).getFirst().scope()));
   }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -62,7 +63,7 @@ final class BackupContents {
     return tables
         .map(Table::schema)
         .mapToLong(table -> {
-          long version = table.isView() ? table.version() : table.additiveSince();
+          long version = table.isView() ? table.version() : table.since(Reliance.WRITE);
           return new SplittableRandom((table.id() << Integer.SIZE) + version).nextLong();
         })
         .sum();

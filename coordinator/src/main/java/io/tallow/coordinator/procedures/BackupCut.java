@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.BackupIndex.Part;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Token;
@@ -145,8 +146,8 @@ final class BackupCut {
 
   private boolean hasOnlyGrown(long tableId) {
     Table now = context.catalog().findTable(tableId);
-    long then = requireNonNull(tables.get(tableId)).schema().additiveSince();
-    return now != null && now.schema().additiveSince() == then;
+    return now != null
+        && now.schema().holds(requireNonNull(tables.get(tableId)).schema(), Reliance.WRITE, null);
   }
 
   private Stream<Table> visibleTables() {

@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
@@ -54,7 +55,8 @@ sealed interface ChangeView extends Task {
     public Outcome<Task, Change> run(Context context) {
       List<Change> changes = new ArrayList<>(changesFor(context, request));
       changes.add(
-          new Change.TableAltered(context.catalog().table(witnessId).schema().nextVersion()));
+          new Change.TableAltered(
+              context.catalog().table(witnessId).schema().after(TableChange.Kind.VIEWS)));
       return context.next(new AlterTable.Publish(witnessId), changes);
     }
 

@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Column;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import java.util.Arrays;
 import java.util.Objects;
@@ -38,7 +39,7 @@ public final class FreedNames {
       if (!old.name().equals(next.name())) {
         free(old, null);
       }
-      if (old.additiveSince() != next.additiveSince()) {
+      if (!next.holds(old, Reliance.BEGUN_READ, null)) {
         Set<String> kept = next.columns().stream().map(Column::name).collect(Collectors.toSet());
         old.columns().stream()
             .filter(column -> !kept.contains(column.name()))

@@ -6,7 +6,9 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
@@ -21,7 +23,6 @@ final class SchemaEditor {
   private String name;
   private int nextColumnId;
   private long ttlNanos;
-  private boolean onlyAdded = true;
   private boolean forgetsExpired;
 
   private SchemaEditor(String name, List<Column> columns, int nextColumnId, long ttlNanos) {
@@ -83,14 +84,6 @@ final class SchemaEditor {
     return same ? old : editor.successorOf(old, nowNanos);
   }
 
-  /** A version with the same columns, that no request planned against an older one may use. */
-  static TableSchema supersede(TableSchema old) {
-    SchemaEditor editor =
-        new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
-    editor.onlyAdded = false;
-    return editor.successorOf(old, 0);
-  }
-
   /** The same columns under the same ids, for a table that is restored from a backup. */
   static TableSchema transplant(TableSchema source, long id, long databaseId) {
     return new TableSchema(
@@ -106,7 +99,8 @@ final class SchemaEditor {
         source.expiredBefore(),
         source.view(),
         0,
-        0);
+        0,
+        null);
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
@@ -140,7 +134,7 @@ final class SchemaEditor {
             nextColumnId,
             ttlNanos,
             expiredBefore(old, nowNanos));
-    return onlyAdded ? next.addingTo(old) : next;
+    return forgetsExpired ? next.succeeding(old, TableChange.Kind.EXPIRY) : next.succeeding(old);
   }
 
   private long expiredBefore(TableSchema old, long nowNanos) {
@@ -153,9 +147,8 @@ final class SchemaEditor {
   private void apply(AlterAction action, TableSchema table) {
     switch (action) {
       case AlterAction.ForgetExpired(long tableId, long additiveSince) -> {
-        if (table.id() == tableId && table.additiveSince() == additiveSince) {
+        if (table.id() == tableId && table.since(Reliance.WRITE) == additiveSince) {
           forgetsExpired = true;
-          onlyAdded = false;
         }
       }
       case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
@@ -177,7 +170,6 @@ final class SchemaEditor {
         names.remove(column);
         Column old = columns.get(index);
         columns.set(index, new Column(old.id(), newName, old.type(), old.role()));
-        onlyAdded = false;
       }
       case AlterAction.RenameTable(String newName) -> {
         CatalogLimits.checkName("table", newName);
@@ -185,13 +177,11 @@ final class SchemaEditor {
           throw SchemaChanges.duplicateTable(newName);
         }
         name = newName;
-        onlyAdded = false;
       }
       case AlterAction.SetTtl(long newTtlNanos) -> {
         CatalogLimits.checkNotNegative("ttl", newTtlNanos);
         ttlNanos = newTtlNanos;
         checkTtl();
-        onlyAdded = false;
       }
     }
   }
@@ -218,7 +208,6 @@ final class SchemaEditor {
       throw invalid("column \"" + column + "\" is part of the primary key and cannot be dropped");
     }
     names.remove(columns.remove(index).name());
-    onlyAdded = false;
   }
 
   private void checkTtl() {

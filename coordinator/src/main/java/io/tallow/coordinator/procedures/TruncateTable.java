@@ -5,6 +5,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.CatalogBytes;
@@ -88,7 +89,7 @@ sealed interface TruncateTable extends Task {
         }
       }
       changes.add(new Change.TableTruncated(swap.tableId()));
-      changes.add(new Change.TableAltered(SchemaEditor.supersede(old)));
+      changes.add(new Change.TableAltered(old.after(TableChange.Kind.ROWS_REPLACED)));
       return context.next(new AlterTable.Publish(swap.tableId()), changes);
     }
 

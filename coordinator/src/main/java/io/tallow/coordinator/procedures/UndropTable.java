@@ -10,6 +10,7 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Since;
@@ -140,7 +141,7 @@ sealed interface UndropTable extends Task {
       changes.add(new Change.TableTruncated(old.id()));
       changes.add(
           new Change.TableAltered(
-              SchemaEditor.supersede(old).withExpiry(old.ttlNanos(), expiredBefore)));
+              old.after(TableChange.Kind.ROWS_REPLACED).withExpiry(old.ttlNanos(), expiredBefore)));
       return reopen(context, job, old.id(), changes, this);
     }
 

@@ -2,7 +2,6 @@ package io.tallow.coordinator.state;
 
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FieldChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
@@ -25,8 +24,6 @@ public final class Catalog {
     }
   }
 
-  private record Step(TableRevision revision, @Nullable FieldChange fields) {}
-
   private final Map<Long, Database> databases = new LinkedHashMap<>();
   private final Map<String, Database> databasesByName = new HashMap<>();
   private final Map<Long, Table> tables = new LinkedHashMap<>();
@@ -35,7 +32,7 @@ public final class Catalog {
   private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
-  private final Map<Long, Step> lastSteps = new HashMap<>();
+  private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
   private final Charges<Long> charges;
 
   Catalog(Charges<Long> charges) {
@@ -101,14 +98,7 @@ public final class Catalog {
 
   /** What led to a table's present version, if that was in this process's time. */
   public @Nullable TableRevision lastRevision(long tableId) {
-    Step last = lastSteps.get(tableId);
-    return last == null ? null : last.revision();
-  }
-
-  /** The same, if it only concerned fields. */
-  @Nullable FieldChange lastFieldChange(long tableId) {
-    Step last = lastSteps.get(tableId);
-    return last == null ? null : last.fields();
+    return lastRevisions.get(tableId);
   }
 
   public Collection<Token> tokens() {
@@ -133,11 +123,7 @@ public final class Catalog {
       charges.add(table.schema().databaseId(), CatalogBytes.of(table.schema()) - before);
     }
     if (old != null && old.schema().version() != table.schema().version()) {
-      lastSteps.put(
-          table.id(),
-          new Step(
-              TableRevision.between(old.schema(), table.schema()),
-              FieldChange.between(old.schema(), table.schema())));
+      lastRevisions.put(table.id(), TableRevision.between(old.schema(), table.schema()));
     }
     if (table.dropped() != null) {
       droppedByDatabase.add(table.schema().databaseId(), table.id());
@@ -163,7 +149,7 @@ public final class Catalog {
 
   void remove(Table table) {
     tables.remove(table.id());
-    lastSteps.remove(table.id());
+    lastRevisions.remove(table.id());
     charges.add(table.schema().databaseId(), -CatalogBytes.of(table.schema()));
     if (table.dropped() != null) {
       droppedByDatabase.remove(table.schema().databaseId(), table.id());

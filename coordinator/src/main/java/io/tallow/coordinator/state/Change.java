@@ -1,8 +1,8 @@
 package io.tallow.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
-import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.StatementTry;
@@ -90,7 +90,7 @@ public sealed interface Change {
   record TableShown(long id) implements Change {}
 
   record TableMarked(
-      long id, RegionSpec.Mark mark, @Since(value = 3, hint = true) @Nullable FieldChange pending)
+      long id, RegionSpec.Mark mark, @Since(value = 3, hint = true) @Nullable ChangeScope pending)
       implements Change {
     public TableMarked(long id, RegionSpec.Mark mark) {
       this(id, mark, null);

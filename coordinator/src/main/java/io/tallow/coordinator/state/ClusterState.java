@@ -310,8 +310,7 @@ public final class ClusterState {
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
-        table.pending(),
-        region.tenure().confirmedAt() == 0 ? catalog.lastFieldChange(table.id()) : null);
+        table.pending());
   }
 
   public Route route(Region region) {

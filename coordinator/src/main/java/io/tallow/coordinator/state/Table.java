@@ -1,6 +1,6 @@
 package io.tallow.coordinator.state;
 
-import io.tallow.model.FieldChange;
+import io.tallow.model.ChangeScope;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.wire.RegionSpec;
@@ -21,7 +21,7 @@ public record Table(
     boolean visible,
     long truncations,
     @Nullable Dropped dropped,
-    @Since(value = 3, hint = true) @Nullable FieldChange pending) {
+    @Since(value = 3, hint = true) @Nullable ChangeScope pending) {
 
   Table(
       TableSchema schema,
@@ -40,7 +40,7 @@ public record Table(
     return new Table(newSchema, mark, visible, truncations, dropped, pending);
   }
 
-  Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable FieldChange newPending) {
+  Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable ChangeScope newPending) {
     return new Table(newSchema, newMark, true, truncations, null, newPending);
   }
 }

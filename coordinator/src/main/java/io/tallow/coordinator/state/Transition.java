@@ -1,7 +1,7 @@
 package io.tallow.coordinator.state;
 
+import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
-import io.tallow.model.FieldChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
@@ -242,7 +242,7 @@ final class Transition {
     announce(next.id());
   }
 
-  private void alter(TableSchema schema, RegionSpec.Mark mark, @Nullable FieldChange pending) {
+  private void alter(TableSchema schema, RegionSpec.Mark mark, @Nullable ChangeScope pending) {
     catalog.put(catalog.table(schema.id()).with(schema, mark, pending));
     regions.ofTable(schema.id()).forEach(this::reorder);
   }

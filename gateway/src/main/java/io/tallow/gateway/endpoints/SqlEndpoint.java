@@ -10,6 +10,7 @@ import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.Backends;
+import io.tallow.model.Reliance;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
@@ -96,7 +97,7 @@ public final class SqlEndpoint {
   /** Lets a client that reads in several queries see that a name has changed its meaning. */
   private static String versionsRead(Session session) {
     return session.tablesRead().stream()
-        .map(table -> table.id() + ":" + table.readsAlikeSince())
+        .map(table -> table.id() + ":" + table.since(Reliance.BEGUN_READ))
         .sorted()
         .distinct()
         .collect(joining(","));

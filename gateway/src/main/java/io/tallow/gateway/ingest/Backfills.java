@@ -4,6 +4,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.AlterAction;
+import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class Backfills {
     if (view == null) {
       return router.mirror().confirmed();
     }
-    var lift = new AlterAction.ForgetExpired(table.id(), table.additiveSince());
+    var lift = new AlterAction.ForgetExpired(table.id(), table.since(Reliance.WRITE));
     var change = new SchemaChange.AlterTable(database, table.name(), List.of(lift), true);
     return router
         .purge(table, view.routes(), PURGE_LIMIT)

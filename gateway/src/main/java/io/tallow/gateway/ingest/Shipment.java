@@ -7,6 +7,7 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Delivered;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
@@ -77,7 +78,7 @@ final class Shipment {
       withdrawn.add(id);
       return List.of();
     }
-    if (table != null && table.schema().additiveSince() <= planned.version()) {
+    if (table != null && table.schema().holds(planned.version(), Reliance.WRITE, null)) {
       return addressedTo(table, batch);
     }
     // A dropped table may come back, so the part that it took must not pass for the whole.

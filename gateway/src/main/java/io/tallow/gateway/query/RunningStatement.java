@@ -62,7 +62,6 @@ final class RunningStatement {
   private final Job job;
   private final MemoryBudget memory;
   private final Origin origin;
-  private final ScannedTables scanned = new ScannedTables();
   private final Set<String> nodes = new TreeSet<>();
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
@@ -110,10 +109,6 @@ final class RunningStatement {
 
   Admission admission() {
     return admission;
-  }
-
-  ScannedTables scanned() {
-    return scanned;
   }
 
   Origin origin() {

@@ -11,8 +11,8 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FieldChange;
 import io.tallow.model.KeyRange;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
@@ -42,7 +42,6 @@ final class StatementScan {
   private final RunningStatement statement;
   private final ScanPlan plan;
   private final @Nullable ColumnUse use;
-  private final TableSchema planned;
   private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
@@ -57,25 +56,16 @@ final class StatementScan {
     this.shared = shared;
     this.router = shared.router;
     this.statement = statement;
-    this.planned = table;
     this.table = table;
     this.plan = plan;
   }
 
   CompletableFuture<List<ScanResult>> start() {
     TableView view = router.mirror().table(table.id());
-    boolean isSameAsPlanned =
-        view != null
-            && (view.schema().version() == planned.version()
-                || statement.scanned().goesOnAt(planned, view));
-    if (view != null
-        && (isSameAsPlanned
-            || FieldChange.spares(FieldChange.between(table, view.schema()), use))) {
-      table = view.schema();
-    }
-    if (view == null || view.schema().version() != table.version()) {
+    if (view == null || !view.schema().holds(table, Reliance.PLAN, use)) {
       return failedFuture(new StaleSchemaException());
     }
+    table = view.schema();
     Catalog catalog = router.mirror().current();
     Database database =
         catalog
@@ -102,9 +92,6 @@ final class StatementScan {
             return again();
           }
           statement.renewPatience();
-          if (isSameAsPlanned) {
-            statement.scanned().answered(planned, view);
-          }
           return completedFuture(results.get());
         });
   }

@@ -3,6 +3,7 @@ package io.tallow.sql.api;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -49,7 +50,7 @@ public interface Backend {
   /** The table's present version, or null if it has changed by more than new columns and limits. */
   default @Nullable TableSchema readingAlike(TableSchema old) {
     TableSchema now = presentVersionOf(old);
-    return now != null && now.readsAlikeSince() <= old.version() ? now : null;
+    return now != null && now.holds(old.version(), Reliance.BEGUN_READ, null) ? now : null;
   }
 
   /** Null if the table was dropped or renamed. */

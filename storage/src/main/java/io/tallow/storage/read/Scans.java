@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.disk.LogWriter;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -163,7 +164,7 @@ public final class Scans {
     CompletableFuture<Scanned> read(
         Region first, List<RegionStore.Snapshot> snapshots, long pinnedAt) {
       // Rows expire by the version that was checked, at the time when they were pinned.
-      if (!first.suits(version(), request.use())) {
+      if (!first.schema().holds(version(), Reliance.SCAN, request.use())) {
         return refusal(Outcome.STALE_SCHEMA);
       }
       ScanPlan plan =

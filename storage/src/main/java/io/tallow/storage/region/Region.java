@@ -1,26 +1,17 @@
 package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
-import io.tallow.model.ColumnUse;
-import io.tallow.model.FieldChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of one region on this node: opening, serving, releasing, released, closed. */
 public final class Region {
-  /** Gateways hear of a change within a second. */
-  private static final int STEPS_KEPT = 8;
-
-  /** The steps that led to {@link #schema}, the latest first. */
-  private final List<FieldChange> lastSteps = new ArrayList<>();
 
   private final RegionFolder folder;
   private final HotFields hotFields;
@@ -38,9 +29,6 @@ public final class Region {
     this.hotFields = hotFields;
     this.spec = spec;
     this.schema = spec.schema();
-    if (spec.lastStep() != null) {
-      lastSteps.add(spec.lastStep());
-    }
     this.folder = folder;
   }
 
@@ -118,25 +106,8 @@ public final class Region {
 
   public void learn(TableSchema committed) {
     if (committed.version() > schema.version()) {
-      FieldChange step = FieldChange.between(schema, committed);
-      if (step == null) {
-        lastSteps.clear();
-      } else {
-        lastSteps.addFirst(step);
-      }
-      if (lastSteps.size() > STEPS_KEPT) {
-        lastSteps.removeLast();
-      }
       schema = committed;
     }
-  }
-
-  /** Whether a request of this version means the same in the newest one that is known (S5). */
-  public boolean suits(long version, @Nullable ColumnUse use) {
-    long steps = schema.version() - version;
-    return steps <= 0
-        || (steps <= lastSteps.size()
-            && lastSteps.stream().limit(steps).allMatch(step -> FieldChange.spares(step, use)));
   }
 
   public void opened(RegionStore replayed) {

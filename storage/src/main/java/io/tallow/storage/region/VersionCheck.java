@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.ColumnUse;
-import io.tallow.model.FieldChange;
+import io.tallow.model.Reliance;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the schema version that a request was planned against is current (S5, S6). */
@@ -41,17 +41,10 @@ public final class VersionCheck {
   }
 
   public CompletableFuture<Outcome> forWrite(Region region, long version, @Nullable ColumnUse use) {
-    boolean mustAsk =
-        switch (region.spec().mark()) {
-          case NONE, ADDITIVE -> false;
-          case LIMITS -> version <= region.spec().schema().version();
-          case FULL -> true;
-        };
-    return check(
-        region,
-        version,
-        mustAsk && !FieldChange.spares(region.spec().pending(), use),
-        () -> version >= region.schema().additiveSince() || region.suits(version, use));
+    boolean isUnderNewLimits =
+        region.spec().mark() == Mark.LIMITS && version > region.spec().schema().version();
+    boolean mustAsk = !isUnderNewLimits && isMarkedFor(region, Reliance.WRITE, use);
+    return check(region, version, Reliance.WRITE, use, mustAsk);
   }
 
   /**
@@ -61,21 +54,20 @@ public final class VersionCheck {
   public CompletableFuture<Outcome> forScan(
       Region region, long version, @Nullable ColumnUse use, boolean vouched) {
     boolean mustAsk =
-        switch (region.spec().mark()) {
-          case NONE, LIMITS -> false;
-          case ADDITIVE -> !vouched;
-          case FULL -> !vouched || region.schema().ttlNanos() != 0;
-        };
-    return check(
-        region,
-        version,
-        mustAsk && !FieldChange.spares(region.spec().pending(), use),
-        () -> region.suits(version, use));
+        vouched
+            ? region.schema().ttlNanos() != 0 && isMarkedFor(region, Reliance.ROWS, use)
+            : isMarkedFor(region, Reliance.PLAN, use);
+    return check(region, version, Reliance.SCAN, use, mustAsk);
+  }
+
+  private static boolean isMarkedFor(Region region, Reliance reliance, @Nullable ColumnUse use) {
+    TableChange pending = region.spec().pendingChange();
+    return pending != null && pending.affects(reliance, use);
   }
 
   private CompletableFuture<Outcome> check(
-      Region region, long version, boolean marked, BooleanSupplier suits) {
-    if (!suits.getAsBoolean()) {
+      Region region, long version, Reliance reliance, @Nullable ColumnUse use, boolean marked) {
+    if (!region.schema().holds(version, reliance, use)) {
       return STALE;
     }
     if (!marked && version <= latestUnderstood(region)) {
@@ -95,7 +87,9 @@ public final class VersionCheck {
             return version < current.version() ? Outcome.STALE_SCHEMA : Outcome.NOT_SERVING;
           }
           region.learn(current);
-          return suits.getAsBoolean() ? Outcome.DONE : Outcome.STALE_SCHEMA;
+          return region.schema().holds(version, reliance, use)
+              ? Outcome.DONE
+              : Outcome.STALE_SCHEMA;
         });
   }
 

@@ -3,6 +3,7 @@ package io.tallow.storage.upkeep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ObjectName;
+import io.tallow.model.Reliance;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.wire.StorageRequest;
@@ -38,7 +39,7 @@ public record Purges(Regions regions, Housekeeper housekeeper) {
     if (region == null) {
       return completedFuture(Outcome.NOT_SERVING);
     }
-    if (region.schema().additiveSince() > target.version()) {
+    if (!region.schema().holds(target.version(), Reliance.WRITE, null)) {
       return completedFuture(Outcome.STALE_SCHEMA);
     }
     if (!madeProgress) {

@@ -13,6 +13,7 @@ import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Census;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Purges;
+import io.tallow.storage.write.ChangeLog;
 import io.tallow.storage.write.Writes;
 import io.tallow.wire.CoordinatorRequest.Lease;
 import io.tallow.wire.Done;
@@ -44,7 +45,8 @@ final class LeaseWork {
     briefer = new Briefer(services, regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
-    writes = new Writes(services, log, regions, versions, housekeeper, briefer);
+    ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);
+    writes = new Writes(services, changes, regions, versions, housekeeper);
     scans = new Scans(services, log, regions, versions);
     census = new Census(services, regions);
     log.ended()

@@ -120,12 +120,12 @@ public final class Region {
   }
 
   /** Makes a durable write visible (S10). */
-  public void writeLogged(LogPosition position, byte[] rows) {
+  public void writeLogged(LogPosition position, Change change) {
     writesInLog--;
     if (state != RegionState.CLOSED) {
-      tail.add(position, rows.length);
-      writtenBytes += rows.length;
-      store().apply(rows);
+      tail.add(position, change.body().length);
+      writtenBytes += change.body().length;
+      change.applyTo(store());
       releaseOnceDrained();
     }
   }

@@ -73,14 +73,20 @@ final class Replay {
   /** Not on the workers, where it could wait behind long scans and compactions. */
   private CompletableFuture<RegionStore> apply(RegionStore opened, List<byte[]> batches) {
     if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
-      batches.forEach(opened::apply);
+      applyAll(opened, batches);
       return completedFuture(opened);
     }
     return services
         .loop()
         .offload(() -> {
-          batches.forEach(opened::apply);
+          applyAll(opened, batches);
           return opened;
         });
+  }
+
+  private static void applyAll(RegionStore store, List<byte[]> payloads) {
+    for (byte[] payload : payloads) {
+      Change.fromPayload(payload).applyTo(store);
+    }
   }
 }

@@ -2,22 +2,18 @@ package io.tallow.storage.write;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.disk.LogRecord;
-import io.tallow.disk.LogWriter;
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.storage.config.HeapShare;
-import io.tallow.storage.region.LogPosition;
+import io.tallow.storage.region.Change;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
-import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Housekeeper;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -32,7 +28,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.LoggerFactory;
 
 /** Takes a write through its checks, the log and the memtables. */
 public final class Writes {
@@ -42,11 +37,11 @@ public final class Writes {
   /** A larger write counts as this much, so that several can be worked on at once. */
   private static final long MOST_BYTES = WINDOW_BYTES / 16;
 
-  private final LogWriter log;
+  private final ChangeLog log;
   private final Regions regions;
   private final VersionCheck versions;
   private final Housekeeper housekeeper;
-  private final Briefer briefer;
+
   private final Loop loop;
   private final Engine engine;
   private final Window window;
@@ -57,12 +52,10 @@ public final class Writes {
 
   public Writes(
       Services services,
-      LogWriter log,
+      ChangeLog log,
       Regions regions,
       VersionCheck versions,
-      Housekeeper housekeeper,
-      Briefer briefer) {
-    this.briefer = briefer;
+      Housekeeper housekeeper) {
     this.loop = services.loop();
     this.engine = services.engine();
     this.window = new Window(loop, WINDOW_BYTES, "the log is behind");
@@ -192,38 +185,17 @@ public final class Writes {
     if (admitted.isEmpty()) {
       return CompletableFuture.completedFuture(written(List.of(outcomes)));
     }
-    List<LogRecord> records = new ArrayList<>(admitted.size());
+    List<ChangeLog.Item> items = new ArrayList<>(admitted.size());
     for (Admitted write : admitted) {
-      RegionSpec spec = write.region().spec();
-      records.add(new LogRecord(spec.regionId(), spec.epoch(), write.rows()));
-      write.region().writeBegan();
+      items.add(
+          new ChangeLog.Item(write.region(), new Change(Change.Kind.ROWS, null, 0, write.rows())));
     }
-    return log.append(records)
-        .thenAccept(entry -> apply(entry, admitted))
-        .handle((_, failure) -> {
-          if (failure != null) {
-            giveUpLease(failure);
+    return log.append(items)
+        .thenApply(stored -> {
+          if (!stored) {
             admitted.forEach(write -> outcomes[write.position()] = Outcome.UNKNOWN);
           }
           return written(List.of(outcomes));
         });
-  }
-
-  private void apply(long entry, List<Admitted> admitted) {
-    LogPosition position =
-        regions.applied(entry, admitted.stream().mapToLong(write -> write.rows().length).sum());
-    for (Admitted write : admitted) {
-      write.region().writeLogged(position, write.rows());
-      briefer.logged(write.region(), entry, write.rows());
-      housekeeper.grew(write.region(), write.rows().length);
-    }
-  }
-
-  /** Memory may now differ from the log, so the regions have to be rebuilt from it. */
-  private void giveUpLease(Throwable failure) {
-    if (TallowException.of(failure).code() == ErrorCode.INTERNAL) {
-      LoggerFactory.getLogger(Writes.class).error("A logged write could not be applied", failure);
-    }
-    log.close();
   }
 }

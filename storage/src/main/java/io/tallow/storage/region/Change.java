@@ -1,0 +1,86 @@
+package io.tallow.storage.region;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.wire.ChangeId;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one log record does to a region. Disks and heirs carry it as an opaque payload. A live owner
+ * and a replay both apply it through {@link #applyTo}.
+ *
+ * @param id null only for rows from before cluster version 5, whose payload is the bare row batch
+ * @param notAfter when its sender stops trying, on the monotonic clock of the owner that logs it
+ */
+public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] body) {
+  /** Set in the first byte of a header. A bare row batch begins with its version, which is less. */
+  private static final int HAS_HEADER = 0x80;
+
+  private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+
+  /** What the body is. The codes are stored, so they never change. */
+  public enum Kind {
+    /** A row batch. */
+    ROWS(1);
+
+    private static final Kind[] ALL = values();
+
+    private final byte firstByte;
+
+    Kind(int code) {
+      firstByte = (byte) (HAS_HEADER | code);
+    }
+
+    private static Kind of(byte firstByte) {
+      for (Kind kind : ALL) {
+        if (kind.firstByte == firstByte) {
+          return kind;
+        }
+      }
+      throw new TallowException(
+          ErrorCode.CORRUPT, "unknown kind of log record " + (firstByte & (HAS_HEADER - 1)));
+    }
+  }
+
+  public Change {
+    if (id == null && kind != Kind.ROWS) {
+      throw new IllegalArgumentException("only rows can be logged without an id");
+    }
+  }
+
+  /** Reads the payload of a log record, of this release or an earlier one. */
+  public static Change fromPayload(byte[] payload) {
+    if ((payload[0] & HAS_HEADER) == 0) {
+      return new Change(Kind.ROWS, null, 0, payload);
+    }
+    ByteBuffer header = ByteBuffer.wrap(payload);
+    return new Change(
+        Kind.of(header.get()),
+        new ChangeId(header.getLong(), header.getLong()),
+        header.getLong(),
+        Arrays.copyOfRange(payload, HEADER_BYTES, payload.length));
+  }
+
+  /** Only builds of cluster version 5 can read the payload of a change that has an id. */
+  public byte[] toPayload() {
+    if (id == null) {
+      return body;
+    }
+    return ByteBuffer.allocate(HEADER_BYTES + body.length)
+        .put(kind.firstByte)
+        .putLong(id.sender())
+        .putLong(id.serial())
+        .putLong(notAfter)
+        .put(body)
+        .array();
+  }
+
+  void applyTo(RegionStore store) {
+    switch (kind) {
+      case ROWS -> store.apply(body);
+    }
+  }
+}

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Today's code must open what earlier code stored. If this fails, a stored format has changed. */
 class StoredClusterTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void opensAClusterWhole(int format, @TempDir Path folder) throws IOException {
     Path backups = folder.resolve("backups");
     StoredCluster.unpack("cluster-format-" + format + ".zip", folder, backups);

@@ -31,6 +31,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <aws.version>2.59.7</aws.version>
     <ratis.version>3.3.0</ratis.version>
+    <!-- bin/test runs the checkers in another folder, beside the tests. -->
+    <tallow.target>target</tallow.target>
+    <forkCount>0.125C</forkCount>
     <!-- The folder whose data/ holds the public test files. Tests that need them skip without it. -->
     <tallow.shared>${maven.multiModuleProjectDirectory}/../shared</tallow.shared>
     <!-- Futures are callbacks on one thread here, so ignoring one is the normal way to end a chain. -->
@@ -295,6 +298,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${tallow.target}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -346,6 +350,27 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Uses the classes as they are, so that several Mavens can test one build at once. -->
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- Error Prone on all code, NullAway on the source. -Dquick leaves them out. -->
       <id>checked</id>

@@ -9,8 +9,8 @@
   <artifactId>tallow-acceptance</artifactId>
   <description>Tests that drive a real cluster of processes</description>
   <properties>
-    <!-- One test class at a time for every eight cores, since each starts a cluster. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test class at a time for every four cores, since each starts a cluster. -->
+    <forkCount>0.25C</forkCount>
   </properties>
   <dependencies>
     <dependency>

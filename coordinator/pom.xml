@@ -8,10 +8,6 @@
   </parent>
   <artifactId>tallow-coordinator</artifactId>
   <description>Replicated cluster state and its procedures</description>
-  <properties>
-    <!-- A few long test classes take most of the time. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.tallow</groupId>

@@ -10,7 +10,7 @@
   <description>The real control logic under a seeded network, disk and clock</description>
   <properties>
     <!-- A few long test classes take most of the time. -->
-    <forkCount>0.125C</forkCount>
+    <forkCount>0.25C</forkCount>
   </properties>
   <dependencies>
     <dependency>

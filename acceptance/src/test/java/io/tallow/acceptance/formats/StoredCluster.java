@@ -66,10 +66,10 @@ final class StoredCluster {
   /** Kills the cluster, and keeps its folders and its backups. */
   static void pack(LocalCluster cluster, Path backups, Path archive) throws IOException {
     cluster.blackOut();
-for (var node : cluster.file().nodes()) {
-// It only reserves space, and does not compress.
-Files.deleteIfExists(Path.of(node.dir(), "spare-room"));
-}
+    for (var node : cluster.file().nodes()) {
+      // It only reserves space, and does not compress.
+      Files.deleteIfExists(Path.of(node.dir(), "spare-room"));
+    }
     Files.deleteIfExists(archive);
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
       copy(cluster.folder().resolve("nodes"), zip.getPath("/nodes"));

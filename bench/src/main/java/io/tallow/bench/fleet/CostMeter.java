@@ -77,8 +77,8 @@ record CostMeter(Load load, WriteLoad writes, QueryLoad queries, ClusterControl 
         (double) load.measurements.timeline.total(Count.QUERIES));
     for (var node : cluster.file().nodes()) {
       double millis = 1e3 * ProcessUsage.cpuSeconds(node.pid());
-totals.put(new Counter("processor ms", node.name()), millis);
-totals.put(new Counter("processor ms, " + node.role(), node.name()), millis);
+      totals.put(new Counter("processor ms", node.name()), millis);
+      totals.put(new Counter("processor ms, " + node.role(), node.name()), millis);
       ProcessUsage.sleepsByThread(node.pid())
           .forEach(
               (thread, sleeps) -> totals.put(new Counter("wake-ups", thread), (double) sleeps));

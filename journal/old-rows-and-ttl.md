@@ -27,3 +27,18 @@ that, and may return a few more.
 
 `CREATE TABLE` still does not inherit the database's TTL. 0.1.0 documented that it keeps rows for ever, and a changed default would
 delete them. It can ask with `ttl = 'default'`, as `tallow import` does.
+
+## A mistyped TTL, and a clock that leaps
+
+In 0.4.0, `ttl = '10 days'` for `'10 years'` left 10 of 3,001 rows, even if it was taken back at once. A lone host that started with its clock
+ahead deleted everything. In both cases the limit of expiry jumps. The rule is now that a jump hides rows at once, and deletes them after the undrop window.
+
+| Option | Against it |
+|---|---|
+| Keep every expired row for a window more | A TTL of three minutes would hold 21 times as much, all the time |
+| Let each owner wait a window from when it saw the jump | The coordinator must know what a raised TTL can bring back, and every move would start the wait again |
+| Trust the clock up to the time of the region's last flush | One flush under the wrong clock, and a second start would believe it |
+| **Record a shortening in the schema, and let each process follow leaps late** | Chosen: `TtlCut` and `SettledClock` |
+
+The cost is that a storage node deletes no inherited rows in its first hour. A lone host whose TTL is raised in that hour cannot tell which rows
+had really expired. It hides none of them, since the opposite error is a loss.

@@ -1,6 +1,7 @@
 package io.tallow.model;
 
 import io.tallow.model.version.Since;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param alteredSince stores {@link #since} for rows, or 0 if that is the same as for begun reads
  * @param changes what this version and the few before it changed, newest first. Without them, more
  *     requests are planned again.
+ * @param ttlCut null unless a shortening of the TTL may still be taken back
  */
 public record TableSchema(
     long id,
@@ -35,7 +37,8 @@ public record TableSchema(
     @Nullable View view,
     @Since(4) long rowsSince,
     @Since(4) long alteredSince,
-    @Since(value = 5, hint = true) @Nullable List<TableChange> changes) {
+    @Since(value = 5, hint = true) @Nullable List<TableChange> changes,
+    @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
 
@@ -75,6 +78,7 @@ public record TableSchema(
         null,
         0,
         0,
+        null,
         null);
   }
 
@@ -93,6 +97,7 @@ public record TableSchema(
         view,
         0,
         0,
+        null,
         null);
   }
 
@@ -116,6 +121,10 @@ public record TableSchema(
 
   /** Returns this version with another TTL and another limit of expired rows. */
   public TableSchema withExpiry(long newTtlNanos, long newExpiredBefore) {
+    return withExpiry(newTtlNanos, newExpiredBefore, null);
+  }
+
+  public TableSchema withExpiry(long newTtlNanos, long newExpiredBefore, @Nullable TtlCut newCut) {
     return new TableSchema(
         id,
         databaseId,
@@ -130,7 +139,8 @@ public record TableSchema(
         view,
         rowsSince,
         alteredSince,
-        changes);
+        changes,
+        newCut);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -192,7 +202,8 @@ public record TableSchema(
         view,
         rowsSince,
         alteredSince,
-        changes);
+        changes,
+        ttlCut);
   }
 
   /**
@@ -213,7 +224,8 @@ public record TableSchema(
         view,
         0,
         0,
-        null);
+        null,
+        ttlCut);
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */
@@ -309,7 +321,21 @@ public record TableSchema(
         view,
         newRowsSince,
         newAlteredSince,
-        newChanges);
+        newChanges,
+        ttlCut);
+  }
+
+  /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */
+  public TableSchema settledAt(long nowNanos, Duration undropWindow) {
+    return ttlCut == null || Math.max(0, nowNanos - ttlCut.atNanos()) < undropWindow.toNanos()
+        ? this
+        : withExpiry(ttlNanos, expiredBefore);
+  }
+
+  /** Returns this version with the TTL by which rows are deleted, and not only hidden. */
+  public TableSchema keptAt(long nowNanos, Duration undropWindow) {
+    TtlCut cut = settledAt(nowNanos, undropWindow).ttlCut;
+    return cut == null ? this : withExpiry(cut.earlierTtlNanos(), expiredBefore);
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

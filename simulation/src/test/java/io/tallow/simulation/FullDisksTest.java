@@ -140,6 +140,7 @@ final class FullDisksTest {
     fill();
     stage.world.runFor(Duration.ofSeconds(30));
     run("ALTER TABLE big SET (ttl = '1 day')");
+    run("ALTER DATABASE " + DATABASE + " SET (undrop_window = 'none')");
 
     stage.until("the expired rows are deleted", () -> storedFiles() < before);
   }

@@ -278,6 +278,8 @@ final class UndropTest {
         List.of(
             "INSERT INTO t (time, n) VALUES (now(), 900)",
             "ALTER TABLE t SET (ttl = '1 day')",
+            "ALTER DATABASE " + DATABASE + " SET (undrop_window = 'none')",
+            "ALTER DATABASE " + DATABASE + " SET (undrop_window = '1 hour')",
             "TRUNCATE t",
             "ALTER TABLE t SET (ttl = 'none')",
             "INSERT INTO t (time, n) VALUES ('1990-01-01', 1)",

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     are read only while the region opens.
  * @param heir the node that the owner keeps ready to take the region over
  * @param pending what the marked change is confined to, if it only concerns fields or limits
+ * @param undropWindowNanos how long rows are kept after a shorter TTL or a leap of the clock has
+ *     hidden them
  */
 public record RegionSpec(
     long regionId,
@@ -32,7 +34,8 @@ public record RegionSpec(
     @Nullable ObjectName manifest,
     List<LogSpan> replay,
     @Nullable Address heir,
-    @Since(value = 3, hint = true) @Nullable ChangeScope pending) {
+    @Since(value = 3, hint = true) @Nullable ChangeScope pending,
+    @Since(value = 5, hint = true) long undropWindowNanos) {
 
   public RegionSpec(
       long regionId,
@@ -47,13 +50,25 @@ public record RegionSpec(
       List<LogSpan> replay,
       @Nullable Address heir) {
     this(
-        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null);
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
+        0);
   }
 
   public RegionSpec with(TableSchema table) {
     return new RegionSpec(
-        regionId, epoch, index, goal, range, table, mark, placement, manifest, replay, heir,
-        pending);
+        regionId,
+        epoch,
+        index,
+        goal,
+        range,
+        table,
+        mark,
+        placement,
+        manifest,
+        replay,
+        heir,
+        pending,
+        undropWindowNanos);
   }
 
   /** All that the marked change may do, or null without a mark. */

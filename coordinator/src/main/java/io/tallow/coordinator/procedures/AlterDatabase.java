@@ -11,13 +11,14 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionSpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes some of a database's options. If gateways judge requests by one of them, every table gets
+ * Changes some of a database's options. If gateways or regions go by one of them, every table gets
  * a new version in the same entry, by mark, commit, publish. A region that takes a request thus
  * confirms the options that it was planned under (S5, S6).
  */
@@ -32,7 +33,8 @@ sealed interface AlterDatabase extends Task {
       Database.Options options = request.changes().applyTo(old.options());
       CatalogLimits.check(options);
       var altered = new Database(old.id(), old.name(), options);
-      if (options.limitsRequestsLike(old.options())) {
+      if (options.limitsRequestsLike(old.options())
+          && options.undropWindow().equals(old.options().undropWindow())) {
         return context.done(new Change.DatabaseSet(altered));
       }
       if (context.state().version() < MARKS_SINCE) {
@@ -92,10 +94,15 @@ sealed interface AlterDatabase extends Task {
 
   private static List<Change> commit(Context context, Database altered) {
     List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(altered)));
+    // A longer window must not reopen a TTL whose rows may have been deleted.
+    Duration window = context.catalog().database(altered.id()).options().undropWindow();
     for (TableSchema table : tablesOf(context, altered.id())) {
       changes.add(
           new Change.TableAltered(
-              table.after(TableChange.Kind.LIMITS).storableAt(context.state().version())));
+              table
+                  .settledAt(context.expiryTime(), window)
+                  .after(TableChange.Kind.LIMITS)
+                  .storableAt(context.state().version())));
     }
     return changes;
   }

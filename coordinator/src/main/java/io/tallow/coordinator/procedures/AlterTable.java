@@ -114,7 +114,7 @@ sealed interface AlterTable extends Task {
 
   private static TableSchema successor(
       Context context, TableSchema old, List<AlterAction> actions, long now) {
-    TableSchema altered = SchemaEditor.alter(old, actions, now);
+    TableSchema altered = SchemaEditor.alter(old, actions, Expiry.of(context, old, now));
     context.room().require(old.databaseId(), CatalogBytes.of(altered) - CatalogBytes.of(old));
     return altered.storableAt(context.state().version());
   }

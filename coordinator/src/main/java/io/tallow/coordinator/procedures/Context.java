@@ -20,7 +20,9 @@ import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
+import io.tallow.wire.node.SettledClock;
 import io.tallow.wire.runtime.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,6 +44,8 @@ public final class Context {
   private final Strays strays;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
+  private final long startedAt;
+  private final long firstOwnId;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -54,6 +58,8 @@ public final class Context {
     this.strays = new Strays(domains);
     this.freedNames = new FreedNames(state);
     this.stalledOpenings = new StalledOpenings(environment.loop());
+    this.startedAt = environment.loop().nanoTime();
+    this.firstOwnId = state.nextId();
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -93,6 +99,17 @@ public final class Context {
   /** The time by which rows may expire, or {@code Probe.UNKNOWN_TIME}. */
   public long expiryTime() {
     return liveness.time().earliest();
+  }
+
+  /**
+   * A lone host cannot tell a clock that leapt before its start from a long time switched off. So
+   * what is older than this leader is given up only once the clock has stood for a window.
+   */
+  public boolean isClockSettledFor(long tableId, Duration undropWindow) {
+    return tableId >= firstOwnId
+        || environment.loop().nanoTime() - startedAt >= SettledClock.delayFor(undropWindow)
+        || state.nodes().stream()
+            .anyMatch(node -> !node.identity().host().equals(config.self().host()));
   }
 
   /** Prepares to place regions on any storage nodes, or returns null if none is usable. */

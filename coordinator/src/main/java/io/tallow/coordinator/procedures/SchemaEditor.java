@@ -72,7 +72,7 @@ final class SchemaEditor {
   }
 
   /** Returns {@code old} itself if the actions change nothing. */
-  static TableSchema alter(TableSchema old, List<AlterAction> actions, long nowNanos) {
+  static TableSchema alter(TableSchema old, List<AlterAction> actions, Expiry expiry) {
     SchemaEditor editor =
         new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
     actions.forEach(action -> editor.apply(action, old));
@@ -81,7 +81,7 @@ final class SchemaEditor {
             && editor.columns.equals(old.columns())
             && editor.ttlNanos == old.ttlNanos()
             && !editor.forgetsExpired;
-    return same ? old : editor.successorOf(old, nowNanos);
+    return same ? old : editor.successorOf(old, expiry);
   }
 
   /** The same columns under the same ids, for a table that is restored from a backup. */
@@ -100,6 +100,7 @@ final class SchemaEditor {
         source.view(),
         0,
         0,
+        null,
         null);
   }
 
@@ -108,40 +109,39 @@ final class SchemaEditor {
     CatalogLimits.checkName("table", name);
     long version = old.version() + 1;
     return new TableSchema(
-        id,
-        old.databaseId(),
-        name,
-        version,
-        version,
-        old.columns(),
-        old.firstTagId(),
-        old.nextColumnId(),
-        old.ttlNanos(),
-        old.expiredBefore());
-  }
-
-  private TableSchema successorOf(TableSchema old, long nowNanos) {
-    long version = old.version() + 1;
-    var next =
-        new TableSchema(
-            old.id(),
+            id,
             old.databaseId(),
             name,
             version,
             version,
-            columns,
+            old.columns(),
             old.firstTagId(),
-            nextColumnId,
-            ttlNanos,
-            expiredBefore(old, nowNanos));
-    return forgetsExpired ? next.succeeding(old, TableChange.Kind.EXPIRY) : next.succeeding(old);
+            old.nextColumnId(),
+            old.ttlNanos(),
+            old.expiredBefore())
+        .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut());
   }
 
-  private long expiredBefore(TableSchema old, long nowNanos) {
-    if (ttlNanos != old.ttlNanos()) {
-      return old.oldestLiveTime(nowNanos);
-    }
-    return forgetsExpired ? Long.MIN_VALUE : old.expiredBefore();
+  private TableSchema successorOf(TableSchema old, Expiry expiry) {
+    TableSchema expiring =
+        ttlNanos != old.ttlNanos()
+            ? expiry.withTtl(old, ttlNanos)
+            : forgetsExpired ? old.withExpiry(ttlNanos, Long.MIN_VALUE, old.ttlCut()) : old;
+    long version = old.version() + 1;
+    var next =
+        new TableSchema(
+                old.id(),
+                old.databaseId(),
+                name,
+                version,
+                version,
+                columns,
+                old.firstTagId(),
+                nextColumnId,
+                ttlNanos,
+                expiring.expiredBefore())
+            .withExpiry(ttlNanos, expiring.expiredBefore(), expiring.ttlCut());
+    return forgetsExpired ? next.succeeding(old, TableChange.Kind.EXPIRY) : next.succeeding(old);
   }
 
   private void apply(AlterAction action, TableSchema table) {

@@ -132,7 +132,7 @@ sealed interface UndropTable extends Task {
         return context.waitForTime();
       }
       long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);
-      long expiredBefore = kept.schema().oldestLiveTime(truncatedAt);
+      long expiredBefore = Expiry.of(context, old, truncatedAt).goneBefore(kept.schema());
       List<Change> changes = new ArrayList<>();
       context
           .regions()
@@ -141,7 +141,8 @@ sealed interface UndropTable extends Task {
       changes.add(new Change.TableTruncated(old.id()));
       changes.add(
           new Change.TableAltered(
-              old.after(TableChange.Kind.ROWS_REPLACED).withExpiry(old.ttlNanos(), expiredBefore)));
+              old.after(TableChange.Kind.ROWS_REPLACED)
+                  .withExpiry(old.ttlNanos(), expiredBefore, old.ttlCut())));
       return reopen(context, job, old.id(), changes, this);
     }
 

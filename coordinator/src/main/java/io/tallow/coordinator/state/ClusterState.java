@@ -310,7 +310,8 @@ public final class ClusterState {
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
-        table.pending());
+        table.pending(),
+        catalog.database(table.schema().databaseId()).options().undropWindow().toNanos());
   }
 
   public Route route(Region region) {

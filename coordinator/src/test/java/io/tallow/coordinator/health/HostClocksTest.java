@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostClocksTest {
   private static final Duration YEAR = Duration.ofDays(365);
@@ -99,15 +98,5 @@ class HostClocksTest {
     machine.shiftWallClock(YEAR);
     world.runFor(Duration.ofSeconds(1));
     assertThat(clocks.amongHosts().earliest()).isEqualTo(world.wallNanos());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it looks like a long time switched off",
-      withExceptions = AssertionError.class)
-  void aLoneHostThatStartsWithItsClockAheadExpiresNothingEarly() {
-    machine.shiftWallClock(YEAR);
-
-    assertThat(new HostClocks(loop).alone().earliest()).isEqualTo(world.wallNanos());
   }
 }

@@ -10,6 +10,7 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ class SchemaEditorTest {
   }
 
   private static TableSchema alter(AlterAction... actions) {
-    return SchemaEditor.alter(TABLE, List.of(actions), 1000);
+    return SchemaEditor.alter(TABLE, List.of(actions), new Expiry(1000, Duration.ZERO, true));
   }
 
   @Test
@@ -109,11 +110,12 @@ class SchemaEditorTest {
       }
       TableSchema old = table;
       if (!valid) {
-        assertThatThrownBy(() -> SchemaEditor.alter(old, actions, 0))
+        assertThatThrownBy(
+                () -> SchemaEditor.alter(old, actions, new Expiry(0, Duration.ZERO, true)))
             .isInstanceOf(TallowException.class);
         continue;
       }
-      table = SchemaEditor.alter(old, actions, 0);
+      table = SchemaEditor.alter(old, actions, new Expiry(0, Duration.ZERO, true));
       assertThat(idsOf(table)).isEqualTo(model);
       assertThat(table.version()).isEqualTo(old.version() + (model.equals(idsOf(old)) ? 0 : 1));
       if (table.additiveSince() == old.additiveSince()) {

@@ -2,6 +2,7 @@ package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionFolder;
@@ -70,7 +71,7 @@ public final class Rewriter {
         .adopt(region.store().listsLostObjects())
         .thenCompose(isLost ->
             isLost
-                ? inTurn(() -> run(region.store().relist(region.schema(), expiryClock()), null))
+                ? inTurn(() -> run(region.store().relist(keptSchema(), expiryClock()), null))
                 : CompletableFuture.completedFuture(true));
   }
 
@@ -78,8 +79,7 @@ public final class Rewriter {
     if (!region.tail().isDirty()) {
       return CompletableFuture.completedFuture(true);
     }
-    RegionStore.Rewrite flush =
-        region.store().flush(region.schema(), expiryClock(), storesMinutes());
+    RegionStore.Rewrite flush = region.store().flush(keptSchema(), expiryClock(), storesMinutes());
     region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
         .whenComplete(
@@ -94,15 +94,14 @@ public final class Rewriter {
 
   CompletableFuture<Boolean> compactFully() {
     return inTurn(() -> {
-      RegionStore.Rewrite compaction = region.store().compact(region.schema(), expiryClock(), true);
+      RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), true);
       return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
     });
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
     return inTurn(() -> {
-      RegionStore.Rewrite compaction =
-          region.store().compact(region.schema(), expiryClock(), false);
+      RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), false);
       return compaction == null
           ? CompletableFuture.completedFuture(true)
           : ifPermitted(false, () -> run(compaction, null));
@@ -118,6 +117,19 @@ public final class Rewriter {
             permit.granted() && region.state() != RegionState.CLOSED
                 ? rewrite.get()
                 : CompletableFuture.completedFuture(false));
+  }
+
+  /** Returns the schema with a TTL that spares the rows which are hidden but may come back. */
+  private TableSchema keptSchema() {
+    Duration window = Duration.ofNanos(region.spec().undropWindowNanos());
+    boolean isInherited = region.spec().epoch() > 1;
+    long settled = services.clock().settledNanos(window, isInherited);
+    TableSchema kept = region.schema().keptAt(settled, window);
+    long lag =
+        Math.clamp(services.clock().wallNanos() - settled, 0, Long.MAX_VALUE - kept.ttlNanos());
+    return kept.ttlNanos() == 0
+        ? kept
+        : kept.withExpiry(kept.ttlNanos() + lag, kept.expiredBefore());
   }
 
   /** A pending change may have raised the TTL already, so nothing more expires under a mark. */

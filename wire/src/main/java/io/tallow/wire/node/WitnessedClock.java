@@ -15,9 +15,12 @@ public final class WitnessedClock {
   private final Loop loop;
   private long reading = Probe.UNKNOWN_TIME;
   private long readAt;
+  private final SettledClock settled = new SettledClock();
+  private final long startedAt;
 
   public WitnessedClock(Loop loop) {
     this.loop = loop;
+    startedAt = loop.nanoTime();
   }
 
   public void witness(long wallNanos) {
@@ -29,7 +32,25 @@ public final class WitnessedClock {
             || age > PRECEDENCE.toNanos())) {
       reading = wallNanos;
       readAt = now;
+      settled.note(wallNanos(), now);
     }
+  }
+
+  /**
+   * Returns the time by which rows may be deleted: see {@link SettledClock}.
+   *
+   * @param mayPredateStart whether the rows may be older than this process, which cannot know
+   *     whether the clock leapt before its start
+   */
+  public long settledNanos(Duration undropWindow, boolean mayPredateStart) {
+    long wallNanos = wallNanos();
+    long now = loop.nanoTime();
+    if (wallNanos == Probe.UNKNOWN_TIME
+        || (mayPredateStart && now - startedAt < SettledClock.delayFor(undropWindow))) {
+      return Probe.UNKNOWN_TIME;
+    }
+    settled.note(wallNanos, now);
+    return settled.wallNanos(now, undropWindow);
   }
 
   /** Until there is a witness this is {@link Probe#UNKNOWN_TIME}, by which nothing has expired. */

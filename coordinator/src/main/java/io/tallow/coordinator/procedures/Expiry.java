@@ -1,0 +1,38 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.TtlCut;
+import java.time.Duration;
+
+/**
+ * What decides which of a table's hidden rows are gone for good.
+ *
+ * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
+ */
+record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled) {
+
+  static Expiry of(Context context, TableSchema table, long nowNanos) {
+    Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
+    return new Expiry(
+        nowNanos,
+        context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
+        context.isClockSettledFor(table.id(), window));
+  }
+
+  /** Returns the time before which the table's rows may have been deleted. */
+  long goneBefore(TableSchema table) {
+    return isClockSettled
+        ? table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos)
+        : table.expiredBefore();
+  }
+
+  /** Returns the table under another TTL. Rows that may have been deleted stay gone. */
+  TableSchema withTtl(TableSchema table, long ttlNanos) {
+    long keptTtl = table.keptAt(nowNanos, undropWindow).ttlNanos();
+    boolean isCut = ttlNanos != 0 && (keptTtl == 0 || ttlNanos < keptTtl);
+    return table.withExpiry(
+        ttlNanos,
+        goneBefore(table),
+        isCut && !undropWindow.isZero() ? new TtlCut(nowNanos, keptTtl) : null);
+  }
+}

@@ -1,0 +1,14 @@
+package io.tallow.model;
+
+import io.tallow.model.version.Since;
+
+/**
+ * The latest shortening of a table's TTL. The rows that it hides are kept for the database's undrop
+ * window, so that a mistake can be taken back.
+ *
+ * @param earlierTtlNanos the TTL by which rows are deleted until then, or 0 for none
+ */
+@Since(TtlCut.SINCE)
+public record TtlCut(long atNanos, long earlierTtlNanos) {
+  public static final int SINCE = 5;
+}

@@ -64,6 +64,7 @@ public final class Writer {
     write.result.whenComplete((outcome, _) -> {
       expiry.cancel();
       job.answered();
+      write.releasePlan();
       counts.count(router.mirror().current(), database, outcome);
     });
     write.then(door.admit(job, Kind.ofWrite(job)).thenApply(write::hold), _ -> write.plan());
@@ -139,9 +140,7 @@ public final class Writer {
         return;
       }
       WritePlan plan = new WritePlan(catalog.database(database), nowNanos, Map.copyOf(unalterable));
-      if (latest != null) {
-        latest.keepCharged(0);
-      }
+      releasePlan();
       latest = plan;
       plan.chargeTo(job.memory());
       plan.expireBy(expiryNanos);
@@ -154,6 +153,13 @@ public final class Writer {
       then(
           loop.adopt(CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder)),
           this::act);
+    }
+
+    /** A plan is charged only while it is in use, since its job may go on to further writes. */
+    void releasePlan() {
+      if (latest != null) {
+        latest.keepCharged(0);
+      }
     }
 
     WritePlan fillUnlessLate(WritePlan plan) {

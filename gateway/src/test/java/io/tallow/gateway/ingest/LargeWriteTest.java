@@ -7,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,15 @@ class LargeWriteTest {
       assertThat(rowsIn(cluster.owner.stored)).isEqualTo(ROWS);
       assertThat(cluster.owner.firstValues()).containsEntry(1L, ROWS - 1.0);
     }
+  }
+
+  @Test
+  void aWriteThatHasEndedHoldsNoneOfItsJobsMemory() {
+    Job load = Job.unmetered(cluster.router.loop(), "north");
+
+    cluster.world.await(cluster.send(load, lines(1)));
+
+    assertThat(load.memory().held()).isZero();
   }
 
   @Test

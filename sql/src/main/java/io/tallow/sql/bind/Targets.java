@@ -5,6 +5,7 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The columns that a statement fills, in one version of its table. */
 public final class Targets {
   private final TableSchema table;
+  private final Into into;
   private final List<Column> columns;
   private final boolean needsLatestVersion;
   private final boolean takesEveryColumn;
@@ -46,6 +48,7 @@ public final class Targets {
   /** Unless columns are named, at most {@code given} are taken. */
   public Targets(TableSchema table, Into into, int given) {
     this.table = table;
+    this.into = into;
     List<Column> all = table.visibleColumns();
     columns =
         into.columns().isEmpty()
@@ -92,12 +95,28 @@ public final class Targets {
     return ColumnUse.ofNames(columns.stream().map(Column::name).toList());
   }
 
-  /** Whether rows for these columns mean the same in another version. */
+  /**
+   * Whether rows for these columns may be stored in a later version. They must end up as if the
+   * statement had run at one moment: either when it was bound, or now (S5).
+   */
   public boolean fit(TableSchema later) {
+    return later.id() == table.id() && (canCountAsOlderThan(later) || bindAlikeIn(later));
+  }
+
+  /** Rows that were stored before a rename follow their column, but would not outlive TRUNCATE. */
+  private boolean canCountAsOlderThan(TableSchema later) {
     Map<Integer, ColumnType> types =
         later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
-    return later.id() == table.id()
+    return later.holds(table.version(), Reliance.ROWS, null)
         && columns.stream().allMatch(column -> types.get(column.id()) == column.type());
+  }
+
+  private boolean bindAlikeIn(TableSchema later) {
+    try {
+      return new Targets(later, into, columns.size()).columns.equals(columns);
+    } catch (TallowException _) {
+      return false;
+    }
   }
 
   /** A check for one run of the statement, or null if its keys may repeat. */

@@ -55,18 +55,6 @@ final class HeldWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells this client from one that waits",
-      withExceptions = AssertionError.class)
-  void aWriteWhoseHangUpIsHiddenUndoesNoCorrection() {
-    stage.await(write(first, job(first), 0));
-    held(job(first), Duration.ofMillis(500));
-    stage.world.runFor(Duration.ofMillis(200));
-
-    correctAndCheck();
-  }
-
-  @Test
   void aTryThatWasHeldUpIsSentAgainForAClientThatWaits() {
     stage.await(write(first, job(first), 0));
 

@@ -35,7 +35,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
   private static final Duration SLOW_ARRIVAL = Duration.ofMillis(100);
-  private static final Duration LONGEST_WAIT_FOR_RESET = Duration.ofMillis(500);
   private static final int SECONDS_BETWEEN_PROBES = 1;
 
   private enum State {
@@ -149,6 +148,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
   /**
    * The client may have died while a slow request arrived, and its hang-up would wait behind the
    * next one (S9). Gives how long the request must wait for the reset that this would then provoke.
+   *
+   * <p>The round trip is unknown, so the request waits as long as it took to arrive. Either the reset
+   * comes in that time, or the request was no slower than one round trip.
    */
   Duration probeIfHangUpMayHide() {
     long tookNanos = server.now() - arrival;
@@ -156,7 +158,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
       return Duration.ZERO;
     }
     EarlyBytes.sendNext(channel, readsChunks);
-    return Duration.ofNanos(Math.min(tookNanos, LONGEST_WAIT_FOR_RESET.toNanos()));
+    return Duration.ofNanos(tookNanos);
   }
 
   /** While a request runs, a hang-up can wait behind those that are held back (S9). */

@@ -40,7 +40,7 @@ class PipelinedHangUpTest {
   void aSlowRequestWithAnotherBehindItWaitsForAReset() {
     exchange(HEAD + "fi", 2000);
 
-    assertThat(exchange("rs" + HEAD, 400)).isEqualTo("H");
+    assertThat(exchange("rs" + HEAD, 1900)).isEqualTo("H");
     assertThat(begun).isEmpty();
 
     channel.close();

@@ -67,6 +67,7 @@ public final class Gateway {
   private final Latencies latencies;
   private final Statements statements;
   private final Router router;
+  private final Authenticator authenticator;
   private final Writer writer;
   private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
@@ -92,7 +93,7 @@ public final class Gateway {
     writer.counts().tell(latencies::stored);
     var workers = new SharedWorkers(loop, cores);
     var turns = new SharedLoop(loop);
-    var authenticator = new Authenticator(router.mirror(), config.rootToken());
+    authenticator = new Authenticator(router.mirror(), config.rootToken());
     long budget = config.memoryBytes() / HEAP_PER_BUDGET;
     var bodies =
         new MemoryBudget("a gateway's memory for request bodies", budget, ErrorCode.TOO_LARGE);
@@ -155,6 +156,7 @@ public final class Gateway {
   /** Starts all that needs no port, which is all that the simulator runs. Call it on the loop. */
   public void join() {
     router.start();
+    authenticator.start(loop);
   }
 
   /** Sets up a client's HTTP connection. */

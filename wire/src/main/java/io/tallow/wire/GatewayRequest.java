@@ -48,6 +48,10 @@ public sealed interface GatewayRequest<R> extends Request<R> {
   @Since(4)
   record Greet(Address from) implements GatewayRequest<Done> {}
 
+  /** Is answered once the gateway's catalog shows all changes up to this Raft index. */
+  @Since(5)
+  record ReachCatalog(long index) implements GatewayRequest<Done> {}
+
   record Cancelled(boolean found) {}
 
   /** Says that the statement with this hash kills storage nodes, and must not run again. */

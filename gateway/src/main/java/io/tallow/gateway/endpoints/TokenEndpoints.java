@@ -5,6 +5,7 @@ import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.query.OtherGateways;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Secrets;
 import io.tallow.model.ErrorCode;
@@ -82,12 +83,34 @@ public final class TokenEndpoints {
         .mirror()
         .confirmed()
         .thenCompose(catalog -> {
-          if (listed(catalog).stream().noneMatch(token -> token.name().equals(name))) {
-            throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no token " + name);
+          if (listed(catalog).stream().anyMatch(token -> token.name().equals(name))) {
+            return apply(new AdminRequest.DropToken(name))
+                .thenCompose(without -> confirmEverywhere(name, without))
+                .thenApply(_ -> Response.json(200, Map.of()));
           }
-          return apply(new AdminRequest.DropToken(name));
-        })
-        .thenApply(_ -> Response.json(200, Map.of()));
+          // This may repeat a drop that some gateway has still not confirmed.
+          return confirmEverywhere(name, catalog)
+              .thenApply(_ -> {
+                throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "there is no token " + name);
+              });
+        });
+  }
+
+  /** Gateways check tokens against their own copy of the catalog, which may lag for any time. */
+  private CompletableFuture<?> confirmEverywhere(String token, Catalog without) {
+    if (!router.isVersionOn(5)) {
+      return CompletableFuture.completedFuture(without);
+    }
+    return new OtherGateways(router, router.self().name())
+        .behind(without.index())
+        .thenAccept(gateways -> {
+          if (!gateways.isEmpty()) {
+            throw new TallowException(
+                ErrorCode.UNAVAILABLE,
+                "the token %s is dropped, but may still work at %s, which did not confirm; repeat the drop once each answers or has been stopped and removed"
+                    .formatted(token, String.join(", ", gateways)));
+          }
+        });
   }
 
   private CompletableFuture<Catalog> apply(AdminRequest<Changed> request) {

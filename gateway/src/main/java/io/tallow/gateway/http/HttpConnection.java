@@ -149,8 +149,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Intak
    * The client may have died while a slow request arrived, and its hang-up would wait behind the
    * next one (S9). Gives how long the request must wait for the reset that this would then provoke.
    *
-   * <p>The round trip is unknown, so the request waits as long as it took to arrive. Either the reset
-   * comes in that time, or the request was no slower than one round trip.
+   * <p>The round trip is unknown, so the request waits as long as it took to arrive. Either the
+   * reset comes in that time, or the request was no slower than one round trip.
    */
   Duration probeIfHangUpMayHide() {
     long tookNanos = server.now() - arrival;

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks all other gateways. It must work in bad times, so it goes on without the silent. */
-final class OtherGateways {
+public final class OtherGateways {
   /**
    * What the other gateways said.
    *
@@ -50,7 +50,7 @@ final class OtherGateways {
   private CompletableFuture<?> sharedListing = CompletableFuture.completedFuture(null);
   private long nextListingAt = Long.MIN_VALUE;
 
-  OtherGateways(Router router, String self) {
+  public OtherGateways(Router router, String self) {
     this.router = router;
     this.self = self;
   }
@@ -58,6 +58,18 @@ final class OtherGateways {
   /** While the coordinators are away, it asks the gateways that they last listed. */
   <R> CompletableFuture<Answers<R>> ask(GatewayRequest<R> request) {
     return list().thenCompose(_ -> askKnown(request));
+  }
+
+  /**
+   * Has every gateway that the leader lists bring its catalog up to an index. Gives the names of
+   * those that have neither confirmed it nor are known to have stopped.
+   */
+  public CompletableFuture<List<String>> behind(long catalogIndex) {
+    return router
+        .ask(new AdminRequest.ListNodes(), LIMIT)
+        .thenAccept(this::learn)
+        .thenCompose(_ -> askKnown(new GatewayRequest.ReachCatalog(catalogIndex)))
+        .thenApply(Answers::silent);
   }
 
   /**

@@ -144,18 +144,20 @@ public final class Statements {
   }
 
   private CompletableFuture<?> answer(Request<?> request) {
-    return completedFuture(
-        switch ((GatewayRequest<?>) request) {
-          case ListQueries list -> list(list);
-          case ListTraffic traffic -> latencies.recent().read(traffic);
-          case CancelQuery cancel -> cancel(cancel);
-          case CancelSession cancel -> {
-            sessionKeys.cancelHere(cancel.key());
-            yield new GatewayRequest.Newcomers(router.namedGateways().newcomers());
-          }
-          case GatewayRequest.Greet greeting -> router.namedGateways().welcome(greeting.from());
-          case RefuseQuery refusal -> refuse(refusal);
-        });
+    return switch ((GatewayRequest<?>) request) {
+      case ListQueries list -> completedFuture(list(list));
+      case ListTraffic traffic -> completedFuture(latencies.recent().read(traffic));
+      case CancelQuery cancel -> completedFuture(cancel(cancel));
+      case CancelSession cancel -> {
+        sessionKeys.cancelHere(cancel.key());
+        yield completedFuture(new GatewayRequest.Newcomers(router.namedGateways().newcomers()));
+      }
+      case GatewayRequest.Greet greeting ->
+          completedFuture(router.namedGateways().welcome(greeting.from()));
+      case GatewayRequest.ReachCatalog(long index) ->
+          router.mirror().reach(index).thenApply(_ -> Done.DONE);
+      case RefuseQuery refusal -> completedFuture(refuse(refusal));
+    };
   }
 
   private Queries list(ListQueries request) {

@@ -40,12 +40,21 @@ class PipelinedHangUpTest {
   void aSlowRequestWithAnotherBehindItWaitsForAReset() {
     exchange(HEAD + "fi", 2000);
 
-    assertThat(exchange("rs" + HEAD, 1900)).isEqualTo("H");
+    assertThat(exchange("rs" + HEAD, 400)).isEqualTo("H");
     assertThat(begun).isEmpty();
 
     channel.close();
     world.runFor(Duration.ofSeconds(1));
     assertThat(begun).isEmpty();
+  }
+
+  @Test
+  void itWaitsAsLongAsItTookToArrive() {
+    exchange(HEAD + "fi", 5000);
+    exchange("rs" + HEAD, 4900);
+    assertThat(begun).isEmpty();
+    exchange("", 200);
+    assertThat(begun).containsExactly("firs");
   }
 
   @Test

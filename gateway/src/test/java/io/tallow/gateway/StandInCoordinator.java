@@ -158,6 +158,9 @@ public final class StandInCoordinator {
     if (request instanceof FetchCatalog fetch) {
       return fetch(fetch);
     }
+    if (request instanceof CoordinatorRequest.TakeTicket) {
+      return CompletableFuture.completedFuture(new CoordinatorRequest.Ticket(1, 1));
+    }
     if (request instanceof ChangeSchema change) {
       changes.add(change.change());
       return loop.sleep(Duration.ofMillis(10))

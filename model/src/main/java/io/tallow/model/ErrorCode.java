@@ -52,6 +52,9 @@ public enum ErrorCode {
   CORRUPT("XX001", 500),
   OVERLOADED("53000", 503),
   UNAVAILABLE("57P03", 503),
+  /** A schema change came too late for its ticket, and was not run (S18). */
+  @Since(5)
+  OVERTAKEN("57P03", 503),
   /** This coordinator does not lead and did nothing. Its callers try another. */
   NOT_LEADER("57P03", 503);
 

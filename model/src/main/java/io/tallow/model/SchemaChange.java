@@ -14,6 +14,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SchemaChange {
   String database();
 
+  /** Whether it can neither remove nor replace anything, whenever it runs. */
+  default boolean onlyAdds() {
+    return switch (this) {
+      case CreateDatabase _, CreateTable _, EnsureTable _, RefuseView _ -> true;
+      case CreateView view -> !view.orReplace();
+      case AlterTable alter ->
+          alter.actions().stream().allMatch(AlterAction.AddColumn.class::isInstance);
+      default -> false;
+    };
+  }
+
   record CreateDatabase(String database, Database.Options options, boolean ifNotExists)
       implements SchemaChange {}
 

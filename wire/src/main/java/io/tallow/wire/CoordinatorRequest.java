@@ -193,14 +193,33 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param idempotencyKey the client's, or a random one that the gateway keeps across its retries
    * @param databaseId the only database that the change may reach, or 0 for whichever has the name
+   * @param ticket null if the change may run however late it arrives
+   * @param isClientsKey whether a client chose the key, and so may send it again much later
    */
   record ChangeSchema(
-      SchemaChange change, String idempotencyKey, @Since(value = 4, hint = true) long databaseId)
+      SchemaChange change, String idempotencyKey, @Since(value = 4, hint = true) long databaseId,
+      @Since(5) @Nullable Ticket ticket, @Since(5) boolean isClientsKey)
       implements CoordinatorRequest<Changed> {
+    public ChangeSchema(SchemaChange change, String idempotencyKey, long databaseId) {
+      this(change, idempotencyKey, databaseId, null, false);
+    }
+
     public ChangeSchema(SchemaChange change, String idempotencyKey) {
       this(change, idempotencyKey, 0);
     }
   }
+
+  /** Asks for the next place in the order of clients' changes (S18). It changes nothing. */
+  @Since(5)
+  record TakeTicket() implements CoordinatorRequest<Ticket> {}
+
+  /**
+   * A change's place in that order.
+   *
+   * @param issuer random for each term of a leader
+   * @param number rises with each ticket of one issuer
+   */
+  record Ticket(long issuer, long number) {}
 
   /**
    * Notes a try at a statement that writes rows, and is answered with the try that then has the

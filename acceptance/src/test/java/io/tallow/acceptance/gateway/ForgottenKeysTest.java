@@ -23,7 +23,7 @@ class ForgottenKeysTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the time on its way is in no age", withExceptions = AssertionError.class)
+  
   void norDoesOneThatAProxyHasHeld() throws IOException {
     assertALateRepeatIsRefused(
         client -> client.withHeader("Idempotency-Key", "held").withHeader("Tallow-Key-Age", "300"));

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.leader;
+import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.procedure.Lock;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.EnsureTable;
@@ -32,6 +34,7 @@ final class SchemaRequests {
 
   private final Workspace workspace;
   private final Executor<Task, Change> executor;
+ private final Tickets tickets;
 
   /** Unfinished procedures for writes, by what they add, so that equal requests share one. */
   private final Map<SchemaChange.EnsureTable, Long> ensuring = new HashMap<>();
@@ -39,6 +42,11 @@ final class SchemaRequests {
   SchemaRequests(Workspace workspace) {
     this.workspace = workspace;
     executor = workspace.executor();
+    tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
+  }
+
+  CoordinatorRequest.Ticket issueTicket() {
+    return tickets.issue();
   }
 
   CompletableFuture<CoordinatorRequest.Changed> change(CoordinatorRequest.ChangeSchema request) {
@@ -59,7 +67,28 @@ final class SchemaRequests {
     // The token of all databases outlives a drop, so its repeat must harm nothing in the new one.
     boolean mayRunAnew = request.databaseId() != Token.ALL_DATABASES || onlyCreates(change);
     return outcome(
-        known == null || (mayRunAnew && isInherited(known, change)) ? submit(change, key) : known);
+        known == null || (mayRunAnew && isInherited(known, change)) ? submitInTurn(request, key) : known);
+  }
+
+  /** A change that is late may harm rows that were written since its client gave up (S18). */
+  private long submitInTurn(CoordinatorRequest.ChangeSchema request, String key) {
+    SchemaChange change = request.change();
+    CoordinatorRequest.Ticket ticket = request.ticket();
+    if (ticket == null) {
+      return submit(change, key);
+    }
+    List<Lock> locks = SchemaChanges.submission(change).locks();
+    var spent = SpentKeys.Key.of(change.database(), request.databaseId() + " " + key);
+    if (!change.onlyAdds()) {
+      workspace.state().spentKeys().requireUnused(spent);
+      tickets.requireInTurn(ticket, locks);
+    }
+    long id = submit(change, key);
+    tickets.note(ticket, locks);
+    if (!change.onlyAdds() && request.isClientsKey()) {
+      workspace.change(new Change.KeySpent(spent));
+    }
+    return id;
   }
 
   private static boolean onlyCreates(SchemaChange change) {

@@ -1,4 +1,6 @@
 package io.tallow.gateway.endpoints;
+import io.tallow.gateway.routing.ChangeDelivery;
+import io.tallow.wire.Token;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -71,7 +73,8 @@ public final class InfluxQlEndpoint {
         drops
             ? new SchemaChange.DropDatabase(name, true)
             : new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, true);
-    return router.changeSchema(change, router.randomKey(), Router.PATIENCE).thenApply(_ -> done);
+    return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), call.job()::check)
+        .run(change, null, Token.ALL_DATABASES).thenApply(_ -> done);
   }
 
   private static Response databases(Catalog catalog, HttpCall call) {

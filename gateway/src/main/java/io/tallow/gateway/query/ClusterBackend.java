@@ -1,4 +1,5 @@
 package io.tallow.gateway.query;
+import io.tallow.gateway.routing.ChangeDelivery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -227,13 +228,8 @@ final class ClusterBackend implements Backend {
           new TallowException(ErrorCode.NOT_SUPPORTED, "this needs cluster version 4"));
     }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
-    Deadline patience = statement().patience();
-    String key = idempotencyKey == null ? router.randomKey() : idempotencyKey;
-    var request = new CoordinatorRequest.ChangeSchema(change, key, principal.token().databaseId());
-    // The client's hang-up may be unread. Later, only the wait ends with the statement.
-    return job.failOnStop(
-        CompletableFuture.runAsync(job::check, router.loop()::afterPoll)
-            .thenCompose(_ -> router.changeSchema(request, patience.remaining())));
+    var delivery = new ChangeDelivery(router, statement().patience(), job::check);
+    return job.failOnStop(delivery.run(change, idempotencyKey, principal.token().databaseId()));
   }
 
   @Override

@@ -1,0 +1,49 @@
+package io.tallow.gateway.routing;
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.model.SchemaChange;
+import java.util.function.Function;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.model.TallowException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ErrorCode;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.wire.CoordinatorRequest.ChangeSchema;
+import io.tallow.wire.CoordinatorRequest.TakeTicket;
+/**
+ * Takes a client's schema change to the leader, under a ticket that the client has outlived (S18).
+ *
+ * @param requireClient throws if the client no longer waits
+ */
+public record ChangeDelivery(Router router, Deadline deadline, Runnable requireClient) {
+  /**
+   * Gives a catalog that shows the change.
+   *
+   * @param databaseId the only database that the client may reach, or 0
+   */
+  public CompletableFuture<Catalog> run(
+      SchemaChange change, @Nullable String clientsKey, long databaseId) {
+    String key = clientsKey == null ? router.randomKey() : clientsKey;
+    return router.isVersionOn(5)
+        ? sendInTurn(ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null))
+        : send(new ChangeSchema(change, key, databaseId));
+  }
+
+  private CompletableFuture<Catalog> sendInTurn(
+      Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
+    return router
+        .ask(new TakeTicket(), deadline.remaining())
+        .thenCompose(ticket -> send(request.apply(ticket)))
+        .exceptionallyCompose(failure ->
+            TallowException.of(failure).code() == ErrorCode.OVERTAKEN && !deadline.hasPassed()
+                ? sendInTurn(request)
+                : failedFuture(failure));
+  }
+
+  /** The client's hang-up may be unread until the next poll. */
+  private CompletableFuture<Catalog> send(ChangeSchema request) {
+    return CompletableFuture.runAsync(requireClient, router.loop()::afterPoll)
+        .thenCompose(_ -> router.changeSchema(request, deadline.remaining()));
+  }
+}

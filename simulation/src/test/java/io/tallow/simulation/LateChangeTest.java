@@ -1,0 +1,82 @@
+package io.tallow.simulation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.Role;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A schema change whose client has given up never follows that client's next change. */
+final class LateChangeTest {
+  private static final String DATABASE = "south";
+
+  private final Stage stage = new Stage(1);
+  private final Machine cutOff = stage.cluster.machines(Role.GATEWAY).getFirst();
+  private final TextClient late = new TextClient(stage.world, stage.cluster, cutOff);
+  private final TextClient prompt =
+      new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getLast());
+
+  LateChangeTest() {
+    stage.stopLoad();
+    stage.world.links().allowRelays(false);
+  }
+
+  /** The link turns slow at each moment of the statement in turn. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "TRUNCATE t PURGE | TRUNCATE t PURGE",
+        "DROP TABLE t | DROP TABLE IF EXISTS t",
+        "ALTER TABLE t DROP COLUMN w | ALTER TABLE t DROP COLUMN IF EXISTS w",
+        "ALTER TABLE t RENAME TO u | DROP TABLE IF EXISTS t",
+        "ALTER TABLE t RENAME COLUMN w TO x | TRUNCATE t",
+        "ALTER TABLE t SET (ttl = '1 hour') | ALTER TABLE t SET (ttl = 'none')",
+        "DROP DATABASE south | CREATE DATABASE IF NOT EXISTS south"
+      })
+  void rowsThatFollowTheNextChangeStay(String failed, String next) {
+    int givenUp = 0;
+    for (int micros = 0; micros < 12_000; micros += 300) {
+      prompt.decide(null, "DROP DATABASE IF EXISTS south");
+      prompt.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+      write("t v=0i,w=0i 1");
+      var answer = late.sql(DATABASE, failed);
+      stage.world.runFor(Duration.ofNanos(1000L * micros));
+      for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
+        stage.world.links().impair(cutOff.address(), coordinator.address(), Duration.ofMillis(3900), 0);
+      }
+      givenUp += stage.await(answer).succeeded() ? 0 : 1;
+
+      assertThat(prompt.decide(DATABASE, next).error()).isEmpty();
+      write("t v=1i,w=1i 2");
+      stage.world.links().repair();
+      stage.world.runFor(Duration.ofSeconds(5));
+
+      assertThat(prompt.decide(DATABASE, "SELECT w FROM t WHERE v = 1").rows().rows())
+          .as("slow after %d microseconds", micros)
+          .hasToString("[[1]]");
+    }
+    assertThat(givenUp).isPositive();
+  }
+
+  @Test
+  void changesWhoseClientsWaitAllRunInWhateverOrderTheyArrive() {
+    prompt.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    write("t v=0i 1");
+    List<CompletableFuture<TextClient.Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      answers.add((i % 2 == 0 ? late : prompt).sql(DATABASE, "TRUNCATE t PURGE"));
+    }
+
+    assertThat(answers).allSatisfy(answer -> assertThat(stage.await(answer).error()).isEmpty());
+  }
+
+  private void write(String line) {
+    assertThat(prompt.untilDecided(() -> prompt.write(DATABASE, line)).error()).isEmpty();
+  }
+}

@@ -140,19 +140,15 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
-  void aBatchTooLargeForATrialSaysWhatWasStored() throws SQLException {
-    assertThatThrownBy(() ->
-            batch(
-                MANY,
-                "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 100000))",
-                "VALUES (to_timestamp(3), 1, 0)"))
-        .hasMessageContainingAll("entry 1", "division by zero", "the last 1 ");
-    expect("SELECT count(*) FROM readings", "[[100000]]");
+  void aBatchWhoseRowsAreTooManyToCheckIsRefusedWhole() throws SQLException {
+    assertThatThrownBy(() -> batch(MANY.replace("100000", "20000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
+        .hasMessageContainingAll("memory", "no INSERT");
+
+    expect("SELECT count(*) FROM readings", "[[0]]");
   }
 
   @Test
-  @ExpectedToFail(value = "a trial holds at most 16 MB", withExceptions = AssertionError.class)
-  void aBadBatchTooLargeForATrialStoresNothing() throws SQLException {
+  void aLargeBadBatchStoresNothing() throws SQLException {
     assertThatThrownBy(
             () -> batch(MANY, "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 100000))"))
         .hasMessageContaining("division by zero");
@@ -160,7 +156,7 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
-  void aGoodBatchTooLargeForATrialIsStored() throws SQLException {
+  void aLargeGoodBatchIsStored() throws SQLException {
     assertThat(batch(MANY, "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
         .containsExactly(100000, 1);
     expect("SELECT max(n) FROM readings", "[[100000.0]]");

@@ -35,10 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class InsertBatch {
   private static final int MOST_BYTES = 1 << 20;
-  private static final Set<ErrorCode> OUT_OF_ROOM =
-      Set.of(ErrorCode.TOO_LARGE, ErrorCode.LIMIT_EXCEEDED, ErrorCode.OVERLOADED);
-
-  /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
+  
+/** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(
       Statement insert,
       @Nullable Sources sources,
@@ -154,8 +152,7 @@ final class InsertBatch {
   }
 
   /**
-   * Checks all again, with each query seeing the rows of those before it. That needs more memory
-   * than the real run, so a lack of it says nothing about the batch.
+   * Checks all again, with each query seeing the rows of those before it. Without the memory for that, the batch is refused, since a query that failed later would leave a part of it stored.
    */
   private CompletableFuture<?> trial() {
     if (reread.isEmpty()) {
@@ -168,11 +165,8 @@ final class InsertBatch {
               return check(own, part);
             })
         .whenComplete((_, _) -> rows.close())
-        .exceptionallyCompose(failure ->
-            OUT_OF_ROOM.contains(TallowException.of(failure).code())
-                ? completedFuture(null)
-                : failedFuture(failure));
-  }
+        ;
+}
 
   /** Takes back all replies, as if the first INSERT had failed. */
   void retract() {

@@ -1,4 +1,5 @@
 package io.tallow.sql.api;
+import java.util.Arrays;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that a batch's trial has given so far, merged as they would be once stored. */
 public final class WaitingRows implements AutoCloseable {
-  private static final long MOST_BYTES = 16 << 20;
-  private static final int BYTES_PER_ROW = 240;
-  private static final int BYTES_PER_VALUE = 96;
+  private static final int BYTES_PER_ROW = 160;
+  private static final int BYTES_PER_VALUE = 56;
+  private static final int BYTES_PER_TEXT = 24;
 
   /** What the table holds under a row's key. */
   public enum Stored {
@@ -31,11 +32,35 @@ public final class WaitingRows implements AutoCloseable {
   }
 
   public static final class Row {
-    private final Map<Integer, Constant> values = new HashMap<>();
+    private static final int[] NO_IDS = {};
+    private static final Constant[] NO_VALUES = {};
+
+    /** Ascending. Two arrays take a third of the memory of a map. */
+    private int[] ids = NO_IDS;
+
+    private Constant[] values = NO_VALUES;
+    private int size;
     private Stored stored = Stored.UNKNOWN;
 
     public @Nullable Constant value(int columnId) {
-      return values.get(columnId);
+      int position = Arrays.binarySearch(ids, 0, size, columnId);
+      return position < 0 ? null : values[position];
+    }
+
+    private void set(int columnId, Constant value) {
+      int position = Arrays.binarySearch(ids, 0, size, columnId);
+      if (position < 0) {
+        position = -position - 1;
+        if (size == ids.length) {
+          ids = Arrays.copyOf(ids, Math.max(4, 2 * size));
+          values = Arrays.copyOf(values, ids.length);
+        }
+        System.arraycopy(ids, position, ids, position + 1, size - position);
+        System.arraycopy(values, position, values, position + 1, size - position);
+        ids[position] = columnId;
+        size++;
+      }
+      values[position] = value;
     }
 
     public Stored stored() {
@@ -69,7 +94,7 @@ public final class WaitingRows implements AutoCloseable {
           rows.computeIfAbsent(
               keyOf(columns, values),
               _ -> {
-                charge(BYTES_PER_ROW);
+                memory.charge(BYTES_PER_ROW);
                 return new Row();
               });
       merge(row, columns, values, true);
@@ -98,18 +123,11 @@ public final class WaitingRows implements AutoCloseable {
   private void merge(Row row, List<Column> columns, IntFunction<Constant> values, boolean wins) {
     for (int i = 0; i < columns.size(); i++) {
       Constant value = values.apply(i);
-      if (value.hasValue() && (wins || !row.values.containsKey(columns.get(i).id()))) {
-        charge(BYTES_PER_VALUE + (value.text() == null ? 0 : 2L * value.asText().length()));
-        row.values.put(columns.get(i).id(), value);
+      if (value.hasValue() && (wins || row.value(columns.get(i).id()) == null)) {
+        memory.charge(BYTES_PER_VALUE + (value.text() == null ? 0 : BYTES_PER_TEXT + 2L * value.asText().length()));
+        row.set(columns.get(i).id(), value);
       }
     }
-  }
-
-  private void charge(long bytes) {
-    if (memory.held() + bytes > MOST_BYTES) {
-      throw new TallowException(ErrorCode.TOO_LARGE, "the batch has too many rows for a trial");
-    }
-    memory.charge(bytes);
   }
 
   @Override

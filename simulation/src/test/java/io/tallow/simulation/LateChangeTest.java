@@ -1,14 +1,16 @@
 package io.tallow.simulation;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import io.tallow.wire.simulated.Machine;
-import io.tallow.wire.Role;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A schema change whose client has given up never follows that client's next change. */
 final class LateChangeTest {
@@ -48,7 +50,10 @@ final class LateChangeTest {
       var answer = late.sql(DATABASE, failed);
       stage.world.runFor(Duration.ofNanos(1000L * micros));
       for (Machine coordinator : stage.cluster.machines(Role.COORDINATOR)) {
-        stage.world.links().impair(cutOff.address(), coordinator.address(), Duration.ofMillis(3900), 0);
+        stage
+            .world
+            .links()
+            .impair(cutOff.address(), coordinator.address(), Duration.ofMillis(3900), 0);
       }
       givenUp += stage.await(answer).succeeded() ? 0 : 1;
 

@@ -15,7 +15,8 @@ final class QuotasTest {
   private static final String DATABASE = "south";
 
   private final Stage stage = new Stage(1);
-  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private final TextClient client =
+      new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getFirst());
 
   @BeforeEach
   void leaveOneGateway() {

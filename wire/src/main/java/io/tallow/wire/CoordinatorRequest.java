@@ -197,8 +197,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param isClientsKey whether a client chose the key, and so may send it again much later
    */
   record ChangeSchema(
-      SchemaChange change, String idempotencyKey, @Since(value = 4, hint = true) long databaseId,
-      @Since(5) @Nullable Ticket ticket, @Since(5) boolean isClientsKey)
+      SchemaChange change,
+      String idempotencyKey,
+      @Since(value = 4, hint = true) long databaseId,
+      @Since(5) @Nullable Ticket ticket,
+      @Since(5) boolean isClientsKey)
       implements CoordinatorRequest<Changed> {
     public ChangeSchema(SchemaChange change, String idempotencyKey, long databaseId) {
       this(change, idempotencyKey, databaseId, null, false);

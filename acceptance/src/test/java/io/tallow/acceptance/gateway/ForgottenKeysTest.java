@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForgottenKeysTest {
   private static final String TRUNCATION = "TRUNCATE masts PURGE";
@@ -23,7 +22,6 @@ class ForgottenKeysTest {
   }
 
   @Test
-  
   void norDoesOneThatAProxyHasHeld() throws IOException {
     assertALateRepeatIsRefused(
         client -> client.withHeader("Idempotency-Key", "held").withHeader("Tallow-Key-Age", "300"));

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of INSERTs that hold queries. */
 class BatchesTest extends InDatabase {
@@ -141,7 +140,8 @@ class BatchesTest extends InDatabase {
 
   @Test
   void aBatchWhoseRowsAreTooManyToCheckIsRefusedWhole() throws SQLException {
-    assertThatThrownBy(() -> batch(MANY.replace("100000", "20000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
+    assertThatThrownBy(() ->
+            batch(MANY.replace("100000", "20000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
         .hasMessageContainingAll("memory", "no INSERT");
 
     expect("SELECT count(*) FROM readings", "[[0]]");

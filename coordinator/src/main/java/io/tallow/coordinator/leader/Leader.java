@@ -207,7 +207,8 @@ public final class Leader {
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
-      case CoordinatorRequest.TakeTicket _ -> CompletableFuture.completedFuture(schemas.issueTicket());
+      case CoordinatorRequest.TakeTicket _ ->
+          CompletableFuture.completedFuture(schemas.issueTicket());
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answerAtLeisure(

@@ -1,6 +1,4 @@
 package io.tallow.coordinator.leader;
-import io.tallow.coordinator.state.SpentKeys;
-import io.tallow.procedure.Lock;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.EnsureTable;
@@ -8,6 +6,7 @@ import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ErrorCode;
@@ -15,6 +14,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Failure;
+import io.tallow.procedure.Lock;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CatalogBytes;
@@ -34,7 +34,7 @@ final class SchemaRequests {
 
   private final Workspace workspace;
   private final Executor<Task, Change> executor;
- private final Tickets tickets;
+  private final Tickets tickets;
 
   /** Unfinished procedures for writes, by what they add, so that equal requests share one. */
   private final Map<SchemaChange.EnsureTable, Long> ensuring = new HashMap<>();
@@ -67,7 +67,9 @@ final class SchemaRequests {
     // The token of all databases outlives a drop, so its repeat must harm nothing in the new one.
     boolean mayRunAnew = request.databaseId() != Token.ALL_DATABASES || onlyCreates(change);
     return outcome(
-        known == null || (mayRunAnew && isInherited(known, change)) ? submitInTurn(request, key) : known);
+        known == null || (mayRunAnew && isInherited(known, change))
+            ? submitInTurn(request, key)
+            : known);
   }
 
   /** A change that is late may harm rows that were written since its client gave up (S18). */

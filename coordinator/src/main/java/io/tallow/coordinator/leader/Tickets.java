@@ -1,14 +1,15 @@
 package io.tallow.coordinator.leader;
-import io.tallow.procedure.Lock;
-import java.util.List;
-import io.tallow.model.TallowException;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.time.Duration;
+
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.model.ErrorCode;
-
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Lock;
 import io.tallow.wire.CoordinatorRequest.Ticket;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
 /**
  * Keeps a change that was delayed on its way from following a later one (S18).
  *

@@ -50,6 +50,9 @@ public sealed interface Change {
   @Since(3)
   record StatementKeysAged() implements Change {}
 
+  @Since(5)
+  record KeySpent(SpentKeys.Key key) implements Change {}
+
   record NodeDraining(String node, boolean draining) implements Change {}
 
   @Since(Node.CELLS_SINCE)

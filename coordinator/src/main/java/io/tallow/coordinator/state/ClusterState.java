@@ -42,11 +42,12 @@ public final class ClusterState {
       @Nullable List<Build> builds,
       @Nullable List<Reports.Failover> failovers,
       @Since(3) StatementKeys.@Nullable Image statementKeys,
-      @Since(value = 3, hint = true) boolean founding) {
+      @Since(value = 3, hint = true) boolean founding,
+      @Since(5) @Nullable List<SpentKeys.Image> spentKeys) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false);
+            List.of(), List.of(), null, false, null);
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -61,6 +62,7 @@ public final class ClusterState {
   private final Leases leases = new Leases();
   private final Regions regions = new Regions(catalogCharges);
   private final StatementKeys statementKeys;
+  private final SpentKeys spentKeys;
   private final Sites sites = new Sites();
   private long index;
   private long nextId;
@@ -73,6 +75,7 @@ public final class ClusterState {
     version = image.version();
     founding = image.founding();
     statementKeys = new StatementKeys(image.statementKeys());
+    spentKeys = new SpentKeys(image.spentKeys());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -100,7 +103,8 @@ public final class ClusterState {
         List.copyOf(builds.values()),
         List.copyOf(failovers.values()),
         statementKeys.image(),
-        founding);
+        founding,
+        spentKeys.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -158,6 +162,10 @@ public final class ClusterState {
 
   public StatementKeys statementKeys() {
     return statementKeys;
+  }
+
+  public SpentKeys spentKeys() {
+    return spentKeys;
   }
 
   public Leases leases() {

@@ -1,19 +1,21 @@
 package io.tallow.coordinator.state;
-import java.util.List;
-import io.tallow.model.TallowException;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.SequencedSet;
-import java.util.function.Consumer;
-import java.util.Comparator;
-import java.util.UUID;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import io.tallow.model.ErrorCode;
-import static java.util.Objects.requireNonNullElse;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The idempotency keys under which clients have removed or replaced something (S18). They outlast

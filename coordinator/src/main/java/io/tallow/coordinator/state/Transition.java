@@ -42,6 +42,7 @@ final class Transition {
       case Change.VersionRaised c -> state.raiseVersion(c.version(), c.founding());
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();
+      case Change.KeySpent c -> state.spentKeys().add(c.key());
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
       case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));
       case Change.NodeRemoved c -> state.removeNode(c.node());

@@ -1,7 +1,9 @@
 package io.tallow.coordinator.state;
-import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
 
 final class SpentKeysTest {
   @Test
@@ -17,7 +19,9 @@ final class SpentKeysTest {
     var restored = new SpentKeys(keys.image());
 
     assertThatThrownBy(() -> restored.requireUnused(quiet)).hasMessageContaining("not run again");
-    assertThat(restored.image()).isEqualTo(keys.image()).noneMatch(each -> each.hashes().contains(0L));
+    assertThat(restored.image())
+        .isEqualTo(keys.image())
+        .noneMatch(each -> each.hashes().contains(0L));
     assertThat(restored.image().stream().mapToInt(each -> each.hashes().size()).sum())
         .isEqualTo(SpentKeys.MOST);
   }

@@ -1,6 +1,4 @@
 package io.tallow.gateway.endpoints;
-import io.tallow.gateway.routing.ChangeDelivery;
-import io.tallow.wire.Token;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +9,7 @@ import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.http.Response;
+import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
@@ -18,6 +17,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.Token;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,8 +73,10 @@ public final class InfluxQlEndpoint {
         drops
             ? new SchemaChange.DropDatabase(name, true)
             : new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, true);
-    return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), call.job()::check)
-        .run(change, null, Token.ALL_DATABASES).thenApply(_ -> done);
+    return new ChangeDelivery(
+            router, Deadline.after(router.loop(), Router.PATIENCE), call.job()::check)
+        .run(change, null, Token.ALL_DATABASES)
+        .thenApply(_ -> done);
   }
 
   private static Response databases(Catalog catalog, HttpCall call) {

@@ -1,11 +1,8 @@
 package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.sql.Inserts;
 import io.tallow.sql.ListedRows;
 import io.tallow.sql.Sources;
@@ -35,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class InsertBatch {
   private static final int MOST_BYTES = 1 << 20;
-  
-/** An INSERT, and how far the replies and the prepared statements had got at its execution. */
+
+  /** An INSERT, and how far the replies and the prepared statements had got at its execution. */
   private record Waiting(
       Statement insert,
       @Nullable Sources sources,
@@ -152,7 +149,8 @@ final class InsertBatch {
   }
 
   /**
-   * Checks all again, with each query seeing the rows of those before it. Without the memory for that, the batch is refused, since a query that failed later would leave a part of it stored.
+   * Checks all again, with each query seeing the rows of those before it. Without the memory for
+   * that, the batch is refused, since a query that failed later would leave a part of it stored.
    */
   private CompletableFuture<?> trial() {
     if (reread.isEmpty()) {
@@ -164,9 +162,8 @@ final class InsertBatch {
               own.setWaitingRows(rows);
               return check(own, part);
             })
-        .whenComplete((_, _) -> rows.close())
-        ;
-}
+        .whenComplete((_, _) -> rows.close());
+  }
 
   /** Takes back all replies, as if the first INSERT had failed. */
   void retract() {

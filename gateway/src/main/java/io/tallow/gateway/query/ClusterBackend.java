@@ -1,5 +1,4 @@
 package io.tallow.gateway.query;
-import io.tallow.gateway.routing.ChangeDelivery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,7 +8,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
-import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
@@ -27,7 +26,6 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
-import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,16 +1,18 @@
 package io.tallow.gateway.routing;
-import io.tallow.gateway.catalog.Catalog;
-import io.tallow.model.SchemaChange;
-import java.util.function.Function;
-import io.tallow.wire.CoordinatorRequest;
-import io.tallow.model.TallowException;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.ErrorCode;
+
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.TakeTicket;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a client's schema change to the leader, under a ticket that the client has outlived (S18).
  *
@@ -26,7 +28,8 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
       SchemaChange change, @Nullable String clientsKey, long databaseId) {
     String key = clientsKey == null ? router.randomKey() : clientsKey;
     return router.isVersionOn(5)
-        ? sendInTurn(ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null))
+        ? sendInTurn(
+            ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null))
         : send(new ChangeSchema(change, key, databaseId));
   }
 

@@ -1,13 +1,11 @@
 package io.tallow.sql.api;
-import java.util.Arrays;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -124,7 +122,9 @@ public final class WaitingRows implements AutoCloseable {
     for (int i = 0; i < columns.size(); i++) {
       Constant value = values.apply(i);
       if (value.hasValue() && (wins || row.value(columns.get(i).id()) == null)) {
-        memory.charge(BYTES_PER_VALUE + (value.text() == null ? 0 : BYTES_PER_TEXT + 2L * value.asText().length()));
+        memory.charge(
+            BYTES_PER_VALUE
+                + (value.text() == null ? 0 : BYTES_PER_TEXT + 2L * value.asText().length()));
         row.set(columns.get(i).id(), value);
       }
     }

@@ -15,10 +15,11 @@ It is taken if the statement quotes the inner name somewhere. Otherwise the name
 
 **Test.** `NamesInOtherCasesTest`.
 
-**Left.** A tester of the fix found three faults. No fix was tried for them, and they have no test yet.
+**That fix was wrong in 0.4.0.** It let the rest of the statement decide. A heading `AS "Turbine"` counted as a quoted use, so the subquery above was true for every row after all.
+Any other use of a name in the select list changed what `GROUP BY` meant. Of 30 views that 0.3.0 stored to probe such names, 20 changed their answer or failed.
 
-- Of 30 views that 0.3.0 stored, made to probe such names, 20 changed their answer or failed. `NamesUsed.has` takes even a heading `AS "Turbine"` for a quoted use, so the subquery above is true for every row after all.
-- Those views keep 0.3.0's marks of used columns, so a column that they now read can be dropped.
-- In `GROUP BY`, any other use of the name in the select list keeps the old, wrong choice.
+**The rule since 0.5.0** is in `CaseRule`. Within one `SELECT` the exact name wins, and between two queries the name is always refused.
+A new view is stored with such names quoted, which every release reads alike, so it needs no new format and survives going back.
 
-The fix stays, since the old bug gave a stale row to an everyday query. Binding older views wholly by the old rule needs a mark of the release in each view.
+**Older views** do not say which release stored them, but they do record the columns that they use. One with a disputed name is bound under each earlier rule until it uses just those columns.
+Where both releases' readings use the same columns, nothing tells them apart, and 0.4.0's holds. Refusing those was rejected, since it would break sound views of 0.4.0. `StoredViewsTest` has both kinds.

@@ -6,9 +6,8 @@
 
 **Cause.** `Types.common` takes a constant that is not negative as unsigned. 0.2.0 and 0.3.0 have the same rule, and `TimeSeriesFunctionsTest` relies on it.
 
-**What changed.** Only the docs, which now state the rule. Changing it would silently change the answers of existing queries and views, and was not tried.
+**Fix.** Types follow declared types alone, so unsigned meets any signed integer as `numeric`. A view made before cluster version 5 keeps the old rule, since its column types are stored and a gateway of 0.4.0 may still read it.
 
-**Left.** A subquery's column that the binder reduces to a constant counts as one, so `(SELECT 1000 AS k)` and `(VALUES (1000))` in `FROM` divide differently.
-The docs are no fix for that, so the bug is open.
+**Rejected.** Making every division of integers whole would have kept `wh / 1000`, but changed `wh / factor`, and `(wh - 5) / 1000` would still have had a fraction.
 
-**Test.** `ExactMeaningTest.anUnsignedQuotientIsTheSameHoweverItsDivisorIsWritten` is expected to fail. It accepts either kind of division.
+**Test.** `ExactMeaningTest.anUnsignedQuotientIsTheSameHoweverItsDivisorIsWritten` and `StoredViewsTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** `SchemaEditor.transplant` keeps the view as it is, and the listing does not notice that a source's written database is no longer the view's.
 
-**Open.** No fix was tried, for lack of time. A view that names no database is shown rightly.
+**Fix.** `ViewText` replaces a table that is named in another database than the view's own, as it does a renamed one.
 
-**Test.** `ViewsTest.theTextOfARestoredViewReadsTheCopy` is expected to fail.
+**Test.** `ViewsTest.theTextOfARestoredViewReadsTheCopy`.

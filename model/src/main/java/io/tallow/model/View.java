@@ -1,5 +1,6 @@
 package io.tallow.model;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -9,10 +10,23 @@ import org.jspecify.annotations.Nullable;
  * A stored query. It is bound afresh at each use, but against its sources as they were named when
  * it was made, so that it follows renames and never sees a column that was added later.
  *
- * @param query the text, as it was written
+ * @param query the text, in which a name that matched in another case has its exact spelling
  * @param zone the time zone in which its literals were written
+ * @param typesAsDeclared false for a view from before cluster version 5. There a whole constant
+ *     that is not negative counts as unsigned beside an unsigned value, as it does on a gateway of
+ *     0.4.0.
  */
-public record View(String query, String zone, List<Output> outputs, List<Source> sources) {
+public record View(
+    String query,
+    String zone,
+    List<Output> outputs,
+    List<Source> sources,
+    @Since(5) boolean typesAsDeclared) {
+  /** A view as it is stored before cluster version 5. */
+  public View(String query, String zone, List<Output> outputs, List<Source> sources) {
+    this(query, zone, outputs, sources, false);
+  }
+
   /** A column of the view, with its type's name in SQL. Its id is its position. */
   public record Output(String name, String type) {}
 
@@ -66,6 +80,6 @@ public record View(String query, String zone, List<Output> outputs, List<Source>
                     ? new Source(old.writtenAs(), newName, old.columns())
                     : old)
             .toList();
-    return new View(query, zone, outputs, renamed);
+    return new View(query, zone, outputs, renamed, typesAsDeclared);
   }
 }

@@ -74,6 +74,7 @@ final class MemoryBackend implements Backend {
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
   long now = NOW;
+  int version = 5;
 
   static TableSchema schema(String name, long version, long additiveSince, List<Column> columns) {
     long ttl = 30 * Timestamps.DAY;
@@ -262,5 +263,10 @@ final class MemoryBackend implements Backend {
   @Override
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, Runnable::run);
+  }
+
+  @Override
+  public boolean isVersionOn(int asked) {
+    return asked <= version;
   }
 }

@@ -173,7 +173,8 @@ class TimeSeriesFunctionsTest {
             client.run(
                 "SELECT DISTINCT energy, energy - 1, energy > 5, energy > -1, energy = 18446744073709551615 FROM fleet"))
         .containsExactly("18446744073709551615|18446744073709551614|true|true|true");
-    assertThat(client.failure("SELECT energy + 1 FROM fleet")).hasMessageContaining("out of range");
+    assertThat(client.failure("SELECT energy + 1::unsigned FROM fleet"))
+        .hasMessageContaining("out of range");
     assertThat(client.failure("SELECT energy::bigint FROM fleet"))
         .hasMessageContaining("out of range");
   }

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that could easily be given a meaning near their own. They get theirs, or an error. */
 class ExactMeaningTest extends InDatabase {
@@ -230,9 +229,6 @@ class ExactMeaningTest extends InDatabase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only some constants count as unsigned",
-      withExceptions = AssertionError.class)
   void anUnsignedQuotientIsTheSameHoweverItsDivisorIsWritten() throws SQLException {
     run(
         "CREATE TABLE meters (meter TEXT PRIMARY KEY, wh UNSIGNED); INSERT INTO meters VALUES ('m1', 1500)");

@@ -5,6 +5,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name that matches only by ignoring case never hides one that matches exactly. */
 class NamesInOtherCasesTest extends InDatabase {
@@ -35,7 +36,6 @@ class NamesInOtherCasesTest extends InDatabase {
           SELECT DISTINCT ON (turbine) left(turbine, 1) AS "Turbine" FROM turbines | [[t], [t]]
           SELECT 100 - power AS "Power" FROM turbines WHERE power < 500 ORDER BY power DESC LIMIT 1 | [[20.0]]
           SELECT lower("Farm") AS farm, sum(kwh) FROM meters GROUP BY farm | [[marge, 3.0]]
-          SELECT turbine FROM turbines WHERE EXISTS (SELECT 1 FROM alarms WHERE "Turbine" = turbine) | [[t02]]
           SELECT count(*) FROM turbines "T" WHERE EXISTS (SELECT 1 FROM turbines t WHERE t.power > "T".power) | [[2]]
           SELECT count(*) FROM turbines t WHERE EXISTS (SELECT 1 FROM turbines "T" WHERE "T".power > t.power) | [[2]]
           """)
@@ -53,7 +53,7 @@ class NamesInOtherCasesTest extends InDatabase {
           SELECT max(power) AS "Power" FROM turbines GROUP BY turbine ORDER BY power | [[80.0], [900.0]]
           SELECT DISTINCT -power AS "Power" FROM turbines ORDER BY power LIMIT 1 | [[-900.0]]
           SELECT -a.power AS "Power" FROM turbines a, turbines b ORDER BY power LIMIT 1 | [[-900.0]]
-          SELECT lower(farm) AS farm, sum(kwh) FROM meters GROUP BY farm ORDER BY 2 | [[marge, 1.0], [marge, 2.0]]
+          SELECT lower(farm) AS farm, sum(kwh) FROM meters GROUP BY farm ORDER BY 2 | [[marge, 3.0]]
           SELECT turbine FROM turbines WHERE turbine IN (SELECT a.turbine FROM alarms a) | [[t02]]
           SELECT "Meters".kwh FROM Meters WHERE farm = 'Marge' | [[1.0]]
           """)
@@ -62,9 +62,22 @@ class NamesInOtherCasesTest extends InDatabase {
   }
 
   /** PostgreSQL would take the outer column, and give every row. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM turbines WHERE turbine IN (SELECT turbine FROM alarms)",
+        "SELECT turbine AS \"Turbine\" FROM turbines WHERE turbine IN (SELECT Turbine FROM alarms)",
+        "SELECT 1 FROM turbines WHERE turbine IN (SELECT turbine FROM alarms ORDER BY \"Turbine\")",
+        "SELECT 1 FROM turbines WHERE EXISTS (SELECT 1 FROM alarms WHERE \"Turbine\" = turbine)"
+      })
+  void aNameThatCouldMeanEitherQuerysColumnIsRefused(String sql) {
+    refuse(sql, "42702", "qualify");
+  }
+
   @Test
-  void aNameThatCouldMeanEitherQuerysColumnIsRefused() {
-    refuse(
-        "SELECT * FROM turbines WHERE turbine IN (SELECT turbine FROM alarms)", "42702", "qualify");
+  void aSubqueryDoesNotChangeWhatGroupByMeans() throws SQLException {
+    expect(
+        "SELECT lower(\"Farm\") AS farm, (SELECT count(farm) FROM meters) FROM meters GROUP BY farm",
+        "[[marge, 2]]");
   }
 }

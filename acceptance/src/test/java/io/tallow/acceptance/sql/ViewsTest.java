@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewsTest extends InDatabase {
   @BeforeEach
@@ -140,9 +139,6 @@ class ViewsTest extends InDatabase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the text keeps the database that was written",
-      withExceptions = AssertionError.class)
   void theTextOfARestoredViewReadsTheCopy(@TempDir Path folder) throws IOException, SQLException {
     run("CREATE VIEW w AS SELECT sum(c) FROM " + database + ".t");
     String copy = database + "_copy";

@@ -118,6 +118,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public boolean isVersionOn(int version) {
+    return router.isVersionOn(version);
+  }
+
+  @Override
   public int regionCount(TableSchema table) {
     TableView view = router.mirror().table(table.id());
     return view == null ? 0 : view.routes().size();

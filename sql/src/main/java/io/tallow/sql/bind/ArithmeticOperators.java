@@ -75,7 +75,8 @@ final class ArithmeticOperators {
     if (operation == null || !left.type().isNumber() || !right.type().isNumber()) {
       return Overloads.apply(binder, symbol, List.of(left, right));
     }
-    ValueType type = Types.ofOperands(left, right, symbol);
+    List<Expression> typed = binder.operands(List.of(left, right));
+    ValueType type = Types.ofOperands(typed.getFirst(), typed.getLast(), symbol);
     Expression result = numbers(operation, type, left, right);
     // PostgreSQL refuses 30 * 86400 * 1000, but nobody who writes it means 32 bits.
     if (type == INTEGER

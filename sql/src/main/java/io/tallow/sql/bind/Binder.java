@@ -25,10 +25,7 @@ final class Binder {
 
   /** Binds a clause that allows neither aggregates nor subqueries. */
   Binder(Context context, Relation relation, String clause) {
-    this(
-        new Clause(new Scope(context, null, new ColumnIds(), null, null, relation, null)),
-        null,
-        clause);
+    this(new Clause(new Scope(context, null, new ColumnIds(), null, relation, null)), null, clause);
   }
 
   Binder(Clause place, @Nullable Grouping grouping, String clause) {
@@ -153,7 +150,7 @@ final class Binder {
       typed.add(isUntyped(syntax) ? null : bind(syntax));
     }
     List<Expression> known = typed.stream().filter(Objects::nonNull).toList();
-    ValueType type = commonType(known, place);
+    ValueType type = Types.common(operands(known), place);
     Label label = Label.ofNames(known);
     List<Expression> unified = new ArrayList<>();
     for (Syntax syntax : all) {
@@ -164,8 +161,10 @@ final class Binder {
     return unified;
   }
 
-  static ValueType commonType(List<Expression> values, String place) {
-    return Types.common(values, place);
+  /** Values that meet in one operation, with the types that they have there. */
+  List<Expression> operands(List<Expression> values) {
+    ViewBinder view = context.view();
+    return view == null || view.typesAsDeclared ? values : Types.withUnsignedConstants(values);
   }
 
   boolean isUntyped(Syntax syntax) {

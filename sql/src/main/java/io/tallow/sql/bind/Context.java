@@ -8,6 +8,7 @@ import io.tallow.sql.api.Description;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -129,6 +130,18 @@ public final class Context {
   /** The view whose query is being bound, if any. */
   @Nullable ViewBinder view() {
     return view;
+  }
+
+  /** Asked only about a name that may have two readings. */
+  CaseRule caseRule() {
+    return view == null ? CaseRule.CURRENT : view.caseRule();
+  }
+
+  /** Called with each name that had to be matched in another case, or had two readings. */
+  void noteResolved(Name written, String exact) {
+    if (view != null) {
+      view.noteResolved(written, exact);
+    }
   }
 
   Relation within(ViewBinder inner, Supplier<Relation> binding) {

@@ -20,7 +20,7 @@ public final class QueryBinder {
   private QueryBinder() {}
 
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
-    Scope scope = new Scope(context, tables, ids, query, null, Relation.oneRow(), null);
+    Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
     return context.settled(() -> withoutLabels(scope, bind(scope, query)));
   }
 
@@ -36,7 +36,7 @@ public final class QueryBinder {
         || !isOneName(select.from())) {
       return null;
     }
-    Scope scope = new Scope(context, tables, ids, query, null, Relation.oneRow(), null);
+    Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
     return context.settled(() -> {
       SelectBinder binder = selectBinder(scope, select);
       return new Filtered(

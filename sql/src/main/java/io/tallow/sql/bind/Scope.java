@@ -9,8 +9,6 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Name;
-import io.tallow.sql.syntax.NamesUsed;
-import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.List;
@@ -21,25 +19,23 @@ import org.jspecify.annotations.Nullable;
  * it.
  *
  * @param tables null where no subquery may stand
- * @param whole the statement's or view's query
  * @param with a query that a WITH clause names from here inwards
  */
 record Scope(
     Context context,
     @Nullable Tables tables,
     ColumnIds ids,
-    @Nullable Query whole,
     @Nullable Scope outer,
     Relation relation,
     @Nullable WithQuery with) {
 
   /** Within it, the columns of a relation hide others of the same name. */
   Scope inner(Relation rows) {
-    return new Scope(context, tables, ids, whole, this, rows, null);
+    return new Scope(context, tables, ids, this, rows, null);
   }
 
   Scope inner(WithQuery query) {
-    return new Scope(context, tables, ids, whole, this, Relation.oneRow(), query);
+    return new Scope(context, tables, ids, this, Relation.oneRow(), query);
   }
 
   @Nullable WithQuery withQuery(TableName table) {
@@ -69,6 +65,9 @@ record Scope(
       throw new TallowException(
           ErrorCode.UNKNOWN_COLUMN, "column " + name + " does not exist" + hint);
     }
+    if (!found.name().equals(name.text())) {
+      context.noteResolved(name, found.name());
+    }
     return found;
   }
 
@@ -83,18 +82,10 @@ record Scope(
     if (found.name().equals(name.text()) || !outer.hasColumn(name.text())) {
       return found;
     }
-    // PostgreSQL takes the outer one, which is surely meant only if the inner one gets quotes.
-    if (NamesUsed.has(whole, new Name(found.name(), true))) {
-      return outer.find(new Name(name.text(), true));
-    }
-    // Only an earlier release can have stored such a view, and it keeps its meaning.
-    if (isInStoredView()) {
-      return found;
-    }
-    throw new TallowException(
-        ErrorCode.AMBIGUOUS_COLUMN,
-        "column reference %s could mean \"%s\" or an outer query's column; qualify it"
-            .formatted(name, found.name()));
+    ViewBinder view = context.view();
+    return context.caseRule().takesOuterColumn(name, found.name(), view == null ? null : view.query)
+        ? outer.find(new Name(name.text(), true))
+        : found;
   }
 
   boolean isInStoredView() {
@@ -108,16 +99,23 @@ record Scope(
 
   List<Relation.Named> columnsOf(TableName table) {
     // An alias without quotes has lost its case, so even a quoted name may match in another.
-    for (boolean exact : List.of(true, false)) {
-      for (Scope each = this; each != null; each = each.outer) {
-        List<Relation.Named> columns = each.relation.columnsOf(table, exact);
-        if (columns != null) {
-          return columns;
-        }
-      }
+    List<Relation.Named> exact = columnsOf(table, true);
+    List<Relation.Named> columns =
+        exact != null
+                && (relation.columnsOf(table, true) != null
+                    || context.caseRule().prefersExactName())
+            ? exact
+            : columnsOf(table, false);
+    if (columns == null) {
+      throw new TallowException(
+          ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
     }
-    throw new TallowException(
-        ErrorCode.UNKNOWN_COLUMN, "missing FROM-clause entry for table " + table.name());
+    return columns;
+  }
+
+  private @Nullable List<Relation.Named> columnsOf(TableName table, boolean inExactCase) {
+    List<Relation.Named> columns = relation.columnsOf(table, inExactCase);
+    return columns != null || outer == null ? columns : outer.columnsOf(table, inExactCase);
   }
 
   /** Whether a column belongs to a query around this one. */

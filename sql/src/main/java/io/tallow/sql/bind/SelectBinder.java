@@ -11,6 +11,7 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.HashMap;
@@ -117,11 +118,15 @@ final class SelectBinder {
   /** An output in another case gives way to an input, if the rows can be sorted by that. */
   private RowOrder inExactCase(SelectList select, Query.Order key, RowOrder named) {
     Expression input = select.exactInput(key.value());
-    return input != null
-            && (!grouping.isUsed() || grouping.hasKey(input))
-            && (!written.distinct() || select.values().contains(input))
-        ? new RowOrder(input, named.descending(), named.nullsFirst())
-        : named;
+    if (input == null
+        || input.equals(named.key())
+        || (grouping.isUsed() && !grouping.hasKey(input))
+        || (written.distinct() && !select.values().contains(input))) {
+      return named;
+    }
+    Name name = ((Syntax.ColumnName) key.value()).column();
+    scope.context().noteResolved(name, name.text());
+    return new RowOrder(input, named.descending(), named.nullsFirst());
   }
 
   /** The rows with the subqueries that some expressions over FROM need. */

@@ -10,7 +10,6 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
-import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
@@ -124,11 +123,13 @@ final class SelectList {
     return namesInput ? -1 : outputNamed(syntax, "GROUP BY");
   }
 
-  /** An input in another case gives way, unless the outputs too call it by this name. */
+  /** An input in another case gives way to an output with exactly this name. */
   private boolean isOnlyAnOutput(Name name) {
-    return countOf(name, scope.relation().columns()) == 0
-        && countOf(name, columns) > 0
-        && !NamesUsed.has(items.stream().map(Body.Item::value).toList(), name);
+    if (countOf(name, scope.relation().columns()) > 0 || countOf(name, columns) == 0) {
+      return false;
+    }
+    scope.context().noteResolved(name, name.text());
+    return scope.context().caseRule().groupsByOutput(name, items);
   }
 
   /** The input with exactly a sort key's name, if no output has that, and else null. */
@@ -137,6 +138,7 @@ final class SelectList {
             && name.table() == null
             && countOf(name.column(), columns) == 0
             && countOf(name.column(), scope.relation().columns()) == 1
+            && scope.context().caseRule().prefersExactName()
         ? binder.bind(key)
         : null;
   }
@@ -175,7 +177,13 @@ final class SelectList {
     if (found.stream().anyMatch(other -> !other.value().equals(found.getFirst().value()))) {
       throw Relation.ambiguous(name.column());
     }
-    return found.isEmpty() ? -1 : columns.indexOf(found.getFirst());
+    if (found.isEmpty()) {
+      return -1;
+    }
+    if (!found.getFirst().name().equals(name.column().text())) {
+      scope.context().noteResolved(name.column(), found.getFirst().name());
+    }
+    return columns.indexOf(found.getFirst());
   }
 
   static @Nullable String nameOf(Body.Item item) {

@@ -68,11 +68,9 @@ final class Types {
 
   /** The type that holds all the values, as the branches of a CASE need. */
   static ValueType common(List<Expression> values, String place) {
-    boolean unsigned = values.stream().anyMatch(value -> value.type() == UNSIGNED);
     ValueType type = null;
     for (Expression value : values) {
-      ValueType next = unsigned && isWholeAndNotNegative(value) ? UNSIGNED : value.type();
-      type = type == null ? next : common(type, next, place);
+      type = type == null ? value.type() : common(type, value.type(), place);
     }
     return type == null ? TEXT : type;
   }
@@ -104,6 +102,15 @@ final class Types {
     }
     throw Calls.mismatch(
         "%s cannot combine types %s and %s".formatted(place, one.sqlName(), other.sqlName()));
+  }
+
+  /** In views from before cluster version 5, a constant beside an unsigned value is unsigned. */
+  static List<Expression> withUnsignedConstants(List<Expression> values) {
+    return values.stream().noneMatch(value -> value.type() == UNSIGNED)
+        ? values
+        : values.stream()
+            .map(value -> isWholeAndNotNegative(value) ? Calls.convert(value, UNSIGNED) : value)
+            .toList();
   }
 
   private static boolean isWholeAndNotNegative(Expression value) {

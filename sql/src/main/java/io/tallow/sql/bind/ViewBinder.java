@@ -13,16 +13,19 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.parse.Parser;
+import io.tallow.sql.parse.ResolvedQuery;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.TableName;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +43,31 @@ public abstract sealed class ViewBinder {
   final int depth;
 
   final ZoneId zone;
+  final Query query;
+  private final CaseRule caseRule;
+  boolean neededCaseRule;
 
-  private ViewBinder(int depth, ZoneId zone) {
+  /** See {@link View#typesAsDeclared}. */
+  final boolean typesAsDeclared;
+
+  /** The columns that the query names. */
+  final Set<Expression> named = new HashSet<>();
+
+  private ViewBinder(
+      int depth, ZoneId zone, Query query, CaseRule caseRule, boolean typesAsDeclared) {
     this.depth = depth;
     this.zone = zone;
+    this.query = query;
+    this.caseRule = caseRule;
+    this.typesAsDeclared = typesAsDeclared;
   }
 
   abstract Relation source(Scope scope, TableName name);
+
+  final CaseRule caseRule() {
+    neededCaseRule = true;
+    return caseRule;
+  }
 
   /** Whether the name can stand for a table here. */
   boolean knows(TableName name) {
@@ -62,14 +83,22 @@ public abstract sealed class ViewBinder {
   void noteRegclass() {}
 
   /** Called with each column that the query names. */
-  void note(Expression.Column column) {}
+  final void note(Expression.Column column) {
+    named.add(column);
+  }
+
+  /** See {@link Context#noteResolved}. */
+  void noteResolved(Name written, String exact) {}
 
   public static BoundView define(Context context, Tables tables, Definition.CreateView create) {
-    Defining defining = new Defining(tables.homeOf(create.name()).id(), context.zone());
+    Defining defining =
+        new Defining(
+            tables.homeOf(create.name()).id(),
+            context.zone(),
+            new ResolvedQuery(create.text()),
+            context.session().backend().isVersionOn(5));
     Relation rows =
-        defining
-            .bind(context, tables, new ColumnIds(), create.query())
-            .as(create.name(), create.columns());
+        defining.bind(context, tables, new ColumnIds()).as(create.name(), create.columns());
     Set<String> names = new HashSet<>();
     for (String name : rows.names()) {
       if (!names.add(name)) {
@@ -82,7 +111,12 @@ public abstract sealed class ViewBinder {
             .map(each -> new View.Output(each.name(), each.type().sqlName()))
             .toList();
     return new BoundView(
-        new View(create.text(), context.zone().getId(), outputs, defining.sources()),
+        new View(
+            defining.resolved.text(),
+            context.zone().getId(),
+            outputs,
+            defining.sources(),
+            defining.typesAsDeclared),
         defining.reads.values().stream().map(read -> read.table().id()).toList());
   }
 
@@ -93,15 +127,36 @@ public abstract sealed class ViewBinder {
       throw Errors.pastLimit("views can be built on each other " + DEEPEST + " deep");
     }
     View view = viewed.view();
-    Query query = (Query) PARSER.parse(view.query()).getFirst();
-    Relation rows =
-        new Using(depth, viewed)
-            .bind(scope.context(), requireNonNull(scope.tables()), scope.ids(), query);
+    Relation rows = bindStored(scope, viewed, depth);
     return Relation.of(
         rows.node(), view.outputs().stream().map(View.Output::name).toList(), rows.values());
   }
 
-  final Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
+  private static Relation bindStored(Scope scope, Tables.Viewed viewed, int depth) {
+    Query query = (Query) PARSER.parse(viewed.view().query()).getFirst();
+    Tables tables = requireNonNull(scope.tables());
+    if (viewed.view().typesAsDeclared()) {
+      return new Using(depth, viewed, query, CaseRule.CURRENT)
+          .bind(scope.context(), tables, scope.ids());
+    }
+    for (CaseRule rule : CaseRule.OF_OLDER_VIEWS) {
+      Using reading = new Using(depth, viewed, query, rule);
+      try {
+        Relation rows = reading.bind(scope.context(), tables, scope.ids());
+        if (!reading.neededCaseRule || reading.usesRecordedColumns()) {
+          return rows;
+        }
+      } catch (TallowException failure) {
+        if (!reading.neededCaseRule) {
+          throw failure;
+        }
+      }
+    }
+    return new Using(depth, viewed, query, CaseRule.OF_0_4)
+        .bind(scope.context(), tables, scope.ids());
+  }
+
+  final Relation bind(Context context, Tables tables, ColumnIds ids) {
     return context.within(this, () -> QueryBinder.bind(context, tables, ids, query));
   }
 
@@ -110,10 +165,11 @@ public abstract sealed class ViewBinder {
 
     private final long databaseId;
     private final Map<String, Read> reads = new LinkedHashMap<>();
-    private final Set<Expression.Column> named = new HashSet<>();
+    private final ResolvedQuery resolved;
 
-    Defining(long databaseId, ZoneId zone) {
-      super(0, zone);
+    Defining(long databaseId, ZoneId zone, ResolvedQuery resolved, boolean typesAsDeclared) {
+      super(0, zone, resolved.query(), CaseRule.CURRENT, typesAsDeclared);
+      this.resolved = resolved;
       this.databaseId = databaseId;
     }
 
@@ -138,8 +194,8 @@ public abstract sealed class ViewBinder {
     }
 
     @Override
-    void note(Expression.Column column) {
-      named.add(column);
+    void noteResolved(Name written, String exact) {
+      resolved.resolve(written, exact);
     }
 
     @Override
@@ -171,9 +227,19 @@ public abstract sealed class ViewBinder {
   private static final class Using extends ViewBinder {
     private final Tables.Viewed viewed;
 
-    Using(int depth, Tables.Viewed viewed) {
-      super(depth, ZoneId.of(viewed.view().zone()));
+    /** The values that each stored column has, one for each place that names its table. */
+    private final IdentityHashMap<View.Input, List<Expression>> inputs = new IdentityHashMap<>();
+
+    Using(int depth, Tables.Viewed viewed, Query query, CaseRule caseRule) {
+      super(
+          depth, ZoneId.of(viewed.view().zone()), query, caseRule, viewed.view().typesAsDeclared());
       this.viewed = viewed;
+    }
+
+    boolean usesRecordedColumns() {
+      return inputs.entrySet().stream()
+          .allMatch(
+              each -> each.getKey().used() == each.getValue().stream().anyMatch(named::contains));
     }
 
     @Override
@@ -193,12 +259,16 @@ public abstract sealed class ViewBinder {
       for (int position = 0; position < values.size(); position++) {
         byId.put(stored == null ? position : stored.get(position).id(), values.get(position));
       }
-      // A column that is gone was not used, but keeps its place for lists of aliases.
-      Expression gone = Expression.Constant.nullOf(ValueType.TEXT);
+      List<Expression> offered = new ArrayList<>();
+      for (View.Input input : source.columns()) {
+        // A column that is gone was not used, but keeps its place for lists of aliases.
+        offered.add(byId.getOrDefault(input.id(), Expression.Constant.nullOf(ValueType.TEXT)));
+        if (stored != null) {
+          inputs.computeIfAbsent(input, _ -> new ArrayList<>()).add(offered.getLast());
+        }
+      }
       return Relation.of(
-          rows.node(),
-          source.columns().stream().map(View.Input::name).toList(),
-          source.columns().stream().map(input -> byId.getOrDefault(input.id(), gone)).toList());
+          rows.node(), source.columns().stream().map(View.Input::name).toList(), offered);
     }
   }
 }

@@ -126,7 +126,7 @@ public final class Listings {
           .formatted(
               Keywords.quote(table.name()),
               columns,
-              ViewText.of(view, name -> backend.table(home, name)));
+              ViewText.of(view, home.name(), name -> backend.table(home, name)));
     }
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
     for (Column column : table.visibleColumns()) {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,15 +23,18 @@ import org.jspecify.annotations.Nullable;
 public final class ViewText {
   private final List<Token> tokens;
   private final Function<String, @Nullable TableSchema> tables;
+  private final String database;
 
-  private ViewText(String text, Function<String, @Nullable TableSchema> tables) {
+  private ViewText(String text, String database, Function<String, @Nullable TableSchema> tables) {
+    this.database = database;
     this.tokens = Lexer.tokens(text);
     this.tables = tables;
   }
 
   /** {@code tables} finds those of the view's database by their present names. */
-  public static String of(View view, Function<String, @Nullable TableSchema> tables) {
-    return new ViewText(view.query(), tables).rewrite(view);
+  public static String of(
+      View view, String database, Function<String, @Nullable TableSchema> tables) {
+    return new ViewText(view.query(), database, tables).rewrite(view);
   }
 
   private String rewrite(View view) {
@@ -39,7 +43,7 @@ public final class ViewText {
     StringBuilder text = new StringBuilder(view.query());
     for (QueryParser.Mention mention : parser.storedTables().reversed()) {
       View.Source source = view.source(mention.name().spelling());
-      String standIn = source == null ? null : standIn(mention.name().name(), source);
+      String standIn = source == null ? null : standIn(mention.name(), source);
       if (standIn != null) {
         Token first = tokens.get(mention.from());
         text.replace(
@@ -56,7 +60,8 @@ public final class ViewText {
   }
 
   /** Null while the name will do. */
-  private @Nullable String standIn(Name written, View.Source source) {
+  private @Nullable String standIn(TableName mention, View.Source source) {
+    Name written = mention.name();
     TableSchema table = tables.apply(source.table());
     if (table == null) {
       return null;
@@ -66,7 +71,10 @@ public final class ViewText {
         written.text().equals(table.name())
             || (written.find(List.of(table), TableSchema::name) != null
                 && tables.apply(written.text()) == null);
-    if (found && seesNoChange(source.columns(), present)) {
+    // A database that was restored under another name has views that name the original.
+    if (found
+        && (mention.qualifier() == null || mention.isIn(database))
+        && seesNoChange(source.columns(), present)) {
       return null;
     }
     Map<Integer, String> names =

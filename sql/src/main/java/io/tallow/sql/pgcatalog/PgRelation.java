@@ -67,7 +67,7 @@ public record PgRelation(
 
     public @Nullable String query() {
       View view = schema.view();
-      return view == null ? null : ViewText.of(view, others);
+      return view == null ? null : ViewText.of(view, database, others);
     }
 
     /** The key's columns, as they are written in SQL. */

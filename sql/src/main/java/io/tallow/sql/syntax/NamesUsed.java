@@ -45,9 +45,9 @@ public final class NamesUsed {
     return anyPart(syntax, without, endsSearch) ? null : ColumnUse.ofNames(names);
   }
 
-  /** Whether the syntax has this name, with quotes or without as it is given. */
-  public static boolean has(@Nullable Object syntax, Name name) {
-    return anyPart(syntax, null, name::equals);
+  /** Whether any part of the syntax passes the test. */
+  public static boolean has(@Nullable Object syntax, Predicate<Object> test) {
+    return anyPart(syntax, null, test);
   }
 
   @SuppressWarnings("ReferenceEquality") // An equal part elsewhere counts.

@@ -5,11 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.Section;
 import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.AskedMinutes;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -27,7 +29,9 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -42,7 +46,9 @@ final class ColumnarRegion implements RegionStore {
   private static final int MOST_HOT_OBJECTS = 64;
 
   private final ColumnarEngine.Resources resources;
+  private final Scanner scanner;
   private long number;
+  private long preparations;
   private final KeyRange range;
   private final RegionObjects folder;
   private final Versions versions;
@@ -58,6 +64,9 @@ final class ColumnarRegion implements RegionStore {
   private @Nullable RunRewriter rewriter;
   private volatile boolean closed;
 
+  /** The objects that a correction is being prepared on. */
+  private Set<ObjectName> inPreparation = Set.of();
+
   /** Halves when runs overlap so much in keys and times that no slice of them fits in memory. */
   private volatile int mostRuns = Integer.MAX_VALUE;
 
@@ -70,6 +79,7 @@ final class ColumnarRegion implements RegionStore {
       @Nullable ObjectName manifest,
       Manifest contents) {
     this.resources = resources;
+    this.scanner = scanner;
     this.number = number;
     this.range = range;
     memory = resources.memtables().new Share();
@@ -216,8 +226,17 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full) {
+    Manifest contents = readable();
+    Corrections.Staged staged = contents.corrections().staged();
+    if (staged != null && staged.tableId() != schema.id()) {
+      return settle(staged.id(), false, nowNanos);
+    }
+    int held =
+        Math.max(
+            contents.runsThrough(inPreparation),
+            staged == null ? 0 : contents.runsThrough(staged.read()));
     RewritePlan plan =
-        new CompactionPolicy(range, readable(), schema, nowNanos, mostRuns).plan(full);
+        new CompactionPolicy(range, contents, schema, nowNanos, mostRuns, held).plan(full);
     if (active.isEmpty() && active.knownSeries() > 0) {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
@@ -231,6 +250,77 @@ final class ColumnarRegion implements RegionStore {
         new RewritePlan(
             RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), schema, nowNanos),
         null);
+  }
+
+  @Override
+  public Preparation prepare(Request request) {
+    Snapshot pinned = pinObjects();
+    Manifest contents = readable();
+    inPreparation = Corrections.namesOf(contents.objects().stream());
+    // Summaries may count unflushed rows, so this view gets a number that no other has.
+    preparations++;
+    long ownNumber = (-preparations << Integer.SIZE) | Integer.toUnsignedLong((int) number);
+    var stamp = new RegionView.Stamp(ownNumber, 0, 0, FlushHistory.EMPTY, new AskedMinutes());
+    return new Preparer(
+        resources,
+        scanner,
+        new RegionView(range, stamp, contents, List.of()),
+        request,
+        new Preparer.Host() {
+          @Override
+          public Rewrite store(
+              MemtableView rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome) {
+            Manifest current = readable();
+            int end = current.runs().size();
+            var plan =
+                new RewritePlan(
+                    RewritePlan.Kind.CORRECTION,
+                    range,
+                    current,
+                    end,
+                    end,
+                    List.of(rows),
+                    request.table(),
+                    request.nowNanos());
+            RunRewriter work = RunRewriter.of(resources, folder, plan);
+            rewriter = work;
+            return new Revision() {
+              @Override
+              CompletableFuture<Manifest> contents() {
+                return work.run(plan).thenApply(objects -> outcome.apply(current, objects));
+              }
+            };
+          }
+
+          @Override
+          public void release() {
+            inPreparation = Set.of();
+            pinned.close();
+          }
+        });
+  }
+
+  @Override
+  public @Nullable Rewrite settle(long id, boolean takesEffect, long nowNanos) {
+    Manifest current = readable();
+    Corrections.Staged staged = current.corrections().staged();
+    if (staged == null || staged.id() != id) {
+      return null;
+    }
+    return new Revision() {
+      @Override
+      CompletableFuture<Manifest> contents() {
+        return completedFuture(takesEffect ? current.corrected(nowNanos) : current.staging(null));
+      }
+
+      @Override
+      public void install() {
+        super.install();
+        if (takesEffect) {
+          forgetSummaries();
+        }
+      }
+    };
   }
 
   private void replaceActive() {
@@ -346,24 +436,15 @@ final class ColumnarRegion implements RegionStore {
     }
   }
 
-  /** Writes a plan's input again as one run, and then swaps that run in. */
-  private final class Replacement implements Rewrite {
-    private final RewritePlan plan;
-    private final RunRewriter work;
-    private final @Nullable RegionView withMinutes;
-    private final Map<Section, byte[]> sections = new EnumMap<>(Section.class);
-    private volatile @Nullable StoredMinutes storedMinutes;
-    private volatile @Nullable Written written;
-
+  /** Writes a manifest, and then switches to it. */
+  private abstract class Revision implements Rewrite {
     private record Written(ObjectName manifest, Manifest contents) {}
 
-    Replacement(RewritePlan plan, @Nullable RegionView withMinutes) {
-      this.withMinutes = withMinutes;
-      minutes.mayDeleteBefore(plan.schema().oldestLiveTime(plan.nowNanos()));
-      this.plan = plan;
-      work = RunRewriter.of(resources, folder, plan);
-      rewriter = work;
-    }
+    private final Map<Section, byte[]> sections = new EnumMap<>(Section.class);
+    private volatile @Nullable Written written;
+
+    /** Writes any new objects, and gives the manifest that lists them. */
+    abstract CompletableFuture<Manifest> contents();
 
     @Override
     public void put(Section section, byte[] contents) {
@@ -372,19 +453,7 @@ final class ColumnarRegion implements RegionStore {
 
     @Override
     public CompletableFuture<ObjectName> write() {
-      // The minutes come first, since each later scan takes those in memory further from this
-      // flush.
-      CompletableFuture<?> first =
-          withMinutes == null
-              ? completedFuture(true)
-              : minutes
-                  .store(withMinutes, plan.nowNanos())
-                  .thenAccept(stored -> storedMinutes = stored);
-      return first
-          .thenCompose(_ -> work.run(plan))
-          .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
-          .thenApply(output -> withSections(plan.manifestWith(output, storedMinutes)))
-          .thenCompose(this::writeManifest);
+      return contents().thenApply(this::withSections).thenCompose(this::writeManifest);
     }
 
     private Manifest withSections(Manifest contents) {
@@ -393,17 +462,6 @@ final class ColumnarRegion implements RegionStore {
         result = result.withSection(section.getKey(), section.getValue());
       }
       return result;
-    }
-
-    /** Runs that overlap must fit in memory together, so the next try takes fewer. */
-    private Throwable learnFrom(Throwable failure) {
-      int runs = plan.end() - plan.start();
-      if (TallowException.of(failure).code() != ErrorCode.LIMIT_EXCEEDED || runs <= 2) {
-        return failure;
-      }
-      mostRuns = Math.ceilDiv(runs, 2);
-      return new TallowException(
-          ErrorCode.OVERLOADED, runs + " runs are too many to merge at once");
     }
 
     private CompletableFuture<ObjectName> writeManifest(Manifest contents) {
@@ -421,15 +479,71 @@ final class ColumnarRegion implements RegionStore {
       rewriter = null;
       manifest = outcome.manifest();
       listsObjectsGivenUp = false;
-      flushes = flushes.followedBy(plan.memtables());
       versions.install(outcome.contents());
+    }
+
+    @Override
+    public void abandon() {
+      if (rewriter != null) {
+        rewriter.evictOutput();
+        rewriter = null;
+      }
+    }
+  }
+
+  /** Writes a plan's input again as one run, and then swaps that run in. */
+  private final class Replacement extends Revision {
+    private final RewritePlan plan;
+    private final RunRewriter work;
+    private final @Nullable RegionView withMinutes;
+    private volatile @Nullable StoredMinutes storedMinutes;
+
+    Replacement(RewritePlan plan, @Nullable RegionView withMinutes) {
+      this.withMinutes = withMinutes;
+      minutes.mayDeleteBefore(plan.schema().oldestLiveTime(plan.nowNanos()));
+      this.plan = plan;
+      work = RunRewriter.of(resources, folder, plan);
+      rewriter = work;
+    }
+
+    @Override
+    CompletableFuture<Manifest> contents() {
+      // The minutes come first, since each later scan takes those in memory further from this
+      // flush.
+      CompletableFuture<?> first =
+          withMinutes == null
+              ? completedFuture(true)
+              : minutes
+                  .store(withMinutes, plan.nowNanos())
+                  .thenAccept(stored -> storedMinutes = stored);
+      return first
+          .thenCompose(_ -> work.run(plan))
+          .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
+          .thenApply(output -> plan.manifestWith(output, storedMinutes));
+    }
+
+    /** Runs that overlap must fit in memory together, so the next try takes fewer. */
+    private Throwable learnFrom(Throwable failure) {
+      int runs = plan.end() - plan.start();
+      if (TallowException.of(failure).code() != ErrorCode.LIMIT_EXCEEDED || runs <= 2) {
+        return failure;
+      }
+      mostRuns = Math.ceilDiv(runs, 2);
+      return new TallowException(
+          ErrorCode.OVERLOADED, runs + " runs are too many to merge at once");
+    }
+
+    @Override
+    public void install() {
+      super.install();
+      flushes = flushes.followedBy(plan.memtables());
+
       letGo(frozen.subList(0, plan.memtables().size()), true);
     }
 
     @Override
     public void abandon() {
-      rewriter = null;
-      work.evictOutput();
+      super.abandon();
       Stream.ofNullable(storedMinutes).forEach(each -> each.objects().forEach(StoredObject::evict));
     }
   }

@@ -1,11 +1,14 @@
 package io.tallow.engine;
 
+import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  * only runs of similar size, so a sample is rewritten about once each time its run grows fourfold.
  *
  * @param mostRuns how many runs one rewrite may read
+ * @param heldRuns how many of the oldest runs a correction needs as they are
  */
 record CompactionPolicy(
-    KeyRange range, Manifest manifest, TableSchema schema, long nowNanos, int mostRuns) {
+    KeyRange range,
+    Manifest manifest,
+    TableSchema schema,
+    long nowNanos,
+    int mostRuns,
+    int heldRuns) {
   /** Rows this recent are meant to be served from memory. */
   static final long HOT_NANOS = TimeUnit.MINUTES.toNanos(65);
 
@@ -36,9 +45,19 @@ record CompactionPolicy(
 
   private static final int DIGEST_ROWS_PER_SERIES = 2048;
 
+  /** Corrections often come in a row, and one rewrite then serves them all. */
+  private static final long MASK_REST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final int MOST_MASKS_ON_OBJECT = 64;
+
+  /**
+   * The region's flushes and corrections wait for a rewrite, so masked objects go a few at a time.
+   */
+  private static final long MOST_MASKED_WEIGHT = 16 << 20;
+
   @Nullable RewritePlan plan(boolean full) {
     List<Run> runs = manifest.runs();
-    if (runs.isEmpty()) {
+    if (runs.size() == heldRuns) {
       return null;
     }
     if (full) {
@@ -49,10 +68,15 @@ record CompactionPolicy(
       // Any rewrite drops the objects that have expired whole.
       return planOf(RewritePlan.Kind.COMPACTION, 0, 0);
     }
-    for (int end = runs.size(); end > 0; end--) {
+    for (int end = runs.size(); end > heldRuns; end--) {
       int start = startOfMerge(runs, end);
       if (start < end) {
         return planOf(RewritePlan.Kind.COMPACTION, start, end);
+      }
+    }
+    for (int run = runs.size() - 1; run >= heldRuns; run--) {
+      if (runs.get(run).objects().stream().anyMatch(this::isDueForMasks)) {
+        return withoutMasked(run);
       }
     }
     int digested = manifest.digestedRuns();
@@ -64,11 +88,40 @@ record CompactionPolicy(
         : null;
   }
 
+  private boolean isDueForMasks(StoredObject object) {
+    List<Corrections.Applied> masks = manifest.corrections().of(object);
+    return masks.size() >= MOST_MASKS_ON_OBJECT
+        || (!masks.isEmpty() && Math.abs(nowNanos - masks.getLast().atNanos()) >= MASK_REST_NANOS);
+  }
+
+  /** Rewrites some masked objects of one run, which frees the bytes of what the masks hide. */
+  private RewritePlan withoutMasked(int run) {
+    Set<StoredObject> spared = new LinkedHashSet<>();
+    long weight = 0;
+    for (StoredObject object : manifest.runs().get(run).objects()) {
+      if (weight < MOST_MASKED_WEIGHT && isDueForMasks(object)) {
+        weight += object.summary().weight();
+      } else {
+        spared.add(object);
+      }
+    }
+    return new RewritePlan(
+        RewritePlan.Kind.COMPACTION,
+        range,
+        manifest,
+        run,
+        run + 1,
+        List.of(),
+        schema,
+        nowNanos,
+        spared);
+  }
+
   /** The region cannot flush meanwhile, so even this has an end. */
   private int startOfFullMerge(List<Run> runs) {
     int start = runs.size() - 1;
     long total = runs.getLast().weight();
-    while (start > 0
+    while (start > heldRuns
         && runs.size() - start < mostRuns
         && total + runs.get(start - 1).weight() <= 2 * MOST_WEIGHT) {
       total += runs.get(--start).weight();
@@ -83,7 +136,7 @@ record CompactionPolicy(
     int fanIn = Math.min(FAN_IN, mostRuns);
     long total = 0;
     long largest = 0;
-    for (int start = end - 1; start >= Math.max(0, end - mostRuns); start--) {
+    for (int start = end - 1; start >= Math.max(heldRuns, end - mostRuns); start--) {
       long weight = runs.get(start).weight();
       total += weight;
       largest = Math.max(largest, weight);

@@ -4,9 +4,13 @@ import io.tallow.engine.object.Section;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.scan.Correction;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One region's rows. One thread at a time calls it, and at most one rewrite is under way. */
@@ -20,7 +24,7 @@ public interface RegionStore {
     void close();
   }
 
-  /** A flush or a compaction. Scans see the same rows before, during and after it. */
+  /** A new manifest. Scans see the same rows afterwards, unless it settles a correction. */
   interface Rewrite {
     /**
      * Sets a section of the new manifest, before {@link #write}. Empty contents remove it. Later
@@ -39,6 +43,55 @@ public interface RegionStore {
     /** Gives up after a failure or a refusal. The next flush covers this one's rows too. */
     void abandon();
   }
+
+  /**
+   * A correction to prepare.
+   *
+   * @param turns runs its work, as for a scan
+   * @param accounts opens accounts in {@link Engine#scanMemory}
+   */
+  record Request(
+      long id,
+      Correction correction,
+      TableSchema table,
+      long nowNanos,
+      Executor turns,
+      Supplier<MemoryBudget.Reservation> accounts) {}
+
+  /**
+   * A correction on its way into the manifest, where it has no effect until it is {@linkplain
+   * #settle settled}. The caller advances and stages in turn until it is complete. After any
+   * failure it must begin anew.
+   */
+  interface Preparation extends AutoCloseable {
+    /** Works out the next piece. Flushes may go on meanwhile. */
+    CompletableFuture<?> advance();
+
+    /** Starts to store that piece, unless there is nothing to store. */
+    @Nullable Rewrite stage();
+
+    boolean isComplete();
+
+    /** Returns how many rows it changes, once it has advanced. */
+    long rows();
+
+    /** Makes a running or later {@link #advance} fail soon. */
+    void stop();
+
+    /** No advance may be running. */
+    @Override
+    void close();
+  }
+
+  /**
+   * Begins a correction of exactly the rows that are flushed. All others count as written after it,
+   * and win field by field. It takes the place of any that is staged. No rewrite and no other
+   * preparation may be under way.
+   */
+  Preparation prepare(Request request);
+
+  /** Starts to put a staged correction into effect, or to discard it. Null if it is not staged. */
+  @Nullable Rewrite settle(long id, boolean takesEffect, long nowNanos);
 
   /** Applies a durable row batch. Later values win per field. It needs no schema. */
   void apply(byte[] batch);

@@ -15,16 +15,19 @@ import io.tallow.model.batch.FieldKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A flush, a compaction or a new digest.
+ * A flush, a compaction, a new digest, or the new rows of a correction.
  *
  * @param manifest the region's when the rewrite begins
  * @param start the first of the runs that it reads
  * @param end the run after those
  * @param memtables what a flush reads
+ * @param spared objects of those runs that go into the new run as they are
  */
 record RewritePlan(
     Kind kind,
@@ -34,14 +37,28 @@ record RewritePlan(
     int end,
     List<MemtableView> memtables,
     TableSchema schema,
-    long nowNanos) {
+    long nowNanos,
+    Set<StoredObject> spared) {
   /** Rows that are further from their flush than this go into objects of their own. */
   private static final long STRAY_NANOS = TimeUnit.DAYS.toNanos(1);
 
   enum Kind {
     FLUSH,
     COMPACTION,
-    DIGEST
+    DIGEST,
+    CORRECTION
+  }
+
+  RewritePlan(
+      Kind kind,
+      KeyRange range,
+      Manifest manifest,
+      int start,
+      int end,
+      List<MemtableView> memtables,
+      TableSchema schema,
+      long nowNanos) {
+    this(kind, range, manifest, start, end, memtables, schema, nowNanos, Set.of());
   }
 
   /** Returns the objects that it reads, oldest first. */
@@ -49,6 +66,7 @@ record RewritePlan(
     List<StoredObject> objects =
         new ArrayList<>(kind == Kind.DIGEST ? manifest.digest() : List.of());
     objects.addAll(Run.objectsOf(manifest.runs().subList(start, end)));
+    objects.removeAll(spared);
     return objects;
   }
 
@@ -66,7 +84,13 @@ record RewritePlan(
     Manifest next =
         kind == Kind.DIGEST
             ? manifest.withDigest(output, end)
-            : manifest.replacing(start, end, new Run(output, firstFlush(), lastFlush()));
+            : manifest.replacing(
+                start,
+                end,
+                new Run(
+                    Stream.concat(spared.stream(), output.stream()).toList(),
+                    firstFlush(),
+                    lastFlush()));
     long oldestLive = schema.oldestLiveTime(nowNanos);
     long earliestFlushed =
         memtables.stream().mapToLong(each -> each.extent().minTime()).min().orElse(Long.MAX_VALUE);

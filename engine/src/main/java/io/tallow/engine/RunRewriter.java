@@ -83,7 +83,7 @@ final class RunRewriter {
 
   CompletableFuture<List<StoredObject>> run(RewritePlan plan) {
     // More runs are sooner merged a few at a time.
-    boolean maySieve = plan.kind() != RewritePlan.Kind.FLUSH && plan.end() - plan.start() <= 2;
+    boolean maySieve = plan.memtables().isEmpty() && plan.end() - plan.start() <= 2;
     return run(
         () -> storedFields(plan).thenApply(plan::tiles),
         series ->

@@ -12,6 +12,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregate.Function;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,22 @@ final class RandomPlans {
           default -> groups(columns, now, tick);
         };
     return ScanPlan.of(Turbines.SCHEMA, minTime, maxTime, filters, seriesFilter, rowFilter, output);
+  }
+
+  /** None stands for a delete. */
+  List<Correction.Assignment> assignments() {
+    Expression power =
+        random.nextBoolean()
+            ? Expression.Constant.nullOf(ValueType.DOUBLE)
+            : Expression.Constant.of(0.25);
+    Expression alarm = random.nextBoolean() ? Expression.Constant.nullOf(ValueType.TEXT) : BLADE;
+    return random.nextInt(3) == 0
+        ? List.of()
+        : some(
+            List.of(
+                new Correction.Assignment(STATUS.id(), NEXT_STATUS),
+                new Correction.Assignment(Turbines.POWER.id(), power),
+                new Correction.Assignment(ALARM.id(), alarm)));
   }
 
   ScanPlan latest(long now) {

@@ -6,6 +6,7 @@ import io.tallow.model.expression.Numerics;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -28,6 +29,61 @@ final class ReferenceTable {
     Turbines.TAGS.forEach(tag -> identity.add(row[tag.id()]));
     Object[] stored = rows.computeIfAbsent(identity, _ -> new Object[row.length]);
     Arrays.setAll(stored, id -> row[id] == null ? stored[id] : row[id]);
+  }
+
+  ReferenceTable copy() {
+    ReferenceTable copy = new ReferenceTable();
+    rows.forEach((identity, row) -> copy.rows.put(identity, row.clone()));
+    return copy;
+  }
+
+  /** Deletes or updates the rows of a plan, and returns how many those are. */
+  long correct(ScanPlan plan, List<Correction.Assignment> assignments) {
+    List<Object[]> matching = rows.values().stream().filter(row -> matches(plan, row)).toList();
+    if (assignments.isEmpty()) {
+      rows.values().removeIf(row -> matches(plan, row));
+    }
+    for (Object[] row : matching) {
+      Object[] old = row.clone();
+      assignments.forEach(each -> row[each.columnId()] = value(each.value(), old));
+    }
+    return matching.size();
+  }
+
+  /** Lists the edits that lead from these rows to others, comparing and assigning some fields. */
+  Correction.Listed editsTo(ReferenceTable next, List<Expression.Column> fields) {
+    List<Correction.Edit> edits = new ArrayList<>();
+    Stream.concat(rows.keySet().stream(), next.rows.keySet().stream())
+        .distinct()
+        .forEach(identity -> {
+          Object[] before = rows.get(identity);
+          Object[] after = next.rows.get(identity);
+          if (!Arrays.equals(before, after)) {
+            edits.add(
+                new Correction.Edit(
+                    constants(Turbines.TAGS, before == null ? after : before),
+                    (Long) identity.getFirst(),
+                    constants(fields, before),
+                    constants(fields, after)));
+          }
+        });
+    return new Correction.Listed(
+        Turbines.TAGS.stream().map(Expression.Column::id).toList(), fields, fields, edits);
+  }
+
+  private static List<Expression.Constant> constants(
+      List<Expression.Column> columns, Object[] row) {
+    return row == null
+        ? null
+        : columns.stream()
+            .map(column ->
+                switch (row[column.id()]) {
+                  case null -> Expression.Constant.nullOf(column.type());
+                  case String text -> Expression.Constant.of(text);
+                  case Double number -> Expression.Constant.of(number);
+                  default -> Expression.Constant.of(column.type(), (Long) row[column.id()]);
+                })
+            .toList();
   }
 
   void keepOnly(KeyRange range) {
@@ -157,6 +213,7 @@ final class ReferenceTable {
   private static Object value(Expression expression, Object[] row) {
     return switch (expression) {
       case Expression.Column column -> row[column.id()];
+      case Expression.Constant constant when !constant.hasValue() -> null;
       case Expression.Constant constant ->
           constant.type() == ValueType.DOUBLE
               ? (Object) constant.asDouble()

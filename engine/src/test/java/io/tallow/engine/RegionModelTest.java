@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,12 +19,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded histories of writes, flushes, compactions and reopenings, checked against a plain map. */
 class RegionModelTest {
-  private final ReferenceTable reference = new ReferenceTable();
+  private ReferenceTable reference = new ReferenceTable();
+
+  /** What the rows will be if the staged correction takes effect. Null without one. */
+  private ReferenceTable corrected;
+
+  private boolean corrects;
+
   private final List<Expression.Column> columns = new ArrayList<>(Turbines.ALL);
   private Random random;
   private TestRegion region;
@@ -52,6 +60,13 @@ class RegionModelTest {
     run(seed, seed % 8 == 3 ? 1 : seed % 11 < 4 ? 5000 : seed % 11 < 8 ? 50_000 : 500_000);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void answersTheSameUnderDeletesAndUpdates(int seed) {
+    corrects = true;
+    run(seed, seed % 6 == 5 ? 50_000 : 0);
+  }
+
   private void run(int seed, long sieveBytes) {
     random = new Random(seed * 7919L);
     // Few long series cross chunks; many short ones cross stripes.
@@ -71,7 +86,11 @@ class RegionModelTest {
               () -> clock.addAndGet(seed % 7 < 3 ? 1_000_000 : 0));
       region.sieveBytes = sieveBytes;
       for (int step = 0; step < 50; step++) {
-        change();
+        if (corrects && random.nextInt(4) == 0) {
+          correct();
+        } else {
+          change();
+        }
         check();
       }
       assertThat(region.engine.scanMemory().held()).isZero();
@@ -89,6 +108,49 @@ class RegionModelTest {
       case 9 -> checkOldSnapshot();
       case 10 -> changeRarely();
       default -> write();
+    }
+  }
+
+  /** Stages a correction or settles it, so that anything else can come in between. */
+  private void correct() {
+    if (corrected != null) {
+      boolean takesEffect = random.nextInt(6) > 0;
+      region.settle(1, takesEffect, now);
+      reference = takesEffect ? corrected : reference;
+      corrected = null;
+      return;
+    }
+    region.flush(schema(), now);
+    Object[] upserted = randomRow(1);
+    upserted[Turbines.TIME.id()] = now;
+    RandomPlans plans = new RandomPlans(random);
+    ScanPlan rows = plans.next(columns, now, tick);
+    List<Correction.Assignment> assignments = plans.assignments();
+    corrected = reference.copy();
+    long count = corrected.correct(rows.notBefore(schema().oldestLiveTime(now)), assignments);
+    Correction correction = new Correction.ByRule(Correction.Where.of(rows), assignments);
+    if (random.nextInt(3) == 0) {
+
+      corrected.write(upserted);
+      corrected.keepOnly(range);
+      Correction.Listed listed =
+          reference.editsTo(
+              corrected,
+              columns.stream()
+                  .filter(each -> each.id() > 0 && !Turbines.TAGS.contains(each))
+                  .toList());
+      count = listed.edits().size();
+      correction = listed;
+    }
+    assertThat(region.prepare(1, correction, schema(), now, this::writeAndCompact))
+        .isEqualTo(count);
+  }
+
+  private void writeAndCompact() {
+    for (int i = random.nextInt(3); i > 0; i--) {
+      writeAndCheck();
+      region.flush(schema(), now);
+      compact();
     }
   }
 
@@ -118,6 +180,7 @@ class RegionModelTest {
             : new KeyRange(middle + 1, range.last());
     region.reopen(range);
     reference.keepOnly(range);
+    Stream.ofNullable(corrected).forEach(table -> table.keepOnly(range));
   }
 
   private TableSchema schema() {
@@ -158,6 +221,7 @@ class RegionModelTest {
       rows.add(row);
       if (range.contains(Turbines.encode(row).key(Turbines.FARM.id()))) {
         reference.write(row);
+        Stream.ofNullable(corrected).forEach(table -> table.write(row));
       }
     }
     region.apply(Turbines.batch(rows));

@@ -9,6 +9,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -110,6 +112,33 @@ final class TestRegion {
     manifest = written.join();
     rewrite.install();
     collectGarbage();
+  }
+
+  /** Stages a correction of the flushed rows, and returns how many it changes. */
+  long prepare(long id, Correction correction, TableSchema schema, long now, Runnable meanwhile) {
+    var request =
+        new RegionStore.Request(
+            id, correction, schema, now, resources.workers(), () -> engine.scanMemory().open(""));
+    try (RegionStore.Preparation preparation = store.prepare(request)) {
+      meanwhile.run();
+      while (!preparation.isComplete()) {
+        preparation.advance().join();
+        Optional.ofNullable(preparation.stage()).ifPresent(piece -> run(piece, () -> {}));
+      }
+      return preparation.rows();
+    }
+  }
+
+  void settle(long id, boolean takesEffect, long now) {
+    Optional.ofNullable(store.settle(id, takesEffect, now))
+        .ifPresent(rewrite -> run(rewrite, () -> {}));
+  }
+
+  long correct(Correction correction, TableSchema schema, long now) {
+    flush(schema, now);
+    long rows = prepare(1, correction, schema, now, () -> {});
+    settle(1, true, now);
+    return rows;
   }
 
   void collectGarbage() {

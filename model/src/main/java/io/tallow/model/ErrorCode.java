@@ -47,6 +47,9 @@ public enum ErrorCode {
   /** An earlier try under the same idempotency key may have taken effect. */
   @Since(3)
   OUTCOME_UNKNOWN("40003", 409),
+  /** Rows that the statement had read were changed meanwhile. It did nothing. */
+  @Since(5)
+  SERIALIZATION_FAILURE("40001", 503),
   TOO_LARGE("54000", 413),
   INTERNAL("XX000", 500),
   CORRUPT("XX001", 500),

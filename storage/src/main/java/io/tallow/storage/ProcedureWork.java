@@ -8,6 +8,7 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.upkeep.Briefer;
+import io.tallow.storage.upkeep.Corrector;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.storage.upkeep.Rewriter;
 import io.tallow.wire.Done;
@@ -20,13 +21,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** This node's part in balancing, splits, backups and restores. */
+/** This node's part in balancing, splits, corrections, backups and restores. */
 final class ProcedureWork {
   private final Services services;
   private final Regions regions;
   private final Housekeeper housekeeper;
   private final Briefer briefer;
   private final BackupCopies copies;
+  private final Corrector corrector;
 
   ProcedureWork(Services services, Regions regions, Housekeeper housekeeper, Briefer briefer) {
     this.briefer = briefer;
@@ -34,6 +36,7 @@ final class ProcedureWork {
     this.regions = regions;
     this.housekeeper = housekeeper;
     copies = new BackupCopies(services);
+    corrector = new Corrector(services, regions, housekeeper);
   }
 
   CompletableFuture<?> handle(RegionRequest<?> request) {
@@ -51,6 +54,10 @@ final class ProcedureWork {
         Region region = require(export.region(), RegionState.SERVING);
         yield copies.export(export, region, () -> flush(region, Rewriter::flushForCopy));
       }
+      case RegionRequest.PrepareCorrection prepare ->
+          corrector.prepare(require(prepare.region(), RegionState.SERVING), prepare);
+      case RegionRequest.SettleCorrection settle ->
+          corrector.settle(require(settle.region(), RegionState.SERVING), settle);
       case RegionRequest.FindOldest find -> copies.findOldest(find);
       case RegionRequest.Import copy -> copies.importObject(copy);
     };

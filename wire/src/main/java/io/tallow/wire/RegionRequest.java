@@ -1,11 +1,15 @@
 package io.tallow.wire;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the coordinator asks of a storage node when it balances, splits or backs up regions. */
+/**
+ * What the coordinator asks of a storage node when it balances, splits, corrects or backs up
+ * regions.
+ */
 public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> {
   record ReportLoad() implements RegionRequest<Load> {}
 
@@ -53,6 +57,27 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   }
 
   record Exported(@Nullable ObjectName manifest, List<ObjectName> objects) {}
+
+  /**
+   * Has a correction of the region's present rows staged. A repeat joins the work of the first
+   * request to this epoch, and the reply comes within a few seconds, complete or not.
+   *
+   * @param id rises with each correction of a table
+   * @param correction an encoded {@code Correction}
+   */
+  @Since(5)
+  record PrepareCorrection(StorageRequest.Target region, long id, String tenant, byte[] correction)
+      implements RegionRequest<Prepared> {}
+
+  /** With an error, asking again would not help. */
+  @Since(5)
+  record Prepared(
+      boolean complete, long rows, @Nullable ErrorCode error, @Nullable String message) {}
+
+  /** Puts a correction into effect or discards it, if the region has it staged. */
+  @Since(5)
+  record SettleCorrection(StorageRequest.Target region, long id, boolean takesEffect)
+      implements RegionRequest<Done> {}
 
   /** Finds the earliest time in some backed-up regions, from their manifests alone. */
   record FindOldest(String folder, List<Source> regions) implements RegionRequest<Oldest> {}

@@ -71,7 +71,12 @@ final class DroppedTableKeeper {
               new Change.TableKept(
                   table.schema(),
                   new Dropped(now, dropped.truncatedFrom(), dropped.parked(), dropped.bytes())));
-        } else if (window == 0 || (now != Probe.UNKNOWN_TIME && now - dropped.atNanos() > window)) {
+        } else if (window == 0
+            || (now != Probe.UNKNOWN_TIME
+                && now - dropped.atNanos() > window
+                && workspace
+                    .context()
+                    .isClockSettledFor(table.id(), database.options().undropWindow()))) {
           if (!workspace.entryIsFull()) {
             workspace.change(new Change.TableRemoved(table.id()));
           }

@@ -1,15 +1,19 @@
 package io.tallow.engine.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Extent;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a region has stored: runs, of which later ones win over earlier ones, a digest, {@link
@@ -21,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class Manifest {
   public static final Manifest EMPTY =
-      new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE);
+      new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE);
 
   private static final int VERSION_WITH_DIGEST = 2;
   private static final int VERSION_WITH_MINUTES = 3;
@@ -33,6 +37,7 @@ public final class Manifest {
   private final int digestedRuns;
   private final StoredMinutes minutes;
   private final Sections sections;
+  private final Corrections corrections;
   private final long maxTime;
 
   private Manifest(
@@ -40,11 +45,13 @@ public final class Manifest {
       List<StoredObject> digest,
       int digestedRuns,
       StoredMinutes minutes,
-      Sections sections) {
+      Sections sections,
+      Corrections corrections) {
     this.sections = sections;
     this.minutes = minutes.objects().isEmpty() ? StoredMinutes.NONE : minutes;
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
+    this.corrections = corrections.within(objects);
     this.maxTime =
         objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(Long.MIN_VALUE);
     this.digest = digestedRuns == 0 ? List.of() : digest;
@@ -71,7 +78,9 @@ public final class Manifest {
   }
 
   public List<StoredObject> allObjects() {
-    return Stream.of(minutes.objects(), digest, objects).flatMap(List::stream).toList();
+    return Stream.of(minutes.objects(), digest, objects, corrections.stagedRows())
+        .flatMap(List::stream)
+        .toList();
   }
 
   public StoredMinutes minutes() {
@@ -79,7 +88,7 @@ public final class Manifest {
   }
 
   public Manifest withMinutes(StoredMinutes others) {
-    return new Manifest(runs, digest, digestedRuns, others, sections);
+    return new Manifest(runs, digest, digestedRuns, others, sections, corrections);
   }
 
   /** Returns a section's contents, which are empty if it has none. */
@@ -88,7 +97,75 @@ public final class Manifest {
   }
 
   public Manifest withSection(Section section, byte[] contents) {
-    return new Manifest(runs, digest, digestedRuns, minutes, sections.with(section, contents));
+    return new Manifest(
+        runs, digest, digestedRuns, minutes, sections.with(section, contents), corrections);
+  }
+
+  public Corrections corrections() {
+    return corrections;
+  }
+
+  public Manifest staging(Corrections.@Nullable Staged staged) {
+    return new Manifest(
+        runs,
+        digest,
+        digestedRuns,
+        minutes,
+        sections,
+        new Corrections(corrections.masks(), staged));
+  }
+
+  /** Returns the number of runs up to the last that has one of some objects. */
+  public int runsThrough(Set<ObjectName> names) {
+    int count = names.isEmpty() ? 0 : runs.size();
+    while (count > 0
+        && runs.get(count - 1).objects().stream().noneMatch(each -> names.contains(each.name()))) {
+      count--;
+    }
+    return count;
+  }
+
+  /**
+   * Puts the staged correction into effect. Its masks hide the old values, and its rows become a
+   * run before all that were flushed since, so later writes win. Summaries that it touches go.
+   */
+  public Manifest corrected(long nowNanos) {
+    Corrections.Staged staged = requireNonNull(corrections.staged());
+    Corrections added = new Corrections(staged.masks(), null);
+    int position = runsThrough(staged.read());
+    long flushTime =
+        position > 0
+            ? runs.get(position - 1).lastFlush()
+            : runs.isEmpty() ? nowNanos : runs.getFirst().firstFlush();
+    List<Run> all = new ArrayList<>();
+    for (Run run : runs) {
+      List<StoredObject> left =
+          run.objects().stream().filter(each -> !isAllHidden(each, added)).toList();
+      all.add(new Run(left, run.firstFlush(), run.lastFlush()));
+    }
+    all.add(position, new Run(staged.rows(), flushTime, flushTime));
+    boolean keepsDigest = position >= digestedRuns;
+    long earliest = minTimeOf(staged.rows());
+    for (Corrections.Applied each : staged.masks()) {
+      Cover cover = each.mask().cover();
+      keepsDigest &= digest.stream().noneMatch(object -> cover.overlapsInTime(object.extent()));
+      earliest = Math.min(earliest, cover.minTime());
+    }
+    List<Corrections.Applied> masks =
+        Stream.concat(corrections.masks().stream(), staged.masks().stream()).toList();
+    return new Manifest(
+            all,
+            digest,
+            keepsDigest ? digestedRuns : 0,
+            minutes.within(Long.MIN_VALUE, earliest),
+            sections,
+            new Corrections(masks, null))
+        .keeping(_ -> true);
+  }
+
+  private static boolean isAllHidden(StoredObject object, Corrections by) {
+    return by.of(object).stream()
+        .anyMatch(each -> each.mask().hidesRows() && each.mask().cover().includes(object.extent()));
   }
 
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
@@ -135,11 +212,12 @@ public final class Manifest {
         digest,
         isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start),
         minutes,
-        sections);
+        sections,
+        corrections);
   }
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
-    return new Manifest(runs, lastValues, ofRuns, minutes, sections);
+    return new Manifest(runs, lastValues, ofRuns, minutes, sections, corrections);
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */
@@ -155,6 +233,7 @@ public final class Manifest {
       }
     }
     List<StoredObject> lastValues = keeping(digest, wanted);
+    Corrections.Staged staged = corrections.staged();
     // A digest that outlived deleted rows would bring them back if the TTL were raised.
     boolean outlives = minTimeOf(lastValues) < minTimeOf(Run.objectsOf(kept));
     return new Manifest(
@@ -162,7 +241,11 @@ public final class Manifest {
         outlives ? List.of() : lastValues,
         keptDigested,
         minutes.with(keeping(minutes.objects(), wanted)),
-        sections);
+        sections,
+        staged == null
+            ? corrections
+            : new Corrections(
+                corrections.masks(), staged.withRows(keeping(staged.rows(), wanted))));
   }
 
   private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
@@ -170,7 +253,8 @@ public final class Manifest {
   }
 
   public byte[] encode() {
-    int version = oldestSufficientVersion();
+    Sections all = sections.with(Section.CORRECTIONS, corrections.encode());
+    int version = all.isEmpty() ? versionWithoutSections() : VERSION_WITH_SECTIONS;
     ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
@@ -195,23 +279,20 @@ public final class Manifest {
       sink.putLong(minutes.before());
     }
     if (version >= VERSION_WITH_SECTIONS) {
-      sections.writeTo(sink);
+      all.writeTo(sink);
     }
     return Frames.close(sink);
   }
 
   /** Earlier releases can thus read a manifest that uses nothing new. */
-  private int oldestSufficientVersion() {
-    if (!sections.isEmpty()) {
-      return VERSION_WITH_SECTIONS;
-    }
+  private int versionWithoutSections() {
     if (!minutes.objects().isEmpty()) {
       return VERSION_WITH_MINUTES;
     }
     return digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
   }
 
-  private static void write(List<StoredObject> objects, ByteSink sink) {
+  static void write(List<StoredObject> objects, ByteSink sink) {
     sink.putUnsigned(objects.size());
     for (StoredObject object : objects) {
       sink.putUnsigned(object.name().epoch());
@@ -231,7 +312,7 @@ public final class Manifest {
       runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
     if (bytes[0] < VERSION_WITH_DIGEST) {
-      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE);
+      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE);
     }
     List<StoredObject> digest = read(source, folder, cache);
     int digestedRuns = source.getCount();
@@ -239,7 +320,13 @@ public final class Manifest {
         bytes[0] < VERSION_WITH_MINUTES ? StoredMinutes.NONE : readMinutes(source, folder, cache);
     Sections sections =
         bytes[0] < VERSION_WITH_SECTIONS ? Sections.NONE : Sections.readFrom(source, name);
-    return new Manifest(runs, digest, digestedRuns, minutes, sections);
+    return new Manifest(
+        runs,
+        digest,
+        digestedRuns,
+        minutes,
+        sections.with(Section.CORRECTIONS, new byte[0]),
+        Corrections.decode(sections.get(Section.CORRECTIONS), folder, cache));
   }
 
   private static StoredMinutes readMinutes(
@@ -254,7 +341,7 @@ public final class Manifest {
         parts, read(source, folder, cache), source.getLong(), source.getLong());
   }
 
-  private static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {
+  static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {
     List<StoredObject> objects = new ArrayList<>();
     for (int objectsLeft = source.getCount(); objectsLeft > 0; objectsLeft--) {
       ObjectName object = new ObjectName(source.getUnsigned(), source.getUnsigned());

@@ -11,7 +11,9 @@ import io.tallow.model.TallowException;
  */
 public enum Section {
   /** The ids of the batches that the latest flushes covered. */
-  RECENT_BATCHES(1);
+  RECENT_BATCHES(1),
+  /** See {@link Corrections}. The engine keeps this one itself. */
+  CORRECTIONS(2);
 
   final int tag;
 

@@ -3,6 +3,7 @@ package io.tallow.engine.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.MaskedSource;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.ObjectName;
@@ -80,8 +81,9 @@ public final class StoredObject {
   }
 
   /** Finds the pages that some stripes need for a selection. */
-  public Reading reading(ObjectIndex index, List<Stripe> stripes, Selection selection) {
-    return new Reading(index, stripes, selection);
+  public Reading reading(
+      ObjectIndex index, List<Stripe> stripes, Selection selection, Corrections corrections) {
+    return new Reading(index, stripes, selection, corrections.of(this));
   }
 
   /** Pages that are about to be read. */
@@ -92,9 +94,15 @@ public final class StoredObject {
     private final ObjectIndex index;
     private final List<Stripe> stripes;
     private final Selection selection;
+    private final List<Corrections.Applied> masks;
     private final BitSet needed = new BitSet();
 
-    private Reading(ObjectIndex index, List<Stripe> stripes, Selection selection) {
+    private Reading(
+        ObjectIndex index,
+        List<Stripe> stripes,
+        Selection selection,
+        List<Corrections.Applied> masks) {
+      this.masks = masks;
       this.index = index;
       this.stripes = stripes;
       this.selection = selection;
@@ -108,7 +116,7 @@ public final class StoredObject {
 
     /** Parts it, for a reader that has room for only one stripe at a time. */
     public Stream<Reading> byStripe() {
-      return stripes.stream().map(stripe -> new Reading(index, List.of(stripe), selection));
+      return stripes.stream().map(stripe -> new Reading(index, List.of(stripe), selection, masks));
     }
 
     public boolean reaches(Selection part) {
@@ -128,6 +136,11 @@ public final class StoredObject {
     public CompletableFuture<SeriesSource> open(Decoders decoders, boolean keep) {
       byte[][] pages = new byte[needed.length()][];
       SeriesSource cursor = new ObjectCursor(stripes, pages, selection, decoders);
+      if (!masks.isEmpty()) {
+        cursor =
+            new MaskedSource(
+                cursor, selection, masks.stream().map(Corrections.Applied::mask).toList());
+      }
       CompletableFuture<SeriesSource> ready = completedFuture(cursor);
       for (int page = needed.nextSetBit(0); page >= 0; page = needed.nextSetBit(page + 1)) {
         if (cache.find(pageKey(page)) instanceof byte[] bytes) {

@@ -186,7 +186,14 @@ public record Slice(RegionView view, List<Tile.Indexed> objects, Selection selec
     for (int i = 0; i < objects.size(); i++) {
       if (!stripes.get(i).isEmpty()) {
         readings.add(
-            objects.get(i).object().reading(objects.get(i).index(), stripes.get(i), selection));
+            objects
+                .get(i)
+                .object()
+                .reading(
+                    objects.get(i).index(),
+                    stripes.get(i),
+                    selection,
+                    view.manifest().corrections()));
       }
     }
     return readings;

@@ -99,6 +99,11 @@ public final class RowBuilder {
     tagIds[rank] = columnId;
   }
 
+  /** Returns the tags given so far, encoded as regions store them. */
+  public byte[] tagSet() {
+    return tags.toArray();
+  }
+
   /** Returns the {@link SeriesKey} of the tags given so far. */
   public long key(int firstTagId) {
     if (!keyed || keyedByTag != firstTagId) {

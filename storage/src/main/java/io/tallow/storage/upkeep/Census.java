@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures regions. Counting series takes a scan, so a count is kept until its region changes, and
@@ -39,8 +41,8 @@ import java.util.concurrent.Executor;
 public final class Census {
   private static final Duration LIMIT = Duration.ofMillis(1500);
 
-  /** Any write, flush, expiry or schema change alters one of these. */
-  private record Contents(long writtenBytes, long storedBytes, long version) {}
+  /** Any write, flush, correction, expiry or schema change alters one of these. */
+  private record Contents(long writtenBytes, @Nullable ObjectName manifest, long version) {}
 
   private record Count(long series, Contents of, long atNanos) {}
 
@@ -147,7 +149,7 @@ public final class Census {
 
   private static Contents contentsOf(Region region) {
     RegionLoad load = region.load();
-    return new Contents(load.writtenBytes(), load.storedBytes(), region.schema().version());
+    return new Contents(load.writtenBytes(), region.folder().manifest(), region.schema().version());
   }
 
   private static boolean isServing(Region region) {

@@ -92,6 +92,14 @@ public final class Rewriter {
             >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
   }
 
+  /** Starts a rewrite once no other is under way. Gives false if it was not committed. */
+  CompletableFuture<Boolean> runInTurn(Supplier<RegionStore.@Nullable Rewrite> start) {
+    return inTurn(() -> {
+      RegionStore.Rewrite rewrite = start.get();
+      return rewrite == null ? CompletableFuture.completedFuture(true) : run(rewrite, null);
+    });
+  }
+
   CompletableFuture<Boolean> compactFully() {
     return inTurn(() -> {
       RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), true);

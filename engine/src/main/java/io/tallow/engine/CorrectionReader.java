@@ -1,0 +1,66 @@
+package io.tallow.engine;
+
+import io.tallow.engine.correction.Editor;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.memory.Scratch;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a correction's scans of one view, each on its own account, until it is stopped. */
+final class CorrectionReader implements Editor.Reader {
+  private final ColumnarEngine.Resources resources;
+  private final Scanner scanner;
+  private final RegionView view;
+  private final Executor turns;
+  private final Supplier<Reservation> accounts;
+  private volatile @Nullable Reservation current;
+  private volatile boolean isStopped;
+
+  CorrectionReader(
+      ColumnarEngine.Resources resources,
+      Scanner scanner,
+      RegionView view,
+      Executor turns,
+      Supplier<Reservation> accounts) {
+    this.resources = resources;
+    this.scanner = scanner;
+    this.view = view;
+    this.turns = turns;
+    this.accounts = accounts;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> read(ScanPlan plan, Function<ScanResult.Page, T> use) {
+    Reservation memory = accounts.get();
+    current = memory;
+    if (isStopped) {
+      stop();
+    }
+    return scanner
+        .scan(plan, List.of(view), resources.allot(turns, memory))
+        .thenApplyAsync(
+            result ->
+                Scratch.during(memory, () -> use.apply(ScanResults.finish(plan, List.of(result)))),
+            turns)
+        .whenComplete((_, _) -> memory.close());
+  }
+
+  void stop() {
+    isStopped = true;
+    Reservation memory = current;
+    if (memory != null) {
+      memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the correction was given up"));
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.tallow.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.correction.Editor;
+import io.tallow.engine.correction.NewRows;
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Corrections;
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
+import io.tallow.engine.series.Mask;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares one correction in one region, a piece of bounded size at a time. */
+final class Preparer implements RegionStore.Preparation {
+  /** What it needs of its region. */
+  interface Host {
+    /** Stores rows, and then makes the next manifest with their objects. */
+    RegionStore.Rewrite store(
+        MemtableView rows, BiFunction<Manifest, List<StoredObject>, Manifest> outcome);
+
+    void release();
+  }
+
+  private final ColumnarEngine.Resources resources;
+  private final RegionStore.Request request;
+  private final Manifest manifest;
+  private final List<KeyRange> keys;
+  private final CorrectionReader reader;
+  private final Editor editor;
+  private final Host host;
+  private final Reservation memory;
+
+  // These pass between threads only by way of futures.
+  private Editor.@Nullable Survey survey;
+  private NewRows piece;
+  private boolean isComplete;
+  private boolean hasStaged;
+
+  Preparer(
+      ColumnarEngine.Resources resources,
+      Scanner scanner,
+      RegionView view,
+      RegionStore.Request request,
+      Host host) {
+    this.resources = resources;
+    this.request = request;
+    this.host = host;
+    manifest = view.manifest();
+    TableSchema table = request.table();
+    ScanPlan scan =
+        request
+            .correction()
+            .where()
+            .scanOf(table)
+            .notBefore(table.oldestLiveTime(request.nowNanos()))
+            .withoutSeriesOfLostTags(table);
+    keys = scan.keyRanges(view.range());
+    reader = new CorrectionReader(resources, scanner, view, request.turns(), request.accounts());
+    editor = Editor.of(request.correction(), scan, table, view.range(), reader);
+    memory = request.accounts().get();
+    piece = newPiece();
+  }
+
+  private NewRows newPiece() {
+    return new NewRows(request.table().firstTagId(), resources.nanoClock().getAsLong());
+  }
+
+  @Override
+  public CompletableFuture<?> advance() {
+    memory.release(memory.held());
+    return completedFuture(this)
+        .thenComposeAsync(
+            _ -> survey == null ? editor.survey() : completedFuture(survey), request.turns())
+        .thenCompose(found -> {
+          survey = found;
+          return fillPiece();
+        });
+  }
+
+  private CompletableFuture<Boolean> fillPiece() {
+    long mostBytes = Math.min(4L * resources.objectBytes(), memory.largest() / 8);
+    return editor
+        .writeSome(piece)
+        .thenCompose(more -> {
+          isComplete = !more;
+          memory.charge(Math.max(0, piece.heapBytes() - memory.held()));
+          return more && piece.heapBytes() < mostBytes ? fillPiece() : completedFuture(more);
+        });
+  }
+
+  @Override
+  public RegionStore.@Nullable Rewrite stage() {
+    // An earlier owner may have staged a part of this very correction, which must not stay.
+    if (rows() == 0 && manifest.corrections().staged() == null) {
+      return null;
+    }
+    boolean isFirst = !hasStaged;
+    hasStaged = true;
+    MemtableView rows = piece.finish();
+    piece = newPiece();
+    return host.store(
+        rows,
+        (current, objects) -> {
+          Corrections.Staged earlier =
+              isFirst ? withoutRows() : requireNonNull(current.corrections().staged());
+          return current.staging(
+              earlier.withRows(Stream.concat(earlier.rows().stream(), objects.stream()).toList()));
+        });
+  }
+
+  private Corrections.Staged withoutRows() {
+    List<Corrections.Applied> masks = new ArrayList<>();
+    for (Mask mask : requireNonNull(survey).masks()) {
+      Stream<StoredObject> reached =
+          manifest.objects().stream()
+              .filter(object ->
+                  mask.cover().overlapsInTime(object.extent())
+                      && keys.stream().anyMatch(object.extent().keys()::overlaps));
+      masks.add(new Corrections.Applied(mask, Corrections.namesOf(reached), request.nowNanos()));
+    }
+    return new Corrections.Staged(
+        request.id(),
+        request.table().id(),
+        Corrections.namesOf(manifest.objects().stream()),
+        masks,
+        List.of());
+  }
+
+  @Override
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  @Override
+  public long rows() {
+    return requireNonNull(survey).rows();
+  }
+
+  @Override
+  public void stop() {
+    reader.stop();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    host.release();
+  }
+}

@@ -1,0 +1,69 @@
+package io.tallow.engine.correction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.engine.memtable.Memtable;
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.memtable.PagePool;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Vector;
+
+/** Collects corrected rows in a memtable that no scan reads, until they are stored as objects. */
+public final class NewRows {
+  private static final int MOST_TEXT_BYTES = 64 << 10;
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final int firstTagId;
+  private final Memtable memtable;
+  private RowBatchWriter batch;
+
+  public NewRows(int firstTagId, long seed) {
+    this.firstTagId = firstTagId;
+    memtable = new Memtable(seed, new PagePool(0));
+    batch = new RowBatchWriter(firstTagId, 256);
+  }
+
+  /** Adds a value to a row, unless it is null. */
+  static void addField(RowBuilder row, int columnId, Vector values, int index) {
+    if (values.isNull(index)) {
+      return;
+    }
+    switch (values) {
+      case Vector.Doubles doubles -> row.doubleField(columnId, doubles.values()[index]);
+      case Vector.Longs longs -> row.integerField(columnId, longs.values()[index]);
+      case Vector.Texts texts -> {
+        byte[] text = texts.get(index).getBytes(UTF_8);
+        if (text.length > MOST_TEXT_BYTES) {
+          throw new TallowException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "a text field can hold at most " + MOST_TEXT_BYTES + " bytes");
+        }
+        row.textField(columnId, text, 0, text.length);
+      }
+    }
+  }
+
+  void add(RowBuilder row, long time) {
+    batch.append(row, time);
+    if (batch.size() >= BATCH_BYTES) {
+      endBatch();
+    }
+  }
+
+  private void endBatch() {
+    memtable.apply(batch.toBytes());
+    batch = new RowBatchWriter(firstTagId, 256);
+  }
+
+  public long heapBytes() {
+    return memtable.heapBytes() + batch.size();
+  }
+
+  public MemtableView finish() {
+    endBatch();
+    return memtable.view();
+  }
+}

@@ -1,0 +1,244 @@
+package io.tallow.engine.correction;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.engine.series.Cover;
+import io.tallow.engine.series.Mask;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes or updates the rows that meet a condition.
+ *
+ * <p>A mask knows only tags and times, and must stay small. If it cannot name exactly the matching
+ * rows, it covers more, and the other rows under it are written again as they were. For example,
+ * {@code wind > 60} may hold for a million scattered rows. The mask then covers each series from
+ * its first such row to its last.
+ */
+final class RuleEditor implements Editor {
+  private static final int MOST_STRETCHES = 16 << 10;
+  private static final int MOST_COVER_BYTES = 512 << 10;
+
+  /** A cover of single rows pays only while it is much smaller than they are. */
+  private static final int MOST_SINGLE_ROWS = 1024;
+
+  private final List<Correction.Assignment> assignments;
+  private final TableSchema table;
+  private final Reader reader;
+  private ScanPlan matching;
+  private @Nullable Cover cover;
+
+  /** Whether the cover holds no row but those that match. */
+  private boolean isExact;
+
+  private @Nullable PagedRows pages;
+
+  RuleEditor(
+      List<Correction.Assignment> assignments,
+      ScanPlan matching,
+      TableSchema table,
+      Reader reader) {
+    this.assignments = assignments;
+    this.matching = matching;
+    this.table = table;
+    this.reader = reader;
+  }
+
+  @Override
+  public CompletableFuture<Survey> survey() {
+    return reader
+        .read(spansBy(List.of()), this::narrowTimes)
+        .thenCompose(count ->
+            count == 0
+                ? completedFuture(Survey.NOTHING)
+                : coverOf(count).thenApply(found -> plan(count, found)));
+  }
+
+  /** Gives the keys, then each group's first time, last time and number of rows. */
+  private ScanPlan spansBy(List<Expression> keys) {
+    Expression time = PagedRows.timeOf(matching);
+    List<Aggregate> aggregates =
+        List.of(
+            new Aggregate(Aggregate.Function.MIN, time, null),
+            new Aggregate(Aggregate.Function.MAX, time, null),
+            new Aggregate(Aggregate.Function.COUNT, null, null));
+    return matching.giving(new ScanPlan.Groups(keys, aggregates, MOST_STRETCHES));
+  }
+
+  private long narrowTimes(ScanResult.Page total) {
+    long count = longAt(total, 2, 0);
+    if (count > 0) {
+      matching = matching.within(longAt(total, 0, 0), longAt(total, 1, 0));
+    }
+    return count;
+  }
+
+  private static long longAt(ScanResult.Page page, int column, int row) {
+    return ((Vector.Longs) page.columns().get(column)).values()[row];
+  }
+
+  private CompletableFuture<Cover> coverOf(long count) {
+    Cover whole = Cover.of(matching.tagFilters(), matching.minTime(), matching.maxTime());
+    if (matching.seriesFilter() == null && matching.rowFilter() == null) {
+      isExact = true;
+      return completedFuture(whole);
+    }
+    boolean byRow = matching.rowFilter() != null && count <= MOST_SINGLE_ROWS;
+    List<Expression> keys = new ArrayList<>(PagedRows.tagsOf(matching));
+    if (byRow) {
+      keys.add(PagedRows.timeOf(matching));
+    }
+    return reader
+        .read(spansBy(keys), spans -> stretchesOf(spans, keys.size()))
+        .thenApply(stretches -> {
+          boolean fits = stretches.bytes() <= MOST_COVER_BYTES;
+          isExact = fits && (byRow || matching.rowFilter() == null);
+          return fits ? stretches.build() : whole;
+        })
+        .exceptionallyCompose(failure ->
+            TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
+                ? completedFuture(whole)
+                : failedFuture(failure));
+  }
+
+  private Cover.Builder stretchesOf(ScanResult.Page spans, int keyCount) {
+    List<Integer> tagIds = matching.table().tagIds();
+    var series =
+        new SeriesCursor(
+            tagIds, Rows.of(spans.size(), id -> spans.columns().get(tagIds.indexOf(id))));
+    var stretches = new Cover.Builder();
+    for (int row = 0; row < spans.size(); row++) {
+      series.moveTo(row);
+      stretches.add(
+          series.row.tagSet(), longAt(spans, keyCount, row), longAt(spans, keyCount + 1, row));
+    }
+    return stretches;
+  }
+
+  private Survey plan(long count, Cover found) {
+    cover = found;
+    boolean leavesNothing =
+        assignments.stream()
+            .allMatch(
+                each -> each.value() instanceof Expression.Constant value && !value.hasValue());
+    if (!isExact) {
+      var covered =
+          new Correction.Where(
+              matching.minTime(), matching.maxTime(), matching.tagFilters(), null, null);
+      pages =
+          new PagedRows(
+              reader, covered.scanOf(table).withoutSeriesOfLostTags(table), fieldsToRead());
+    } else if (!leavesNothing) {
+      pages = new PagedRows(reader, matching, fieldsToRead());
+    }
+    return new Survey(count, List.of(new Mask(found, assignedIds())));
+  }
+
+  private List<Integer> assignedIds() {
+    return assignments.stream().map(Correction.Assignment::columnId).toList();
+  }
+
+  /** The fields that the mask takes from a row, also from one that does not match. */
+  private List<Integer> hiddenIds() {
+    return assignments.isEmpty() ? fields().map(Column::id).toList() : assignedIds();
+  }
+
+  private Stream<Column> fields() {
+    return table.columns().stream().filter(column -> column.role() == ColumnRole.FIELD);
+  }
+
+  private List<Expression> conditions() {
+    return Stream.concat(
+            Stream.ofNullable(matching.seriesFilter()), Stream.ofNullable(matching.rowFilter()))
+        .toList();
+  }
+
+  private List<Expression.Column> fieldsToRead() {
+    Set<Integer> ids = new HashSet<>();
+    assignments.forEach(each -> ids.addAll(each.value().columnIds()));
+    if (!isExact) {
+      ids.addAll(hiddenIds());
+      conditions().forEach(condition -> ids.addAll(condition.columnIds()));
+    }
+    return fields()
+        .filter(column -> ids.contains(column.id()))
+        .map(column -> new Expression.Column(column.id(), ValueType.of(column.type())))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> writeSome(NewRows rows) {
+    return pages == null ? completedFuture(false) : pages.next(page -> write(page, rows));
+  }
+
+  private void write(Rows page, NewRows rows) {
+    int[] matches = matchesIn(page);
+    Rows matched = page.subset(matches);
+    List<Integer> ids = hiddenIds();
+    List<Vector> newValues =
+        matches.length == 0
+            ? List.of()
+            : assignments.stream().map(each -> Evaluator.evaluate(each.value(), matched)).toList();
+    List<Vector> oldValues = isExact ? List.of() : ids.stream().map(page::column).toList();
+    long[] times = ((Vector.Longs) page.column(matching.table().timeColumnId())).values();
+    var series = new SeriesCursor(matching.table().tagIds(), page);
+    long[] stretches = {};
+    for (int row = 0, match = 0; row < page.size(); row++) {
+      if (series.moveTo(row)) {
+        byte[] tagSet = series.row.tagSet();
+        stretches = requireNonNull(cover).stretchesOf(tagSet, 0, tagSet.length);
+      }
+      boolean isMatch = match < matches.length && matches[match] == row;
+      if (isMatch ? !assignments.isEmpty() : Cover.stretchAt(stretches, times[row]) >= 0) {
+        for (int i = 0; i < ids.size(); i++) {
+          NewRows.addField(
+              series.row,
+              ids.get(i),
+              (isMatch ? newValues : oldValues).get(i),
+              isMatch ? match : row);
+        }
+        rows.add(series.row, times[row]);
+      }
+      match += isMatch ? 1 : 0;
+    }
+  }
+
+  /** As in a scan, a later condition never sees a row that an earlier one has refused. */
+  private int[] matchesIn(Rows page) {
+    int[] matches = IntStream.range(0, page.size()).toArray();
+    for (Expression condition : isExact ? List.<Expression>of() : conditions()) {
+      int[] earlier = matches;
+      if (earlier.length > 0) {
+        matches =
+            Arrays.stream(Evaluator.select(condition, page.subset(earlier)))
+                .map(each -> earlier[each])
+                .toArray();
+      }
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,98 @@
+package io.tallow.model.scan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a DELETE, an UPDATE or an upsert does to the rows of one table. Columns are named by id. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Correction {
+
+  /** No other row is changed. */
+  Where where();
+
+  /** The conditions of a {@link ScanPlan}. */
+  record Where(
+      long minTime,
+      long maxTime,
+      List<ScanPlan.TagFilter> tagFilters,
+      @Nullable Expression seriesFilter,
+      @Nullable Expression rowFilter) {
+
+    public static Where of(ScanPlan plan) {
+      return new Where(
+          plan.minTime(), plan.maxTime(), plan.tagFilters(), plan.seriesFilter(), plan.rowFilter());
+    }
+
+    /** Returns a scan of these rows that gives no columns. */
+    public ScanPlan scanOf(TableSchema table) {
+      return ScanPlan.of(
+          table,
+          minTime,
+          maxTime,
+          tagFilters,
+          seriesFilter,
+          rowFilter,
+          ScanPlan.RawRows.inOnePage(List.of()));
+    }
+  }
+
+  /** A field, and its new value in terms of the row as it was. */
+  record Assignment(int columnId, Expression value) {}
+
+  /** Changes any number of rows, where they are stored. With no assignments it deletes them. */
+  record ByRule(Where where, List<Assignment> assignments) implements Correction {}
+
+  /**
+   * Changes rows whose new values the sender has worked out. It fails as a whole, with {@link
+   * ErrorCode#SERIALIZATION_FAILURE}, if one of them is no longer as the sender read it.
+   *
+   * @param tagIds all tags of the table, in the order of each edit's
+   * @param compared the fields that the sender read
+   * @param assigned the fields that it sets
+   */
+  record Listed(
+      List<Integer> tagIds,
+      List<Expression.Column> compared,
+      List<Expression.Column> assigned,
+      List<Edit> edits)
+      implements Correction {
+
+    @Override
+    public Where where() {
+      List<ScanPlan.TagFilter> filters = new ArrayList<>();
+      for (int tag = 0; tag < tagIds.size(); tag++) {
+        Set<Expression.Constant> values = new LinkedHashSet<>();
+        for (Edit edit : edits) {
+          values.add(edit.tags().get(tag));
+        }
+        if (values.stream().allMatch(Expression.Constant::hasValue)) {
+          filters.add(
+              new ScanPlan.TagFilter(
+                  tagIds.get(tag), values.stream().map(Expression.Constant::asText).toList()));
+        }
+      }
+      LongSummaryStatistics times = edits.stream().mapToLong(Edit::time).summaryStatistics();
+      return new Where(times.getMin(), times.getMax(), filters, null, null);
+    }
+  }
+
+  /**
+   * One row of a {@link Listed} correction. No two have the same tags and time.
+   *
+   * @param before its compared fields, or null if it must not exist
+   * @param after its assigned fields, or null to delete it
+   */
+  record Edit(
+      List<Expression.Constant> tags,
+      long time,
+      @Nullable List<Expression.Constant> before,
+      @Nullable List<Expression.Constant> after) {}
+}

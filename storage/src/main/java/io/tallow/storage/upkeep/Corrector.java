@@ -1,0 +1,226 @@
+package io.tallow.storage.upkeep;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.RegionStore;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.scan.Correction;
+import io.tallow.storage.region.Region;
+import io.tallow.storage.region.Regions;
+import io.tallow.storage.region.Services;
+import io.tallow.wire.Codec;
+import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A storage node's part in deletes and updates (S19).
+ *
+ * <p>A correction never enters the log. A flush fixes its place among the region's writes, and its
+ * effect is staged in the manifest. Replays, heirs, splits and repair thus need to know nothing of
+ * it. Settling it takes it out of that stage in one commit, so a repeat finds nothing to do.
+ */
+public final class Corrector {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+  private final Services services;
+  private final Housekeeper housekeeper;
+
+  /** The latest correction that each open region has heard of. */
+  private final Map<Region, Work> latest = new HashMap<>();
+
+  public Corrector(Services services, Regions regions, Housekeeper housekeeper) {
+    this.services = services;
+    this.housekeeper = housekeeper;
+    regions.tell(region -> {
+      Work work = region.state() == RegionState.CLOSED ? latest.remove(region) : null;
+      if (work != null) {
+        work.end();
+      }
+    });
+  }
+
+  public CompletableFuture<RegionRequest.Prepared> prepare(
+      Region region, RegionRequest.PrepareCorrection request) {
+    Work work = workOn(region, request.id());
+    if (work.id != request.id() || work.isEnded) {
+      throw unavailable(region, "is past this correction");
+    }
+    var reply = new CompletableFuture<RegionRequest.Prepared>();
+    Loop.Timer timer =
+        services
+            .loop()
+            .schedule(
+                LONGEST_WAIT,
+                () -> reply.complete(new RegionRequest.Prepared(false, 0, null, null)));
+    work.start(request)
+        .whenComplete((rows, failure) -> {
+          timer.cancel();
+          TallowException error = failure == null ? null : TallowException.of(failure);
+          if (error == null) {
+            reply.complete(new RegionRequest.Prepared(true, rows, null, null));
+          } else if (isWorthRepeating(error)) {
+            reply.completeExceptionally(error);
+          } else {
+            reply.complete(new RegionRequest.Prepared(false, 0, error.code(), error.getMessage()));
+          }
+        });
+    return reply;
+  }
+
+  public CompletableFuture<Done> settle(Region region, RegionRequest.SettleCorrection request) {
+    Work work = workOn(region, request.id());
+    if (work.id != request.id()) {
+      return completedFuture(Done.DONE);
+    }
+    work.end();
+    long now = services.clock().wallNanos();
+    return work.idle
+        .thenCompose(_ ->
+            rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
+        .thenApply(_ -> {
+          if (work.hasChangedRows) {
+            // Each correction adds a run, and they can come much faster than the compactor looks.
+            var _ = housekeeper.rewriterOf(region).compactUnlessHeld();
+          }
+          return Done.DONE;
+        });
+  }
+
+  private Work workOn(Region region, long id) {
+    Work earlier = latest.get(region);
+    if (earlier != null && earlier.id >= id) {
+      return earlier;
+    }
+    Work work = new Work(region, id);
+    if (earlier != null) {
+      earlier.end();
+      work.idle = earlier.idle;
+    }
+    latest.put(region, work);
+    return work;
+  }
+
+  private static boolean isWorthRepeating(TallowException error) {
+    return error.code().isTemporary() && error.code() != ErrorCode.SERIALIZATION_FAILURE;
+  }
+
+  private CompletableFuture<?> rewrite(
+      Region region, Supplier<RegionStore.@Nullable Rewrite> start) {
+    return requireCommit(
+        region,
+        housekeeper
+            .rewriterOf(region)
+            .runInTurn(() -> {
+              // A released region's last manifest may already be on its way to a split's children.
+              if (region.state() != RegionState.SERVING) {
+                throw unavailable(region, "no longer serves here");
+              }
+              return start.get();
+            }));
+  }
+
+  private static CompletableFuture<?> requireCommit(
+      Region region, CompletableFuture<Boolean> rewrite) {
+    return rewrite.thenAccept(committed -> {
+      if (!committed) {
+        throw unavailable(region, "could not store its manifest");
+      }
+    });
+  }
+
+  private static TallowException unavailable(Region region, String reason) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "region " + region.spec().regionId() + " " + reason);
+  }
+
+  /** One correction in one epoch of a region. */
+  private final class Work {
+    final Region region;
+    final long id;
+
+    /** Completes when no preparation is open on the region. */
+    CompletableFuture<?> idle = completedFuture(Done.DONE);
+
+    boolean isEnded;
+    boolean hasChangedRows;
+    private @Nullable CompletableFuture<Long> prepared;
+    private RegionStore.@Nullable Preparation preparation;
+
+    Work(Region region, long id) {
+      this.region = region;
+      this.id = id;
+    }
+
+    CompletableFuture<Long> start(RegionRequest.PrepareCorrection request) {
+      if (prepared == null
+          || (prepared.isCompletedExceptionally()
+              && isWorthRepeating(TallowException.of(prepared.exceptionNow())))) {
+        MemoryBudget memory = services.engine().scanMemory();
+        var job = new Job(services.loop(), request.tenant(), 0, memory);
+        prepared =
+            idle.thenCompose(
+                    _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
+                .thenCompose(_ -> rewrite(region, () -> open(request, job)))
+                .thenCompose(_ -> stageAll(requireNonNull(preparation)))
+                .whenComplete((_, _) -> {
+                  job.close();
+                  if (preparation != null) {
+                    preparation.close();
+                    preparation = null;
+                  }
+                });
+        idle = prepared.handle((_, _) -> Done.DONE);
+      }
+      return prepared;
+    }
+
+    /** Takes a rewrite's turn only so that no compaction is under way, and starts none. */
+    private RegionStore.@Nullable Rewrite open(RegionRequest.PrepareCorrection request, Job job) {
+      preparation =
+          region
+              .store()
+              .prepare(
+                  new RegionStore.Request(
+                      id,
+                      Codec.decode(request.correction(), Correction.class),
+                      region.schema(),
+                      services.clock().wallNanos(),
+                      services.workers().of(job),
+                      () -> services.engine().scanMemory().open(request.tenant())));
+      return null;
+    }
+
+    private CompletableFuture<Long> stageAll(RegionStore.Preparation open) {
+      if (isEnded) {
+        throw unavailable(region, "has given up the correction");
+      }
+      return services
+          .loop()
+          .adopt(open.advance().thenApply(_ -> Done.DONE))
+          .thenCompose(_ -> rewrite(region, open::stage))
+          .thenCompose(_ -> {
+            hasChangedRows = open.rows() > 0;
+            return open.isComplete() ? completedFuture(open.rows()) : stageAll(open);
+          });
+    }
+
+    void end() {
+      isEnded = true;
+      if (preparation != null) {
+        preparation.stop();
+      }
+    }
+  }
+}

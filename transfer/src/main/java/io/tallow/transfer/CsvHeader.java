@@ -32,14 +32,19 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     }
     Candidate best = HeaderSearch.find(source, options);
     FileTop top = best.top();
-    List<String> names = distinctNames(best.line(), options);
+    if (options.headerLines < 1 || (options.headerLines > 1 && options.header == null)) {
+      throw new TransferException("--header-lines counts from 1, and needs the first in --header");
+    }
+    List<Line> more = top.below(best.line()).stream().limit(options.headerLines - 1L).toList();
+    List<String> names = distinctNames(best, more, options);
     if (options.noTime) {
-      return new CsvHeader(top, best.line(), names, TimeColumns.NONE, List.of());
+      return new CsvHeader(top, best.line(), names, TimeColumns.NONE, more);
     }
     ColumnClaims claims = ColumnClaims.of(table);
     TimeColumns time = new TimeChoice(best, names, options, claims).choose();
     boolean certain = options.header != null || options.time != null || best.namesItsTime();
-    List<Line> units = UnitLines.under(top, best.line(), time, certain);
+    var units = new ArrayList<>(more);
+    units.addAll(UnitLines.under(top, more.isEmpty() ? best.line() : more.getLast(), time, certain));
     var header = new CsvHeader(top, best.line(), names, time, units);
     if (options.header == null && options.time == null) {
       UnitLines.requireNotToBeTitle(header, best, claims);
@@ -142,14 +147,27 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     return list(time.positions().stream().map(names::get).toList());
   }
 
-  private static List<String> distinctNames(Line header, CsvOptions options)
+  private static List<String> distinctNames(Candidate first, List<Line> more, CsvOptions options)
       throws TransferException {
+    Line header = first.line();
     List<String> names = names(header.cells(), options);
+    for (Line line : more) {
+      if (!first.top().times(line).isEmpty()) {
+        throw new TransferException(
+            "--header-lines: line %d has a time, so it is a row".formatted(line.number()));
+      }
+      for (int at = 0; at < names.size(); at++) {
+        if (!first.timeColumns().contains(at) && !line.cell(at).isEmpty()) {
+          names.set(at, (names.get(at).isEmpty() ? "" : names.get(at) + "_") + line.cell(at));
+        }
+      }
+    }
     var seen = new HashSet<String>();
     for (String name : names) {
       if (!name.isEmpty() && !seen.add(name)) {
         throw new TransferException(
-            "line %d: two columns are called %s; rename one, or give the line of names with --header"
+            ("line %d: two columns are called %s; rename one, give the line of names with --header,"
+                    + " or --header %1$d --header-lines 2 if the names go on in the next line")
                 .formatted(header.number(), quote(name)));
       }
     }

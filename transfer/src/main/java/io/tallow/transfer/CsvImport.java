@@ -42,6 +42,9 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
       addMissingColumns(existing.get(), rows.shape());
     }
     send(rows);
+    if (rows.assumedUtc()) {
+      progress.note("times without an offset were taken as UTC, since no --zone was given");
+    }
     return rows.count();
   }
 

@@ -24,6 +24,12 @@ final class CsvOptions {
       description = "The column of times, or several that make one, such as Date,Time.")
   @Nullable String time;
 
+  @Option(
+      names = "--period",
+      paramLabel = "COLUMN=MINUTES",
+      description = "A column that numbers each date's periods from 1, such as Period=30.")
+  @Nullable String period;
+
   @Option(names = "--no-time", description = "The table has no time column; --tags is its key.")
   boolean noTime;
 
@@ -67,6 +73,12 @@ final class CsvOptions {
 
   @Option(names = "--header", paramLabel = "LINE", description = "The line of column names.")
   @Nullable Integer header;
+
+  @Option(
+      names = "--header-lines",
+      paramLabel = "COUNT",
+      description = "How many lines the names take. Their parts are joined by underscores.")
+  int headerLines = 1;
 
   @Option(names = "--no-quotes", description = "Read quotes as plain text.")
   boolean noQuotes;
@@ -135,7 +147,9 @@ final class CsvOptions {
 
   /** Whether the user has said that a column is a tag or a field. */
   boolean names(String column) {
-    return Stream.concat(tags.stream(), types.keySet().stream())
+    Stream<String> periods = period == null ? Stream.empty() : Stream.of(period.replaceFirst("=\\d+$", ""));
+    return Stream.of(tags.stream(), types.keySet().stream(), periods)
+        .flatMap(each -> each)
         .anyMatch(each -> each.strip().equalsIgnoreCase(column));
   }
 }

@@ -31,6 +31,8 @@ record CsvRows(
     TableShape shape,
     TimeSpelling times,
     RepeatedHours repeatedHours,
+    @Nullable Periods periods,
+    boolean assumedUtc,
     List<Integer> tagPositions,
     List<Source> sources,
     Set<String> missing,
@@ -147,7 +149,7 @@ record CsvRows(
         values.add(value);
       }
     }
-    return new Row(time, tags, values);
+    return new Row(periods == null ? time : periods.start(time, line), tags, values);
   }
 
   private static boolean losesDigits(String number) {

@@ -28,6 +28,7 @@ final class CsvSurvey {
   private final Set<String> missing = new HashSet<>(CsvOptions.USUAL_MISSING);
   private final TimeSurvey times;
   private final HiddenRows hiddenRows;
+  private final SecondHeader secondHeader;
   private final List<Integer> halvesOfDay;
   private final Map<Integer, ValueType> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
@@ -47,6 +48,7 @@ final class CsvSurvey {
     missing.addAll(options.missing);
     times = new TimeSurvey(options.timeSpellings(), header.timeNames());
     hiddenRows = new HiddenRows(header, options);
+    secondHeader = new SecondHeader(header, options, missing);
     halvesOfDay = HalfOfDay.columnsIn(header);
     for (var type : options.types.entrySet()) {
       declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
@@ -132,6 +134,8 @@ final class CsvSurvey {
             shape,
             times.conclusion(),
             repeatedHours,
+            Periods.of(header, options),
+            statedZone.assumedUtc(),
             tags,
             sources,
             missing,
@@ -222,6 +226,7 @@ final class CsvSurvey {
     for (Line line : batch) {
       hiddenRows.check(line);
       if (header.isDecoration(line)) {
+        secondHeader.passOver(line);
         continue;
       }
       if (line.cells().equals(header.line().cells())) {
@@ -236,7 +241,11 @@ final class CsvSurvey {
   /** Returns whether the line is a row. */
   private boolean observe(Line line) throws TransferException {
     String fault = faultOf(line);
+    if (fault != null) {
+      secondHeader.passOver(line);
+    }
     if (fault == null) {
+      secondHeader.checkRow(line);
       for (int position = 0; position < Math.min(columns.size(), line.cells().size()); position++) {
         if (!header.time().contains(position)) {
           columns.get(position).observe(line.cells().get(position), line.number());

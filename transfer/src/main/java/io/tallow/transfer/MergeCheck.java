@@ -107,22 +107,44 @@ final class MergeCheck {
 
   private String explain() throws IOException {
     Clash first = Collections.min(examples, Comparator.comparingLong(Clash::secondLine));
-    List<String> columns = tellingColumns();
     return ("lines %d and %d differ, but have the same time and tags, so one would overwrite the other"
-            + " (%,d such rows). %s, or give --merge to let later rows win")
-        .formatted(
-            first.firstLine(),
-            first.secondLine(),
-            clashes,
-            columns.isEmpty()
-                ? "No one column tells them all apart. Add several to --tags, give --zone if a clock change repeats the time"
-                : "Add a column that tells them apart to --tags ("
-                    + String.join(" or ", columns)
-                    + ")");
+            + " (%,d such rows). %s. Only if later rows correct earlier ones, give --merge")
+        .formatted(first.firstLine(), first.secondLine(), clashes, advice());
   }
 
-  /** The columns that differ within every compared pair, except those of measurements. */
-  private List<String> tellingColumns() throws IOException {
+  /**
+   * A column may number the hours or periods of a day, and as a tag it would leave them all at one
+   * time. So one whose cells all hold digits is never simply called a tag.
+   */
+  private String advice() throws IOException {
+    Map<Long, Row> found = clashingRows();
+    List<TableShape.Field> fields = rows.shape().fields();
+    List<Integer> telling =
+        IntStream.range(0, fields.size())
+            .filter(index -> !rows.sources().get(index).fractions())
+            .filter(index -> examples.stream().allMatch(clash -> differ(found, clash, index)))
+            .limit(3)
+            .boxed()
+            .toList();
+    if (telling.isEmpty()) {
+      return "No one column tells them all apart. Name every column of the time in --time, every"
+          + " one that names a series in --tags, and give --zone if a clock change repeats the time";
+    }
+    String names = CsvHeader.list(telling.stream().map(at -> fields.get(at).name()).toList());
+    boolean mayBeTime =
+        telling.stream()
+            .anyMatch(at ->
+                found.values().stream()
+                    .allMatch(row -> String.valueOf(row.fields().get(at)).matches(".*\\d.*")));
+    return mayBeTime
+        ? "They differ in "
+            + names
+            + ". A part of the time, such as an hour, belongs in --time, and a numbered period of"
+            + " the day in --period COLUMN=MINUTES. Only what names a series or an event belongs in --tags"
+        : "Add a column that tells them apart to --tags (" + names + ")";
+  }
+
+  private Map<Long, Row> clashingRows() throws IOException {
     Set<Long> lines =
         examples.stream()
             .flatMap(each -> Stream.of(each.firstLine, each.secondLine))
@@ -134,13 +156,7 @@ final class MergeCheck {
             batch.stream()
                 .filter(entry -> lines.contains(entry.line()))
                 .forEach(entry -> found.put(entry.line(), entry.row())));
-    List<TableShape.Field> fields = rows.shape().fields();
-    return IntStream.range(0, fields.size())
-        .filter(index -> !rows.sources().get(index).fractions())
-        .filter(index -> examples.stream().allMatch(clash -> differ(found, clash, index)))
-        .mapToObj(index -> TransferException.quote(fields.get(index).name()))
-        .limit(3)
-        .toList();
+    return found;
   }
 
   private static boolean differ(Map<Long, Row> found, Clash clash, int field) {

@@ -14,10 +14,13 @@ final class StatedZone {
   private final List<ZoneColumn> columns;
   private final Optional<String> inHeading;
   private final LocalTimes localTimes;
+  private final boolean assumesUtc;
+  private boolean assumed;
+  private int lastLength;
 
   StatedZone(CsvHeader header, CsvOptions options, List<Integer> tags) {
     this.header = header;
-    boolean assumesUtc = options.zone == null && !header.time().isNone();
+    assumesUtc = options.zone == null && !header.time().isNone();
     columns =
         IntStream.range(0, header.names().size())
             .filter(at -> assumesUtc && !header.time().contains(at))
@@ -30,6 +33,12 @@ final class StatedZone {
 
   /** Any row may be the first without an offset, or the first of summer time. */
   void check(Line row) throws TransferException {
+    if (assumesUtc && !assumed) {
+      // Reading every time twice is slow, and one that loses its offset changes its length.
+      int length = header.time().text(row).length();
+      assumed = length != lastLength && dependsOnZone(row);
+      lastLength = length;
+    }
     for (ZoneColumn column : columns) {
       column.observe(row, this::dependsOnZone);
     }
@@ -39,6 +48,11 @@ final class StatedZone {
                   + " --zone, such as Europe/Berlin, +01:00 or UTC")
               .formatted(quote(inHeading.get())));
     }
+  }
+
+  /** Whether a row's time was taken for UTC for want of an offset and of the option. */
+  boolean assumedUtc() {
+    return assumed;
   }
 
   /** Some columns tell only once all their cells are known. */
@@ -53,13 +67,12 @@ final class StatedZone {
         Stream.concat(Stream.of(header.line()), header.units().stream())
             .map(header.time()::text)
             .flatMap(text -> ZoneNames.inHeading(text).stream());
-    Stream<String> inTitles =
-        ZoneTitles.in(
-            header.top().lines().stream()
-                .filter(
-                    line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
-                .toList());
-    return Stream.concat(inCaptions, inTitles).findFirst();
+    List<Line> titles =
+        header.top().lines().stream()
+            .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
+            .toList();
+    boolean saysUtc = ZoneNames.saysUtc(header.time().text(header.line()));
+    return inCaptions.findFirst().or(() -> ZoneTitles.in(titles, saysUtc));
   }
 
   private static boolean isNoteAboveRows(CsvHeader header, Line line) {

@@ -34,7 +34,6 @@ final class TimeWords {
   private static final Predicate<String> IS_KNOWN =
       Pattern.compile(String.join("|", TIME, SPAN, SOURCE, UNIT, FORMAT, FILLER))
           .asMatchPredicate();
-  private static final Predicate<String> IS_SOURCE = Pattern.compile(SOURCE).asMatchPredicate();
   private static final Predicate<String> MAY_NAME_A_TIME =
       Pattern.compile(
               "(?i)#? *(?:(?:logged|recorded|measured|observed)(?:.?(?:at|on))?|time.?of.?\\p{L}+"
@@ -71,14 +70,6 @@ final class TimeWords {
   /** As "Logged" and "Messzeit" may, which can also be labels in a title. */
   static boolean mayNameATime(String text) {
     return MAY_NAME_A_TIME.test(text);
-  }
-
-  /** Whether it is a date, a span or a format, as "13 January", "10 minutes" and "ISO" are. */
-  static boolean tellOfATime(String text) {
-    List<String> words = words(text.replaceAll("(?<=\\d)(?:st|nd|rd|th)\\b", ""));
-    return words.stream().allMatch(word -> isKnown(word) || Calendar.NAMES.contains(word))
-        && (text.matches("\\d.*")
-            || words.stream().anyMatch(word -> word.length() > 1 && !IS_SOURCE.test(word)));
   }
 
   static boolean nameADayOrMonth(String text) {

@@ -17,9 +17,6 @@ final class UnitLines {
               + "|kg|rpm|pp[mb]|db|volts|deg(?:rees)?\\h?[cf]?|\\u00B0\\h?[cf]?|%|-"
               + "|(?:[kcm]?m|k?w|k?g|l|1|m[3\\u00B3])/[\\w^\\u00B2\\u00B3]{1,4}|avg|smp|std|tot|rn");
 
-  private static final Pattern DATE_IN_PIECES =
-      Pattern.compile("\\d\\d?,\\d\\d?,(?:19|20)\\d\\d|(?:19|20)\\d\\d,\\d\\d?,\\d\\d?");
-
   private UnitLines() {}
 
   static boolean isUnit(String cell) {
@@ -60,7 +57,7 @@ final class UnitLines {
 
   /**
    * A title can be as wide as the rows, with the names under it as a comment or looking like units.
-   * So a line is surely the names only if it heads the time, and holds no time beside that.
+   * Where both lines could be the names, only the user or an existing table can choose.
    */
   static void requireNotToBeTitle(CsvHeader header, Candidate names, ColumnClaims claims)
       throws TransferException {
@@ -71,64 +68,29 @@ final class UnitLines {
       }
       boolean mayBeNames = header.units().contains(below) || isCommentLike(below, line);
       if (mayBeNames
-          && (tellsOfATime(header, names, below, claims) || isOpen(header, names, below, claims))) {
+          && (couldSwap(header, names, below, claims) || isOpen(header, names, below, claims))) {
         throw unclear(line, below);
       }
     }
   }
 
-  /** As "Time interval,10 minutes" does, but not "time,hours" above "UTC,h". */
-  private static boolean tellsOfATime(
+  /**
+   * Whether the lower line qualifies as the names too: its cells differ from each other, and either
+   * it names the time or the upper line holds a value, such as a number or a weekday.
+   */
+  private static boolean couldSwap(
       CsvHeader header, Candidate names, Line below, ColumnClaims claims) {
-    List<Integer> values =
-        IntStream.range(0, names.line().cells().size())
-            .filter(at -> !header.time().contains(at) && !names.timeColumns().contains(at))
-            .boxed()
-            .toList();
-    List<String> units = values.stream().map(below::cell).toList();
-    List<String> words = filled(units);
-    if (values.isEmpty()) {
+    List<String> upper = names.valueNames();
+    List<String> lower = below.cells().stream().filter(cell -> !cell.isBlank()).toList();
+    if (upper.stream().allMatch(claims::isColumn) || Set.copyOf(lower).size() < lower.size()) {
       return false;
     }
-    String first = names.line().cell(values.getFirst());
     String timeCell = header.time().text(below);
-    // A channel, a height or an identifier is a name, although it starts with a digit. One that is
-    // as long as a year needs a line below that is surely units.
-    boolean areSurelyUnits =
-        (timeCell.matches("\\h*|TS") && areUnits(words)) || Set.copyOf(words).size() < words.size();
-    String number = areSurelyUnits ? "\\d+(?:\\.\\d+)?(?:-?[A-Za-z])?" : "\\d{1,3}";
-    boolean isName = names.namesItsTime() && first.matches(number + "(?: ?(?:c?m|ft)|\\w*_\\w+)?");
-    boolean isAmount =
-        (first.matches("\\d.*") && !isName)
-            || isTimeInPieces(filled(values.stream().map(names.line()::cell).toList()), units);
-    return (isAmount || names.valueNames().size() == 1)
-        && (mayBeAName(timeCell) || (isAmount && timeCell.isBlank()))
-        && !claims.isColumn(first)
-        && !isUnitOfTime(units.getFirst())
-        && TimeWords.tellOfATime(first);
-  }
-
-  /** As "13,January", "Monday,January 13", "10,minutes" and "13,1,2025" are. */
-  private static boolean isTimeInPieces(List<String> cells, List<String> units) {
-    if (cells.size() < 2) {
-      return false;
-    }
-    boolean isCount =
-        cells.getFirst().matches("\\d{1,4}\\.?")
-            && cells.get(1).matches("\\p{L}{3,}\\.?(?: \\d+)?");
-    boolean isDay = TimeWords.nameADayOrMonth(cells.getFirst()) && cells.get(1).matches(".*\\d.*");
-    return DATE_IN_PIECES.matcher(String.join(",", cells)).matches()
-        || ((isCount || isDay)
-            && !isUnitOfTime(units.get(1))
-            && TimeWords.tellOfATime(cells.get(1)));
-  }
-
-  private static List<String> filled(List<String> cells) {
-    return cells.stream().map(String::strip).filter(cell -> !cell.isEmpty()).toList();
-  }
-
-  private static boolean isUnitOfTime(String cell) {
-    return cell.matches("(?i)\\W?(?:h|min|m?s|sec)\\W?");
+    boolean namesTime = isComment(below) ? TimeWords.nameATime(timeCell) : mayBeAName(timeCell);
+    // Campbell's loggers write TS as the unit of their times.
+    return (namesTime && !timeCell.equals("TS"))
+        || upper.stream().anyMatch(name -> name.matches("\\d[^_]*"))
+        || TimeWords.nameADayOrMonth(upper.getFirst());
   }
 
   /**

@@ -1,163 +1,91 @@
 package io.tallow.transfer;
 
-import io.tallow.transfer.CsvFile.Line;
 import java.util.ArrayList;
+import java.util.function.Predicate;
+import io.tallow.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Finds what a title or a comment says of the times' zone, unless that is UTC. */
+/**
+ * Finds a title or a comment that may put the times in another zone than UTC. Prose is not
+ * interpreted: a sentence counts as soon as it mentions time, unless all its words are known to be
+ * harmless.
+ */
 final class ZoneTitles {
-  private static final Pattern SPEAKS_OF_ZONE =
+  /** Text in another script may mention anything. */
+  private static final Pattern MENTIONS_TIME =
       Pattern.compile(
-          "(?i)"
-              + ZoneNames.LABEL
-              + "|\\b(?:tz|times|time.?stamps?|time (?:is|in|offset)|zeit(?:en|angaben|stempel))\\b");
+          "(?i)time|zeit|heure|hora|tijd|czas|aika|clock|hour|lo[ck]aa?l|(?<!\\bo)zon[ea]|offset"
+              + "|\\b(?:ora|orari[oa]?|tid(?:er)?|tz|utc|gmt)\\b|[\\p{L}&&\\P{IsLatin}]");
 
-  /** It may as well be the zone of a market, so its value is judged as such a column's cell is. */
-  private static final Pattern ZONE_OR_OFFSET =
-      Pattern.compile("(?i)(?:(?<!\\bo)zone|offset)[\\h:=,]+([^,;]{1,60})");
+  private static final Pattern LABEL = Pattern.compile("(?i)" + ZoneNames.LABEL + "|\\btz\\b");
 
-  /** "Tz" is a wave's period. */
-  private static final Pattern LABEL =
-      Pattern.compile("(?i:" + ZoneNames.LABEL + ")|\\b(?:tz|TZ)\\b");
+  private static final Predicate<String> IS_LABEL =
+      Pattern.compile("(?i)(?:" + LABEL + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?:?")
+          .asMatchPredicate();
 
-  private static final Pattern ONLY_LABEL =
-      Pattern.compile(
-          "(?i)(?:"
-              + ZoneNames.LABEL
-              + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?:?|(?-i:tz|TZ):?");
+  private static final Pattern HARMLESS_WORD =
+      Pattern.compile("(?i)\\b(?:all|are|is|series|export(?:ed)?|means|marks?)\\b|" + LABEL);
 
-  private static final Pattern BETWEEN_CLAUSES = Pattern.compile("[.;|]\\h|[,;]|\\h-\\h(?!\\d)");
-
-  /** The "plant" of "times are plant time", and the "Perm" of "times in Perm". */
-  private static final Pattern WHOSE_TIME =
-      Pattern.compile(
-          "(?i:\\b(?:times?|time.?stamps?)\\b(?:\\h(?:are|is|given|shown|in)\\b|:){1,3})\\h"
-              + "(?:((?:\\p{L}+\\h){1,3})(?i:time)\\b|(?<=\\hin\\h)(\\p{Lu}\\p{L}+))");
-
-  private static final Pattern CLOCK = Pattern.compile("(?i)(?<!\\bo.)\\bclocks?\\b");
-
-  /** The "two hours ahead" of a clock, and the "add 5 h" to its times. */
-  private static final Pattern SHIFT =
-      Pattern.compile(
-          "(?i)(?:\\b(?:hours?|hrs?)|\\d\\h?h)\\h(?:ahead|behind|east|west|earlier|later|fast|slow)\\b"
-              + "|\\b(?:(?:ahead|behind|shifted)\\hby|add|subtract)\\h\\S+\\h?(?:hours?|hrs?|h)\\b");
+  private static final Pattern BETWEEN_SENTENCES = Pattern.compile("[.;]\\h");
 
   private ZoneTitles() {}
 
-  static Stream<String> in(List<Line> titles) {
-    return IntStream.range(0, titles.size())
-        .boxed()
-        .flatMap(at -> withValuesFrom(titles.subList(at + 1, titles.size()), titles.get(at)))
-        .flatMap(title -> in(title).stream());
-  }
-
-  /**
-   * Titles may be a small table, where a label has its values under it and none beside it. Past its
-   * first row the table may have ended, so a value there must look like a zone.
-   */
-  private static Stream<Line> withValuesFrom(List<Line> later, Line title) {
-    int width = title.cells().size();
-    IntPredicate isLabel = at -> ONLY_LABEL.matcher(title.cell(at)).matches();
-    IntPredicate lacksValue =
-        at -> isLabel.test(at) && (title.cell(at + 1).isEmpty() || isLabel.test(at + 1));
-    if (IntStream.range(0, width).noneMatch(lacksValue)) {
-      return Stream.of(title);
-    }
-    var filled = new ArrayList<Line>();
-    for (Line below : later) {
-      if (below.number() != title.number() + 1 + filled.size() || below.cells().size() != width) {
-        break;
+  /** Once the file has said UTC, in a title or the time's heading, only another zone counts. */
+  static Optional<String> in(List<Line> titles, boolean headingSaysUtc) {
+    List<String> sentences = sentences(titles);
+    boolean saidUtc = headingSaysUtc || sentences.stream().anyMatch(ZoneTitles::saysOnlyUtc);
+    Pattern suspect = saidUtc ? LABEL : MENTIONS_TIME;
+    for (String sentence : sentences) {
+      Optional<String> zone = ZoneNames.inProse(sentence);
+      if (zone.isPresent()) {
+        return zone;
       }
-      String label = filled.isEmpty() ? "time zone: " : "zone: ";
-      filled.add(
-          new Line(
-              title.number(),
-              IntStream.range(0, width)
-                  .mapToObj(
-                      at -> lacksValue.test(at) ? label + below.cell(at) : title.cells().get(at))
-                  .toList()));
-    }
-    return filled.isEmpty() ? Stream.of(title) : filled.stream();
-  }
-
-  private static Optional<String> in(Line title) {
-    String text = String.join(" ", title.cells());
-    List<String> clauses =
-        BETWEEN_CLAUSES
-            .splitAsStream(String.join(",", title.cells()))
-            .filter(clause -> !clause.isBlank())
-            .toList();
-    // A place in another sentence, or beside UTC in another clause, is where the rows come from.
-    Stream<String> captions =
-        ZoneNames.saysUtc(text)
-            ? clauses.stream().filter(each -> speaksOfZone(each) || ZoneNames.saysUtc(each))
-            : Stream.of(text.split("\\.\\h+(?=\\p{Lu})", -1)).filter(ZoneTitles::speaksOfZone);
-    return ZoneNames.inProse(text)
-        .or(() ->
-            captions
-                .filter(_ -> speaksOfZone(text))
-                .flatMap(caption -> ZoneNames.inCaption(caption).stream())
-                .findFirst())
-        .or(() ->
-            clauses.stream().filter(ZoneTitles::shiftsTheTimes).map(String::strip).findFirst())
-        .or(() -> labelled(clauses))
-        .or(() -> perhapsLabelled(String.join(",", title.cells())))
-        .or(() -> ZoneNames.saysUtc(text) ? Optional.empty() : whoseTime(text));
-  }
-
-  private static boolean speaksOfZone(String text) {
-    return SPEAKS_OF_ZONE.matcher(text).find();
-  }
-
-  private static boolean shiftsTheTimes(String clause) {
-    boolean ofClock = CLOCK.matcher(clause).find();
-    return (ofClock && ZoneNames.inCaption(clause).isPresent())
-        || ((ofClock || speaksOfZone(clause) || ZoneNames.saysUtc(clause))
-            && SHIFT.matcher(clause).find());
-  }
-
-  /** Whatever follows "time zone" is one, known or not. */
-  private static Optional<String> labelled(List<String> clauses) {
-    for (int index = 0; index < clauses.size(); index++) {
-      String clause = clauses.get(index);
-      Matcher label = LABEL.matcher(clause);
-      if (label.find()) {
-        String before = clause.substring(0, label.start());
-        String value = clause.substring(label.end()).replaceFirst("^[\\h:=]+", "");
-        if (value.isEmpty() && index + 1 < clauses.size() && !ZoneNames.saysUtc(before)) {
-          value = clauses.get(index + 1);
-        }
-        if (!ZoneNames.saysUtc(before + " " + value) && !ZoneNames.isUtc(value.strip())) {
-          return Optional.of(label.group() + " " + value.strip());
-        }
+      if (suspect.matcher(sentence).find() && !isHarmless(sentence)) {
+        return Optional.of(sentence);
       }
     }
     return Optional.empty();
   }
 
-  private static Optional<String> perhapsLabelled(String text) {
-    return ZONE_OR_OFFSET
-        .matcher(text)
-        .results()
-        .map(found -> found.group(1).strip())
-        .filter(value ->
-            ZoneNames.mayBeZone(value)
-                || (value.matches("\\P{L}.*") && ZoneNames.inCaption(value).isPresent()))
-        .findFirst();
+  /** Titles may be a small table, where a label has its values under it and none beside it. */
+  private static List<String> sentences(List<Line> titles) {
+    var sentences = new ArrayList<String>();
+    for (int index = 0; index < titles.size(); index++) {
+      Line title = titles.get(index);
+      var cells = new ArrayList<>(title.cells());
+      for (int at = 0; at < cells.size(); at++) {
+        String beside = title.cell(at + 1);
+        if (!IS_LABEL.test(title.cell(at)) || !(beside.isEmpty() || IS_LABEL.test(beside))) {
+          continue;
+        }
+        for (Line below : titles.subList(index + 1, titles.size())) {
+          if (below.cells().size() != cells.size() || IS_LABEL.test(below.cell(at))) {
+            break;
+          }
+          sentences.add("time zone: " + below.cell(at));
+          cells.set(at, "");
+        }
+      }
+      BETWEEN_SENTENCES
+          .splitAsStream(String.join(" ", cells))
+          .forEach(sentence -> sentences.add(sentence.strip()));
+    }
+    return sentences;
   }
 
-  private static Optional<String> whoseTime(String text) {
-    return WHOSE_TIME
-        .matcher(text)
-        .results()
-        .filter(found -> !TimeWords.areAll(found.group(found.group(1) == null ? 2 : 1)))
-        .map(found -> found.group())
-        .findFirst();
+  private static boolean saysOnlyUtc(String sentence) {
+    String rest = HARMLESS_WORD.matcher(sentence).replaceAll(" ");
+    return (ZoneNames.saysUtc(rest) || rest.matches("\\W*(?:Z|0[0:]*)"))
+        && TimeWords.areAll(rest)
+        && ZoneNames.inCaption(rest).isEmpty();
+  }
+
+  private static boolean isHarmless(String sentence) {
+    String rest = HARMLESS_WORD.matcher(sentence).replaceAll(" ");
+    return LABEL.matcher(sentence).find()
+        ? saysOnlyUtc(sentence)
+        : TimeWords.areAll(rest) && ZoneNames.inCaption(rest).isEmpty();
   }
 }

@@ -57,7 +57,7 @@ class CsvReadingTest {
         "a,b/1.5,2.5| no column holds times",
         "from,to,x/2023-01-01,2023-01-02,1| several columns hold times ('from', 'to')",
         "2023-01-01,1/2023-01-02,2| no line of column names",
-        "time,code,x/2023-01-01,7,1.5/2023-01-01,8,2.5| tells them apart to --tags ('code')",
+        "time,code,x/2023-01-01,7,1.5/2023-01-01,8,2.5| They differ in 'code'",
       })
   void refusesWhatIsUnclear(String text, String message) {
     assertThatThrownBy(() -> lines(text.replace('/', '\n'))).hasMessageContaining(message);

@@ -162,19 +162,11 @@ class CsvUnclearTest {
           '# Time series export, v2\\timestamp_utc,kWh' | kWh
           '# Exported, version 2\\Stichzeit,energy' | energy
           '# Date and time,energy\\,kWh' | energy
-          Timestamp,energy\\datetime,kWh | energy
-          Start time,P\\datetime,kW | P
-          Timestamp,10m_wind\\datetime,m/s | 10m_wind
-          time,hours\\datetime,h | hours
           time,min\\UTC,degC | min
           time,month\\,- | month
-          '#when,energy\\#utc,kWh' | energy
-          '# Clock set by NTP, standard sensors\\time,v' | v
           when,energy\\# started, by hand | energy
           when,energy\\#,kWh | energy
           time,energy\\#run,first | energy
-          '# Forecast 6 hours ahead, times in UTC\\time,v' | v
-          '# Clock rate: fast\\time,v' | v
           """)
   void aCommentWithACommaIsNotTakenForTheNames(String top, String name) throws IOException {
     assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5", null).getFirst().value())
@@ -208,7 +200,7 @@ class CsvUnclearTest {
           """
           '#Logged,power,speed\\,kW,m/s'
           '# Messzeit,power,speed\\UTC,kW,m/s'
-          'Site,Time zone\\North,UTC\\Owner,Acme\\time,power,speed'
+          'Site,Time zone\\North,UTC\\time,power,speed'
           '# Logged, by hand, v2\\time,power,speed'
           """)
   void severalNamesMayHaveAnUnusualOneForTheTime(String top) throws IOException {
@@ -238,9 +230,7 @@ class CsvUnclearTest {
       value = {
         "time,80m,100m\\,m/s,m/s | 80m",
         "Timestamp,10min_avg,speed\\,kW,m/s | 10min_avg",
-        "Timestamp,1,2\\,kW,m/s | 1",
         "time,1001,1002\\,kW,kW | 1001",
-        "time,1001,speed\\TS,kW,m/s | 1001",
         "time,1001,1002\\datetime,kW,kW | 1001",
         "time,10.5,20.5\\,m/s,m/s | 10.5",
         "time,101A,101B\\,kW,kW | 101A",
@@ -248,14 +238,39 @@ class CsvUnclearTest {
         "time,62.5m,80m\\,m/s,m/s | 62.5m",
         "time,101a,101b\\,kW,kW | 101a",
         "time,1001-A,1001-B\\,kW,kW | 1001-A",
-        "time,Number,101\\,-,degC | Number",
-        "time,Interval,1\\,-,kW | Interval",
-        "time,80 m,100 m\\,m/s,m/s | 80\\ m",
-        "time,1,hours\\,kW,h | 1"
+        "time,80 m,100 m\\,m/s,m/s | 80\\ m"
       })
   void aNameMayStartWithADigit(String top, String name) throws IOException {
     assertThat(CsvText.ofCase(top + "\\2025-01-13 01:30,5,6", null).getFirst().value())
         .startsWith("t " + name + "=5,");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Timestamp,energy\\datetime,kWh | 5 | --header=1 | energy
+          Site,Time zone\\North,UTC\\Owner,Acme\\time,power,speed | 5,6 | --zone=UTC | power
+          Start time,P\\datetime,kW | 5 | --header=1 | P
+          Timestamp,10m_wind\\datetime,m/s | 5 | --header=1 | 10m_wind
+          time,hours\\datetime,h | 5 | --header=1 | hours
+          '#when,energy\\#utc,kWh' | 5 | --zone=UTC | energy
+          '# Clock set by NTP, standard sensors\\time,v' | 5 | --zone=UTC | v
+          '# Forecast 6 hours ahead, times in UTC\\time,v' | 5 | --zone=UTC | v
+          '# Clock rate: fast\\time,v' | 5 | --zone=UTC | v
+          time,1001,speed\\TS,kW,m/s | 5,6 | --header=1 | 1001
+          time,Number,101\\,-,degC | 5,6 | --header=1 | Number
+          time,Interval,1\\,-,kW | 5,6 | --header=1 | Interval
+          Timestamp,1,2\\,kW,m/s | 5,6 | --header=1 | 1
+          time,1,hours\\,kW,h | 5,6 | --header=1 | 1
+          """)
+  void oneOfTwoReadingsIsChosenByItsOption(String top, String values, String option, String name)
+      throws IOException {
+    String text = top + "\\2025-01-13 01:30," + values;
+    assertThatThrownBy(() -> CsvText.ofCase(text, null))
+        .hasMessageContaining(option.substring(0, option.indexOf('=')));
+    assertThat(CsvText.ofCase(text, option).getFirst().value()).startsWith("t " + name + "=5");
   }
 
   @Test
@@ -279,7 +294,6 @@ class CsvUnclearTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it has the form of time,10,20,30", withExceptions = AssertionError.class)
   void aDateOfThreeShortNumbersDoesNotNameTheFields() {
     String text = "Date,13,1,25\nTimestamp,kW,V,A\n2025-01-13 01:30,5,6,7\n";
     assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--header");

@@ -345,7 +345,7 @@ class ImportExportTest {
         .hasMessageContaining("no column holds times");
     Path events = DATA.resolve("kelmarsh_status_head_excerpt.csv");
     assertThatThrownBy(() -> tallow("import", events, "--table=events", "--time=Timestamp start"))
-        .hasMessageContaining("tells them apart to --tags ('Code'");
+        .hasMessageContaining("They differ in 'Code'");
     tallow("import", events, "--table=events", "--time=Timestamp start", "--tags=Code");
     assertThat(client.execute("d", "SELECT count(*) FROM events").integer(0, 0)).isEqualTo(13);
   }

@@ -18,6 +18,11 @@ public final class Reply {
     this.body = body;
   }
 
+  /** The reply as it would have been, had an error come before its status. */
+  public Reply failedLate(int errorStatus, byte[] error) {
+    return new Reply(errorStatus, headers, error);
+  }
+
   public int status() {
     return status;
   }

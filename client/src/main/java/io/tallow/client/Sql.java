@@ -17,10 +17,14 @@ public final class Sql {
 
   /** Only what is surely a query or a schema change is repeated through any failure. */
   static Retries.Kind retriesOf(String statement) {
-    if (READS.matcher(statement).lookingAt()) {
+    if (onlyReads(statement)) {
       return Retries.Kind.REPEATABLE;
     }
     return DEFINES.matcher(statement).lookingAt() ? Retries.Kind.KEYED : Retries.Kind.ONLY_IF_SAFE;
+  }
+
+  public static boolean onlyReads(String statement) {
+    return READS.matcher(statement).lookingAt();
   }
 
   public static String name(String name) {

@@ -1,5 +1,7 @@
 package io.tallow.client;
 
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -175,6 +177,14 @@ public final class TallowClient {
     return send(request(target).POST(BodyPublishers.ofByteArray(body)));
   }
 
+  /**
+   * Hands the body of a successful reply to a sink, no faster than that takes it. If the sink throws
+   * an UncheckedIOException, this throws it too.
+   */
+  public Reply post(String target, byte[] body, Consumer<byte[]> sink) throws IOException {
+    return send(request(target).POST(BodyPublishers.ofByteArray(body)), sink);
+  }
+
   /** One try at a request. */
   public interface Attempt {
     Reply send() throws IOException;
@@ -199,9 +209,13 @@ public final class TallowClient {
   }
 
   private Reply send(HttpRequest.Builder request) throws IOException {
+    return send(request, null);
+  }
+
+  private Reply send(HttpRequest.Builder request, @Nullable Consumer<byte[]> sink) throws IOException {
     try {
       Duration silence = Collections.min(List.of(timeout, LONGEST_SILENCE));
-      HttpResponse<byte[]> response = http.send(request.build(), _ -> new WatchedBody(silence));
+      HttpResponse<byte[]> response = http.send(request.build(), head -> new WatchedBody(silence, head.statusCode() == 200 ? sink : null));
       hasAnswered.set(true);
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {
@@ -213,6 +227,9 @@ public final class TallowClient {
       named.initCause(refused);
       throw named;
     } catch (IOException failure) {
+      if (sink != null && failure.getCause() instanceof UncheckedIOException ofSink) {
+        throw ofSink;
+      }
       throw doubtsItsUrl() ? explained(failure) : failure;
     } catch (InterruptedException interrupted) {
       throw Pause.interrupted();

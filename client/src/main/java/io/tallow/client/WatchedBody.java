@@ -1,5 +1,8 @@
 package io.tallow.client;
 
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
@@ -19,9 +22,12 @@ final class WatchedBody implements BodySubscriber<byte[]> {
   private final CompletableFuture<byte[]> body = bytes.getBody().toCompletableFuture();
   private final CompletableFuture<Subscription> subscription = new CompletableFuture<>();
   private final Duration longestSilence;
+  private final @Nullable Consumer<byte[]> sink;
   private CompletableFuture<Boolean> silent = new CompletableFuture<>();
 
-  WatchedBody(Duration longestSilence) {
+  /** With a {@code sink}, the pieces go there, and the body stays empty. */
+  WatchedBody(Duration longestSilence, @Nullable Consumer<byte[]> sink) {
+    this.sink = sink;
     this.longestSilence = longestSilence;
   }
 
@@ -34,13 +40,36 @@ final class WatchedBody implements BodySubscriber<byte[]> {
   public void onSubscribe(Subscription given) {
     subscription.complete(given);
     awaitMore();
-    bytes.onSubscribe(given);
+    if (sink == null) {
+      bytes.onSubscribe(given);
+    } else {
+      given.request(1);
+    }
   }
 
   @Override
   public void onNext(List<ByteBuffer> piece) {
+    silent.complete(false);
+    if (sink == null) {
+      bytes.onNext(piece);
+    } else if (!body.isDone()) {
+      handOver(piece, sink);
+    }
     awaitMore();
-    bytes.onNext(piece);
+  }
+
+  private void handOver(List<ByteBuffer> piece, Consumer<byte[]> taker) {
+    try {
+      for (ByteBuffer buffer : piece) {
+        byte[] copy = new byte[buffer.remaining()];
+        buffer.get(copy);
+        taker.accept(copy);
+      }
+      subscription.join().request(1);
+    } catch (UncheckedIOException failure) {
+      body.completeExceptionally(failure);
+      subscription.join().cancel();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallow.sql;
 
+import io.tallow.sql.plan.TimesRead;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -280,6 +281,7 @@ final class Queries {
 
   private Execution start(Planned planned) {
     planned.context().session().setTablesRead(planned.tables().named());
+    planned.context().session().setBoundedScan(() -> TimesRead.boundedScan(planned.plan()));
     return new Execution(
         planned.context().session(),
         limits,

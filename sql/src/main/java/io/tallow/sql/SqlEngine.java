@@ -62,6 +62,12 @@ public final class SqlEngine {
    */
   public CompletableFuture<Result> execute(
       Session session, String sql, @Nullable String idempotencyKey) {
+    return execute(session, sql, List.of(), idempotencyKey);
+  }
+
+  /** The same, with the values of its parameters. */
+  public CompletableFuture<Result> execute(
+      Session session, String sql, List<Argument> arguments, @Nullable String idempotencyKey) {
     return parse(session, sql)
         .thenCompose(statements -> {
           Statement statement = only(statements);
@@ -69,7 +75,7 @@ public final class SqlEngine {
             throw Errors.syntax("the statement is empty");
           }
           Supplier<CompletableFuture<Result>> work =
-              () -> run(session, statement, List.of(), idempotencyKey);
+              () -> run(session, statement, arguments, idempotencyKey);
           return switch (statement) {
             case Statement.Insert insert ->
                 new Repeats(session, insert, work).run(insert.table(), idempotencyKey);

@@ -18,6 +18,10 @@ final class CsvOptions {
   static final List<String> USUAL_MISSING =
       List.of("NaN", "nan", "NAN", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "-", "\\N");
 
+  /** The other options apply to Parquet too. */
+  static final List<String> ONLY_FOR_CSV =
+      List.of("--time-format", "--period", "--dash", "--header", "--header-lines", "--no-quotes", "--multiline", "--separator", "--decimal", "--missing", "--skip-bad-rows", "--encoding");
+
   @Option(
       names = "--time",
       paramLabel = "COLUMN",

@@ -38,7 +38,7 @@ record CsvRows(
     Set<String> missing,
     Set<String> missingText,
     BitSet skipped,
-    long count) {
+    long count) implements FileRows {
 
   /**
    * Where a field's cells are, and how their numbers are written.
@@ -61,11 +61,18 @@ record CsvRows(
     }
   }
 
-  /** A row, the line on which it starts, and what was made of it. */
-  record Prepared<T>(Row row, long line, T value) {}
+  @Override
+  public String place() {
+    return "line";
+  }
 
-  /** Prepares the rows on several threads, and takes batches of them in the file's order. */
-  <T> void forEach(Function<Row, T> preparation, Parallel.Action<List<Prepared<T>>> taker)
+  @Override
+  public boolean hasFractions(int field) {
+    return sources.get(field).fractions();
+  }
+
+  @Override
+  public <T> void forEach(Function<Row, T> preparation, Parallel.Action<List<Prepared<T>>> taker)
       throws IOException {
     header.file().readBatches(InOrder.USEFUL_THREADS, batch -> prepare(batch, preparation), taker);
   }
@@ -178,11 +185,7 @@ record CsvRows(
     }
     try {
       BigInteger whole = new BigDecimal(number).toBigIntegerExact();
-      boolean fits =
-          type == ValueType.BIGINT
-              ? whole.bitLength() < Long.SIZE
-              : whole.signum() >= 0 && whole.bitLength() <= Long.SIZE;
-      return fits ? whole.toString() : null;
+      return type.holds(whole) ? whole.toString() : null;
     } catch (ArithmeticException | NumberFormatException notWhole) {
       return null;
     }

@@ -62,7 +62,7 @@ final class CsvSurvey {
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
     List<String> names = existing.isPresent() ? header.namesIn(existing.get()) : header.names();
-    tags = tagColumns(names, existing.map(TableShape::tags).orElse(List.of()));
+    tags = TagChoice.positions(header.names(), names, header.time().positions(), existing.map(TableShape::tags).orElse(List.of()), options);
     for (int position = 0; position < names.size(); position++) {
       ValueType ofTable =
           existing.isEmpty() ? null : existing.get().typeOf(names.get(position)).orElse(null);
@@ -188,37 +188,6 @@ final class CsvSurvey {
         observe(new Line(number, header.line().cells()));
       }
     }
-  }
-
-  private List<Integer> tagColumns(List<String> names, List<String> tagsOfTable)
-      throws TransferException {
-    var positions = new LinkedHashSet<Integer>();
-    for (String tag : options.tags) {
-      String name = header.names().contains(tag) ? tag : tag.strip();
-      positions.add(CsvHeader.position(header.names(), name, "--tags"));
-    }
-    tagsOfTable.stream().filter(names::contains).forEach(tag -> positions.add(names.indexOf(tag)));
-    if (positions.stream().anyMatch(header.time()::contains)) {
-      throw new TransferException("--tags: the time column cannot be a tag");
-    }
-    if (options.noTime && !names.containsAll(tagsOfTable)) {
-      throw new TransferException(
-          "the file needs every column of the table's key: " + CsvHeader.list(tagsOfTable));
-    }
-    List<String> lacking =
-        tagsOfTable.stream()
-            .filter(tag -> !names.contains(tag) && !options.withoutTags.contains(tag))
-            .toList();
-    if (!lacking.isEmpty()) {
-      throw new TransferException(
-          ("the file has no column for the table's tag %s, so its rows could overwrite those of"
-                  + " other files; it has %s. Add or rename a column, or give --without-tags %s")
-              .formatted(
-                  CsvHeader.list(lacking),
-                  CsvHeader.list(header.names()),
-                  quote(String.join(",", lacking))));
-    }
-    return List.copyOf(positions);
   }
 
   /** Returns the number of rows so far. */

@@ -1,5 +1,8 @@
 package io.tallow.transfer;
 
+import picocli.CommandLine.ParameterException;
+import io.tallow.client.Sql;
+import io.tallow.gateway.results.Formulas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -27,14 +30,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Writes a table to a file. */
+/** Writes a table or the result of a query to a file. */
 @Command(
     name = "export",
     sortOptions = false,
-    description = "Write a table as CSV or line protocol, in order of time.",
+    description = "Write a table or the result of a query as CSV, Parquet or line protocol.",
     footer = {
       "%nExamples:",
       "  tallow export turbines.csv --db north --table turbines",
+      "  tallow export peaks.parquet --db north --query 'SELECT turbine, max(power) FROM turbines GROUP BY 1'",
       "  tallow export --db north --table turbines --format lines --where \"farm = 'marge'\""
     })
 public final class ExportCommand implements Callable<Integer> {
@@ -42,7 +46,7 @@ public final class ExportCommand implements Callable<Integer> {
       new QuoteStrategy() {
         @Override
         public boolean quoteValue(int line, int position, String value) {
-          return TextCell.hasBreak(value);
+          return Formulas.hasBreak(value);
         }
       };
 
@@ -55,8 +59,11 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--db", required = true, paramLabel = "NAME", description = "The database.")
   private String database = "";
 
-  @Option(names = "--table", required = true, description = "The table.")
-  private String table = "";
+  @Option(names = "--table", description = "The table.")
+  private @Nullable String table;
+
+  @Option(names = "--query", paramLabel = "SQL", description = "A query, in place of --table.")
+  private @Nullable String query;
 
   @Option(
       names = "--where",
@@ -66,8 +73,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|lines",
-      description = "Default: lines for .lp, else csv.")
+      paramLabel = "csv|parquet|lines",
+      description = "Default: by the file's suffix, or else csv.")
   private @Nullable Format format;
 
   @Option(
@@ -84,35 +91,69 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Format chosen = Format.ofExport(file, format);
+    chosen.requireFitFor(file);
+    var progress = new Progress(command.commandLine().getErr());
+    if (query != null) {
+      if (table != null || !filter.equals("true") || withTypes || chosen == Format.LINES) {
+        throw new ParameterException(
+            command.commandLine(), "--query gives CSV or Parquet, and takes no --table, --where or --with-types");
+      }
+      if (!Sql.onlyReads(query)) {
+        throw new ParameterException(command.commandLine(), "--query takes a query, and no change");
+      }
+      return copy(new QueryExport(gateway.client(), database, query, chosen, progress), progress);
+    }
+    if (table == null) {
+      throw new ParameterException(command.commandLine(), "Give --table or --query");
+    }
     OneTable source = OneTable.open(gateway.client(), database, table, filter);
     TableShape shape = source.shape();
+    if (chosen == Format.PARQUET) {
+      return copy(new QueryExport(source, progress), progress);
+    }
     if (chosen == Format.LINES && shape.time() == null) {
       throw new TransferException(
           table + " has no time column, which line protocol needs; export as CSV");
     }
-    var progress = new Progress(command.commandLine().getErr());
     var reader = new TableReader(source, progress);
-    // Not System.out, which hides a full disk and a closed pipe.
     long rows =
-        file.toString().equals("-")
-            ? write(new FileOutputStream(FileDescriptor.out), chosen, reader, shape)
-            : ExportFile.write(file, force, bytes -> write(bytes, chosen, reader, shape));
+        isPiped()
+            ? write(stdout(), chosen, reader, shape)
+            : ExportFile.write(file, force, draft -> write(draft.open(), chosen, reader, shape));
+    return report(rows, progress);
+  }
+
+  private int copy(QueryExport export, Progress progress) throws IOException {
+    if (isPiped()) {
+      export.pipeTo(stdout());
+      return 0;
+    }
+    return report(export.saveAs(file, force), progress);
+  }
+
+  private static int report(long rows, Progress progress) {
     progress.note(String.format(Locale.ROOT, "exported %,d rows", rows));
     return 0;
+  }
+
+  private boolean isPiped() {
+    return file.toString().equals("-");
+  }
+
+  /** Not System.out, which hides a full disk and a closed pipe. */
+  private static OutputStream stdout() {
+    return new FileOutputStream(FileDescriptor.out);
   }
 
   private long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
       throws IOException {
     try (bytes) {
-      return switch (format) {
-        case CSV -> {
-          List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
-          bytes.write(
-              ((withTypes ? TypeLine.of(shape) : "") + csv(List.of(names))).getBytes(UTF_8));
-          yield reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
-        }
-        case LINES -> reader.copyTo(bytes, rows -> lines(rows, shape));
-      };
+      if (format == Format.LINES) {
+        return reader.copyTo(bytes, rows -> lines(rows, shape));
+      }
+      List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
+      bytes.write(((withTypes ? TypeLine.of(shape) : "") + csv(List.of(names))).getBytes(UTF_8));
+      return reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
     }
   }
 

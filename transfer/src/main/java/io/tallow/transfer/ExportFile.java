@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import java.io.BufferedOutputStream;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
@@ -20,8 +21,17 @@ import java.util.zip.GZIPOutputStream;
 /** Writes a file that gets its name only when it is whole. */
 final class ExportFile {
   interface Content {
-    /** Closes the stream, and returns the number of rows. */
-    long writeTo(OutputStream bytes) throws IOException;
+    /** Returns the number of rows. */
+    long writeTo(Draft draft) throws IOException;
+  }
+
+  /** The file under its temporary name. */
+  record Draft(Path path, boolean gzipped) {
+    /** Empties it. The caller closes the stream. */
+    OutputStream open() throws IOException {
+      OutputStream bytes = Files.newOutputStream(path);
+      return gzipped ? new GZIPOutputStream(bytes, 1 << 16) : new BufferedOutputStream(bytes, 1 << 16);
+    }
   }
 
   private ExportFile() {}
@@ -40,13 +50,11 @@ final class ExportFile {
       Files.createFile(
           partial,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } else {
+      Files.write(partial, new byte[0]);
     }
     try {
-      long rows;
-      try (OutputStream bytes = Files.newOutputStream(partial)) {
-        rows =
-            content.writeTo(Format.isGzipped(file) ? new GZIPOutputStream(bytes, 1 << 16) : bytes);
-      }
+      long rows = content.writeTo(new Draft(partial, Format.isGzipped(file)));
       if (keepAccess) {
         copyAccess(target, partial);
       }

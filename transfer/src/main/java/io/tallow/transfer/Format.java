@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** The kinds of file. */
 enum Format {
   CSV,
-  LINES;
+  LINES,
+  PARQUET;
 
   private static final Pattern URL = Pattern.compile("(?s)\\p{Alpha}[\\w+.-]+:/.*");
   private static final Pattern EXTENSION = Pattern.compile("(?s).+\\.(\\d?\\p{Alpha}\\p{Alnum}*)");
@@ -16,7 +17,7 @@ enum Format {
   /** A name that promises another format is refused, unless the user has chosen one. */
   static Format ofExport(Path file, @Nullable Format chosen) throws TransferException {
     String formats =
-        "an export is CSV (.csv) or line protocol (.lp), gzipped with .gz, in a local file or on stdout";
+        "an export is Parquet (.parquet), or CSV (.csv) or line protocol (.lp), gzipped with .gz, in a local file or on stdout";
     if (URL.matcher(file.toString()).matches()) {
       throw new TransferException("cannot write to a URL: " + formats);
     }
@@ -27,13 +28,23 @@ enum Format {
         && extension.matches()
         && !extension.group(1).matches("(?i)csv|txt")) {
       throw new TransferException(
-          "cannot write .%s: %s. --format csv or lines writes one under any name"
+          "cannot write .%s: %s. --format csv, lines or parquet writes one under any name"
               .formatted(extension.group(1), formats));
     }
     return chosen == null ? ofName(file) : chosen;
   }
 
+  /** Parquet is compressed inside, and its readers need to seek. */
+  void requireFitFor(Path file) throws TransferException {
+    if (this == PARQUET && isGzipped(file)) {
+      throw new TransferException("a Parquet file cannot be gzipped");
+    }
+  }
+
   static Format ofName(Path file) {
+    if (file.toString().matches("(?i).*\\.(parquet|parq|pq)(\\.gz)?")) {
+      return PARQUET;
+    }
     return file.toString().matches("(?i).*\\.(lp|line|lines|influx)(\\.gz)?") ? LINES : CSV;
   }
 

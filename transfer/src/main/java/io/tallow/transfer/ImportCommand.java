@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     sortOptions = false,
-    description = "Load a file of CSV or line protocol, and create what is missing for it.",
+    description = "Load a file of CSV, Parquet or line protocol, and create what is missing for it.",
     footer = {
       "%nExamples:",
       "  tallow import january.csv --db north --table turbines --tags farm,turbine",
@@ -44,13 +44,13 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--db", required = true, paramLabel = "NAME", description = "The database.")
   private String database = "";
 
-  @Option(names = "--table", description = "The table, for CSV. Line protocol names its own.")
+  @Option(names = "--table", description = "The table, for CSV or Parquet. Line protocol names its own.")
   private @Nullable String table;
 
   @Option(
       names = "--format",
-      paramLabel = "csv|lines",
-      description = "Default: lines for .lp files and without --table, otherwise csv.")
+      paramLabel = "csv|parquet|lines",
+      description = "Default: by the file's suffix, or else lines without --table and csv with it.")
   private @Nullable Format format;
 
   @Option(names = "--encoding", description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
@@ -103,16 +103,27 @@ public final class ImportCommand implements Callable<Integer> {
     TallowClient client = gateway.client();
     var progress = new Progress(command.commandLine().getErr());
     boolean lines = table == null && !file.toString().matches("(?i).*\\.[ct]sv(\\.gz)?");
-    if (Objects.requireNonNullElse(format, lines ? Format.LINES : Format.ofName(file))
-        == Format.LINES) {
-      CsvImport.createDatabaseIfMissing(client, database);
+    Format named = Format.ofName(file);
+    Format chosen = Objects.requireNonNullElse(format, lines && named == Format.CSV ? Format.LINES : named);
+    chosen.requireFitFor(file);
+    if (chosen == Format.LINES) {
+      TableImport.createDatabaseIfMissing(client, database);
       var sender =
           new LineSender(client, database, Objects.requireNonNullElse(precision, "ns"), progress);
       return new LineImport(sender, precision != null, progress).run(source);
     }
     if (table == null) {
-      throw new ParameterException(command.commandLine(), "A CSV file needs --table");
+      throw new ParameterException(command.commandLine(), "A " + (chosen == Format.CSV ? "CSV" : "Parquet") + " file needs --table");
     }
-    return new CsvImport(client, database, table, progress).run(source, csv);
+    var target = new TableImport(client, database, table, progress);
+    if (chosen == Format.CSV) {
+      return target.csv(source, csv);
+    }
+    for (String option : CsvOptions.ONLY_FOR_CSV) {
+      if (command.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ParameterException(command.commandLine(), option + " does not apply to Parquet");
+      }
+    }
+    return target.parquet(source.path(), csv);
   }
 }

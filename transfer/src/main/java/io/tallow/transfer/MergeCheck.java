@@ -40,12 +40,12 @@ final class MergeCheck {
 
   private record Clash(long firstLine, long secondLine) {}
 
-  private final CsvRows rows;
+  private final FileRows rows;
   private final Progress progress;
   private final List<Clash> examples = new ArrayList<>();
   private long clashes;
 
-  MergeCheck(CsvRows rows, Progress progress) {
+  MergeCheck(FileRows rows, Progress progress) {
     this.rows = rows;
     this.progress = progress;
   }
@@ -76,7 +76,7 @@ final class MergeCheck {
       rows.forEach(
           row -> new Hashes(hash(row.nanos(), row.tags()), hash(0, row.fields())),
           batch -> {
-            for (CsvRows.Prepared<Hashes> entry : batch) {
+            for (FileRows.Prepared<Hashes> entry : batch) {
               long key = entry.value().key();
               DataOutputStream bucket = streams.get(Math.floorMod(key, streams.size()));
               bucket.writeLong(key);
@@ -107,9 +107,9 @@ final class MergeCheck {
 
   private String explain() throws IOException {
     Clash first = Collections.min(examples, Comparator.comparingLong(Clash::secondLine));
-    return ("lines %d and %d differ, but have the same time and tags, so one would overwrite the other"
+    return ("%ss %d and %d differ, but have the same time and tags, so one would overwrite the other"
             + " (%,d such rows). %s. Only if later rows correct earlier ones, give --merge")
-        .formatted(first.firstLine(), first.secondLine(), clashes, advice());
+        .formatted(rows.place(), first.firstLine(), first.secondLine(), clashes, advice());
   }
 
   /**
@@ -121,7 +121,7 @@ final class MergeCheck {
     List<TableShape.Field> fields = rows.shape().fields();
     List<Integer> telling =
         IntStream.range(0, fields.size())
-            .filter(index -> !rows.sources().get(index).fractions())
+            .filter(index -> !rows.hasFractions(index))
             .filter(index -> examples.stream().allMatch(clash -> differ(found, clash, index)))
             .limit(3)
             .boxed()

@@ -35,6 +35,11 @@ record OneTable(
     return new OneTable(client, database, shape, filter, first.orThrow().header(VERSIONS));
   }
 
+  /** The query for all rows that pass the filter, in no order. */
+  String allRows() {
+    return query(shape.quotedColumns(), shape.name(), filter);
+  }
+
   Rows select(String columns, String rest) throws IOException {
     Reply reply = client.replyTo(database, query(columns, shape.name(), rest));
     Optional<String> read = reply.header(VERSIONS);

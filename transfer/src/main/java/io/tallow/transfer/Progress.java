@@ -19,12 +19,23 @@ final class Progress {
 
   /** A total of 0 means that it is not known. */
   void show(String activity, long rows, long total) {
-    if (System.nanoTime() - lastShown > INTERVAL_NANOS) {
-      lastShown = System.nanoTime();
+    if (isDue()) {
       note(
           "%s: %,d rows%s"
               .formatted(activity, rows, total == 0 ? "" : ", " + 100 * rows / total + "%"));
     }
+  }
+
+  void showBytes(String activity, long bytes) {
+    if (isDue()) {
+      note("%s: %,d MB".formatted(activity, bytes / 1_000_000));
+    }
+  }
+
+  private boolean isDue() {
+    boolean due = System.nanoTime() - lastShown > INTERVAL_NANOS;
+    lastShown = due ? System.nanoTime() : lastShown;
+    return due;
   }
 
   /** Adds to the rows of an activity, which begins at none. */

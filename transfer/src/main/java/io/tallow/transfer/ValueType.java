@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import java.math.BigInteger;
 import java.util.Locale;
 
 /** The types of a column, under their names in SQL. */
@@ -30,6 +31,13 @@ enum ValueType {
 
   boolean isNumeric() {
     return this == DOUBLE || this == BIGINT || this == UNSIGNED;
+  }
+
+  /** For the two types of whole numbers. */
+  boolean holds(BigInteger whole) {
+    return this == BIGINT
+        ? whole.bitLength() < Long.SIZE
+        : whole.signum() >= 0 && whole.bitLength() <= Long.SIZE;
   }
 
   String sqlName() {

@@ -25,11 +25,11 @@ final class CsvText {
   static String linesFor(@Nullable TableShape table, String text, String... arguments)
       throws IOException {
     return String.join(
-        "", read(table, text, arguments).stream().map(CsvRows.Prepared::value).toList());
+        "", read(table, text, arguments).stream().map(FileRows.Prepared::value).toList());
   }
 
   /** For a table of cases: a backslash ends a line, and a space before two dashes an option. */
-  static List<CsvRows.Prepared<String>> ofCase(String text, @Nullable String options)
+  static List<FileRows.Prepared<String>> ofCase(String text, @Nullable String options)
       throws IOException {
     return read(
         null,
@@ -37,7 +37,7 @@ final class CsvText {
         options == null ? new String[0] : options.split(" (?=--)", -1));
   }
 
-  private static List<CsvRows.Prepared<String>> read(
+  private static List<FileRows.Prepared<String>> read(
       @Nullable TableShape table, String text, String... arguments) throws IOException {
     var options = new CsvOptions();
     new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
@@ -49,7 +49,7 @@ final class CsvText {
                   CsvHeader.find(file, options, Optional.ofNullable(table)), options, progress)
               .run("t", Optional.ofNullable(table));
       new MergeCheck(rows, progress).run();
-      var read = new ArrayList<CsvRows.Prepared<String>>();
+      var read = new ArrayList<FileRows.Prepared<String>>();
       rows.forEach(new LineWriter(rows.shape())::write, read::addAll);
       assertThat(read).noneMatch(entry -> entry.value().isEmpty());
       return read;

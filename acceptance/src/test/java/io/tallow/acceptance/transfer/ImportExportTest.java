@@ -314,7 +314,7 @@ class ImportExportTest {
   @Test
   void anExportRefusesANameThatPromisesSomethingElse() throws IOException {
     client.store("d", "named x=1 1");
-    for (Path file : List.of(folder.resolve("h.parquet"), folder.resolve("h.json.gz"))) {
+    for (Path file : List.of(folder.resolve("h.xlsx"), folder.resolve("h.json.gz"))) {
       assertThatThrownBy(() -> tallow("export", file, "--table=named"))
           .hasMessageContaining("CSV (.csv) or line protocol (.lp)");
       assertThat(file).doesNotExist();

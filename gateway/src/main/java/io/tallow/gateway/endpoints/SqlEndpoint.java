@@ -1,5 +1,9 @@
 package io.tallow.gateway.endpoints;
 
+import java.time.Instant;
+import java.util.stream.LongStream;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.gateway.results.ResultFormat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
@@ -22,15 +26,9 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs one statement, and answers with its rows as JSON. */
+/** Runs one statement, and answers with its rows. */
 public final class SqlEndpoint {
   private static final int MAX_BODY_BYTES = 4 << 20;
-
-  /** A result is held back up to this size, so that an error can still set the status. */
-  private static final int HELD_BACK_BYTES = 1 << 20;
-
-  /** Encoding more at once would keep other clients waiting for the loop. */
-  private static final int PIECE_BYTES = 256 << 10;
 
   private final SqlEngine engine;
   private final Backends backends;
@@ -51,47 +49,44 @@ public final class SqlEndpoint {
     if (call.header("Content-Encoding") != null) {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
-    String statement = call.text();
-    String key = keys.of(call, statement);
+    ResultFormat format = ResultFormat.named(call.parameter("format"));
+    String body = call.text();
+    SqlRequest request = SqlRequest.of(body);
+    String statement = request.statement();
+    String key = keys.of(call, body);
     Backend backend = backends.of(call.principal());
     backend.begin(call.database(), statement, Duration.ZERO);
     call.atEnd(backend::close);
     call.chargeReplyUntil(backend.interruption());
     Session session = Session.ofOneRequest(backend, call.database());
     session.setKeysLiterals(!"unkeyed".equals(call.header("Tallow-Literals")));
-    boolean showsNanBits = "bits".equals(call.header("Tallow-NaN"));
+    // In a file, an error's text could pass for a row.
+    boolean inlinesError = format == ResultFormat.JSON && "inline".equals(call.header("Tallow-Late-Error"));
     return backend
-        .step(() -> engine.execute(session, statement, key))
-        .thenCompose(result -> new Reply(backend, result, showsNanBits).begin(result.first()))
+        .step(() -> engine.execute(session, statement, request.arguments(), key))
+        .thenCompose(result -> SqlReply.to(call, backend, result, format))
+        .thenCompose(reply ->
+            "times".equals(call.header("Tallow-Trace"))
+                ? backend
+                    .step(() -> backend.compute(session::boundedScan))
+                    .thenApply(scan -> scan.map(each -> reply.with("Tallow-Times", timesOf(each, backend.wallNanos()))).orElse(reply))
+                : completedFuture(reply))
         .thenApply(reply ->
             "tables".equals(call.header("Tallow-Trace"))
                 ? reply.with("Tallow-Tables", versionsRead(session))
                 : reply)
         .thenApply(reply ->
-            "inline".equals(call.header("Tallow-Late-Error")) ? reply.endingInItsError() : reply)
+            inlinesError ? reply.endingInItsError() : reply)
         .exceptionallyCompose(failure ->
             failedFuture(
                 session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
   }
 
-  /** Lets go of a result as soon as its statement is stopped, even if the client reads nothing. */
-  private static final class Interruptible implements Response.Rest {
-    private Response.Rest rest;
-
-    Interruptible(Backend backend, Response.Rest result) {
-      rest = result;
-      backend
-          .interruption()
-          .thenAccept(reason -> {
-            rest = () -> failedFuture(reason);
-            backend.close();
-          });
-    }
-
-    @Override
-    public CompletableFuture<Optional<ByteBuffer>> next() {
-      return rest.next();
-    }
+  /** The first and the last time asked for, each empty if it is open, and the present time. */
+  private static String timesOf(ScanPlan scan, long now) {
+    return LongStream.of(scan.minTime(), scan.maxTime(), now)
+        .mapToObj(time -> time == Long.MIN_VALUE || time == Long.MAX_VALUE ? "" : Instant.EPOCH.plusNanos(time).toString())
+        .collect(joining(","));
   }
 
   /** Lets a client that reads in several queries see that a name has changed its meaning. */
@@ -101,42 +96,5 @@ public final class SqlEndpoint {
         .sorted()
         .distinct()
         .collect(joining(","));
-  }
-
-  /** Pulls a result's pages, and encodes them no faster than the client reads. */
-  private static final class Reply implements Response.Rest {
-    private final Backend backend;
-    private final Pages pages;
-    private final JsonResult json;
-
-    Reply(Backend backend, Result result, boolean showsNanBits) {
-      this.backend = backend;
-      pages = result.rest();
-      json = new JsonResult(result.command(), result.columns(), showsNanBits);
-    }
-
-    CompletableFuture<Response> begin(Page page) {
-      json.start(page);
-      json.fill(HELD_BACK_BYTES);
-      return json.needsPage() && json.size() < HELD_BACK_BYTES
-          ? backend.step(pages::next).thenCompose(this::begin)
-          : completedFuture(
-              Response.encodedJson(
-                  json.take(), json.isComplete() ? null : new Interruptible(backend, this)));
-    }
-
-    @Override
-    public CompletableFuture<Optional<ByteBuffer>> next() {
-      if (json.isComplete()) {
-        return completedFuture(Optional.empty());
-      }
-      CompletableFuture<?> ready =
-          backend.step(() ->
-              json.needsPage() ? pages.next().thenAccept(json::start) : completedFuture(null));
-      return ready.thenApply(_ -> {
-        json.fill(PIECE_BYTES);
-        return Optional.of(json.take());
-      });
-    }
   }
 }

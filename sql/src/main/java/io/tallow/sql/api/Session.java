@@ -1,5 +1,8 @@
 package io.tallow.sql.api;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -16,6 +19,7 @@ public final class Session {
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
   private List<TableSchema> tablesRead = List.of();
+  private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
   private @Nullable WaitingRows waitingRows;
 
   /** The database need not exist until a table name is resolved. */
@@ -68,6 +72,16 @@ public final class Session {
   /** The tables and views of the latest query, at the versions that it reads. */
   public List<TableSchema> tablesRead() {
     return tablesRead;
+  }
+
+  /** The scan that bounds the times of a single request's query. Finding it may plan again. */
+  public Optional<ScanPlan> boundedScan() {
+    return boundedScan.get();
+  }
+
+  public void setBoundedScan(Supplier<Optional<ScanPlan>> search) {
+    // An idle connection must not keep its last plan.
+    boundedScan = isLasting() ? Optional::empty : search;
   }
 
   public void setTablesRead(List<TableSchema> tables) {

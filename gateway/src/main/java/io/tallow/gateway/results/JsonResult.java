@@ -1,4 +1,4 @@
-package io.tallow.gateway.endpoints;
+package io.tallow.gateway.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,21 +11,18 @@ import java.util.List;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Encodes a result as one JSON document, a piece at a time. */
-final class JsonResult {
+public final class JsonResult extends ResultEncoder {
   /** After this many rows, their size says how much room the page needs. */
   private static final int SAMPLED_ROWS = 16;
 
   private final List<ResultColumn> columns;
   private final boolean showsNanBits;
-  private ByteSink out = new ByteSink(2048);
-  private Page page = new Page(List.of(), 0, false);
   private JsonColumn[] values = new JsonColumn[0];
   private final List<JsonColumn> spelled = new ArrayList<>();
   private int widestRow;
-  private int row;
   private boolean hasRows;
 
-  JsonResult(String command, List<ResultColumn> columns, boolean showsNanBits) {
+  public JsonResult(String command, List<ResultColumn> columns, boolean showsNanBits) {
     this.showsNanBits = showsNanBits;
     this.columns = columns;
     StringBuilder head = new StringBuilder("{\"command\":\"" + command + "\",\"columns\":[");
@@ -37,10 +34,9 @@ final class JsonResult {
     put(head.append("],\"rows\":[").toString());
   }
 
-  /** Moves on to a page. The one before must be used up. */
-  void start(Page next) {
-    page = next;
-    row = 0;
+  @Override
+  public void start(Page next) {
+    super.start(next);
     values = new JsonColumn[next.size() == 0 ? 0 : columns.size()];
     spelled.clear();
     widestRow = ",[]".length();
@@ -53,8 +49,8 @@ final class JsonResult {
     }
   }
 
-  /** Encodes rows until the page is used up, or this many bytes wait to be taken. */
-  void fill(int enoughBytes) {
+  @Override
+  public void fill(int enoughBytes) {
     int firstRow = row;
     int start = out.size();
     for (; row < page.size() && out.size() < enoughBytes; row++) {
@@ -73,14 +69,6 @@ final class JsonResult {
     }
   }
 
-  boolean needsPage() {
-    return row == page.size() && !page.last();
-  }
-
-  boolean isComplete() {
-    return row == page.size() && page.last();
-  }
-
   private int writeRow(byte[] bytes, int start) {
     bytes[start] = ',';
     int opening = hasRows ? start + 1 : start;
@@ -96,19 +84,7 @@ final class JsonResult {
     return end + 1;
   }
 
-  int size() {
-    return out.size();
-  }
-
-  /** Hands over what was encoded since the last call. */
-  ByteBuffer take() {
-    ByteBuffer taken = ByteBuffer.wrap(out.array(), 0, out.size());
-    out = new ByteSink(0);
-    return taken;
-  }
-
   private void put(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    out.put(bytes, 0, bytes.length);
+    put(text.getBytes(UTF_8));
   }
 }

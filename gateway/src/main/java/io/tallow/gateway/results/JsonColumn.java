@@ -1,4 +1,4 @@
-package io.tallow.gateway.endpoints;
+package io.tallow.gateway.results;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import java.nio.file.Path;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import io.tallow.transfer.TableShape.Field;
@@ -7,11 +8,25 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Optional;
 
-/** Imports a CSV file. Nothing is written until the whole file is known to be readable. */
-record CsvImport(TallowClient client, String database, String table, Progress progress) {
+/** Imports a file into one table. Nothing is written until the whole file is known to be readable. */
+record TableImport(TallowClient client, String database, String table, Progress progress) {
   /** Returns the number of rows. */
-  long run(SourceFile file, CsvOptions options) throws IOException {
+  long csv(SourceFile file, CsvOptions options) throws IOException {
     TypeLine.apply(file, options);
+    Optional<TableShape> existing = describe(options);
+    CsvHeader header = CsvHeader.find(file, options, existing);
+    return load(new CsvSurvey(header, options, progress).run(table, existing), existing, options);
+  }
+
+  /** Returns the number of rows. */
+  long parquet(Path path, CsvOptions options) throws IOException {
+    ParquetFile file = ParquetFile.open(path);
+    KeyNote.apply(file, options);
+    Optional<TableShape> existing = describe(options);
+    return load(ParquetLayout.of(file, table, existing, options), existing, options);
+  }
+
+  private Optional<TableShape> describe(CsvOptions options) throws IOException {
     Optional<TableShape> existing = TableShape.describe(client, database, table);
     if (existing.isPresent() && existing.get().time() == null) {
       options.noTime = true;
@@ -23,8 +38,11 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
       throw new TransferException(
           "a table without a time column takes no --time, and a new one needs --tags for its key");
     }
-    CsvHeader header = CsvHeader.find(file, options, existing);
-    CsvRows rows = new CsvSurvey(header, options, progress).run(table, existing);
+    return existing;
+  }
+
+  private long load(FileRows rows, Optional<TableShape> existing, CsvOptions options)
+      throws IOException {
     boolean definesTable = options.hasTypeLine && existing.isEmpty();
     if (rows.count() == 0 && !definesTable) {
       return 0;
@@ -74,14 +92,14 @@ record CsvImport(TallowClient client, String database, String table, Progress pr
     }
   }
 
-  private void send(CsvRows rows) throws IOException {
+  private void send(FileRows rows) throws IOException {
     var sender = new LineSender(client, database, "ns", progress);
     var inserts = new InsertSender(client, database, rows.shape());
     var writer = new LineWriter(rows.shape());
     rows.forEach(
         writer::write,
         batch -> {
-          for (CsvRows.Prepared<String> entry : batch) {
+          for (FileRows.Prepared<String> entry : batch) {
             // Lines go before inserts, so a row must wait for an earlier insert that it corrects.
             if (inserts.holdsKeyOf(entry.row())) {
               sender.flush();

@@ -1,0 +1,116 @@
+package io.tallow.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.gateway.http.HttpCall;
+import io.tallow.gateway.http.Response;
+import io.tallow.gateway.results.ArrowResult;
+import io.tallow.gateway.results.CsvResult;
+import io.tallow.gateway.results.JsonResult;
+import io.tallow.gateway.results.ParquetResult;
+import io.tallow.gateway.results.ResultEncoder;
+import io.tallow.gateway.results.ResultFormat;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.api.Result;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Pulls a result's pages, and encodes them no faster than the client reads. */
+final class SqlReply implements Response.Rest {
+  /** A result is held back up to this size, so that an error can still set the status. */
+  private static final int HELD_BACK_BYTES = 1 << 20;
+
+  /** Encoding more JSON at once would keep other clients waiting for the loop. */
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private final Backend backend;
+  private final Pages pages;
+  private final ResultFormat format;
+  private final ResultEncoder encoder;
+
+  /** Files are encoded by workers, which also load their libraries on first use. */
+  static CompletableFuture<Response> to(
+      HttpCall call, Backend backend, Result result, ResultFormat format) {
+    return format == ResultFormat.JSON || result.columns().isEmpty()
+        ? new SqlReply(call, backend, result, ResultFormat.JSON).begin()
+        : backend
+            .step(() -> backend.compute(() -> new SqlReply(call, backend, result, format)))
+            .thenCompose(SqlReply::begin);
+  }
+
+  private SqlReply(HttpCall call, Backend backend, Result result, ResultFormat format) {
+    this.backend = backend;
+    this.format = format;
+    pages = result.rest();
+    encoder =
+        switch (format) {
+          case JSON ->
+              new JsonResult(result.command(), result.columns(), "bits".equals(call.header("Tallow-NaN")));
+          case CSV -> new CsvResult(result.columns(), !"keep".equals(call.parameter("formulas")));
+          case PARQUET -> new ParquetResult(result.columns(), call.parameter("note"));
+          case ARROW -> new ArrowResult(result.columns());
+        };
+    encoder.start(result.first());
+    encoder.fill(HELD_BACK_BYTES);
+  }
+
+  private CompletableFuture<Response> begin() {
+    if (encoder.needsPage() && encoder.size() < HELD_BACK_BYTES) {
+      return encodeMore(HELD_BACK_BYTES).thenCompose(_ -> begin());
+    }
+    Response.Rest rest = encoder.isComplete() ? null : new Interruptible(backend, this);
+    return completedFuture(
+        new Response(200, Map.of("Content-Type", format.mediaType()), encoder.take(), rest));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ByteBuffer>> next() {
+    if (encoder.size() > 0) {
+      return completedFuture(Optional.of(encoder.take()));
+    }
+    return encoder.isComplete()
+        ? completedFuture(Optional.empty())
+        : encodeMore(format == ResultFormat.JSON ? PIECE_BYTES : HELD_BACK_BYTES).thenCompose(_ -> next());
+  }
+
+  private CompletableFuture<?> encodeMore(int enoughBytes) {
+    if (format == ResultFormat.JSON) {
+      return backend.step(this::fetch).thenRun(() -> encoder.fill(enoughBytes));
+    }
+    return backend.step(() ->
+        fetch()
+            .thenCompose(_ ->
+                backend.compute(() -> {
+                  encoder.fill(enoughBytes);
+                  return encoder;
+                })));
+  }
+
+  private CompletableFuture<Void> fetch() {
+    return encoder.needsPage() ? pages.next().thenAccept(encoder::start) : completedFuture(null);
+  }
+
+  /** Lets go of a result as soon as its statement is stopped, even if the client reads nothing. */
+  private static final class Interruptible implements Response.Rest {
+    private Response.Rest rest;
+
+    Interruptible(Backend backend, Response.Rest result) {
+      rest = result;
+      backend
+          .interruption()
+          .thenAccept(reason -> {
+            rest = () -> failedFuture(reason);
+            backend.close();
+          });
+    }
+
+    @Override
+    public CompletableFuture<Optional<ByteBuffer>> next() {
+      return rest.next();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.tallow.gateway.results;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.tallow.model.bytes.Bytes;
+import io.tallow.sql.api.ResultColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes a result as a Parquet file. It holds one compressed row group at a time, and the footer's
+ * list of the earlier ones. The library's own file writer would need Hadoop.
+ */
+public final class ParquetResult extends ColumnarResult {
+  /** The key of the client's own text in the file's metadata. */
+  public static final String NOTE = "tallow.note";
+
+  public static final String CREATOR = "Tallow";
+
+  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  private static final int PAGE_ROWS = 20_000;
+  private static final int OPEN_PAGES_BYTES = 2 << 20;
+  private static final int GROUP_ROWS = 1 << 20;
+  private static final int GROUP_BYTES = 4 << 20;
+  private static final int DICTIONARIES_BYTES = 1 << 20;
+  private static final int FOOTER_BYTES_A_CHUNK = 600;
+
+  private final FileMetaData footer = new FileMetaData(1, new ArrayList<>(), 0, new ArrayList<>());
+  private final List<ParquetChunk> chunks = new ArrayList<>();
+  private long position = MAGIC.length;
+  private int groupRows;
+  private int openRows;
+  private long openBytes;
+
+  public ParquetResult(List<ResultColumn> named, @Nullable String note) {
+    super(named);
+    footer.setCreated_by(CREATOR);
+    footer.addToSchema(new SchemaElement("result").setNum_children(columns.size()));
+    for (ResultColumn column : columns) {
+      footer.addToSchema(ParquetTypes.elementOf(column));
+      footer.addToColumn_orders(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()));
+    }
+    if (note != null) {
+      footer.addToKey_value_metadata(new KeyValue(NOTE).setValue(note));
+    }
+    put(MAGIC);
+  }
+
+  @Override
+  void add(int end, long bytes) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (groupRows == 0) {
+        chunks.add(new ParquetChunk(columns.get(i), DICTIONARIES_BYTES / columns.size()));
+      }
+      chunks.get(i).add(page.column(i), row, end);
+    }
+    groupRows += end - row;
+    openRows += end - row;
+    openBytes += bytes;
+    if (openRows < PAGE_ROWS && openBytes < OPEN_PAGES_BYTES) {
+      return;
+    }
+    try {
+      endPages();
+      if (groupRows >= GROUP_ROWS || compressedBytes() >= GROUP_BYTES) {
+        endGroup();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private long compressedBytes() {
+    return chunks.stream().mapToLong(ParquetChunk::compressedBytes).sum();
+  }
+
+  private void endPages() throws IOException {
+    for (int i = 0; openRows > 0 && i < chunks.size(); i++) {
+      chunks.get(i).endPage(openRows);
+    }
+    openRows = 0;
+    openBytes = 0;
+  }
+
+  private void endGroup() throws IOException {
+    var group = new RowGroup(new ArrayList<>(), 0, groupRows);
+    for (ParquetChunk chunk : chunks) {
+      ColumnMetaData written = chunk.writeTo(out, position);
+      group.addToColumns(new ColumnChunk(0).setMeta_data(written));
+      group.total_byte_size += written.total_uncompressed_size;
+      position += written.total_compressed_size;
+    }
+    footer.addToRow_groups(group);
+    footer.num_rows += groupRows;
+    groupRows = 0;
+    chunks.clear();
+  }
+
+  @Override
+  void finish() {
+    var bytes = new ByteArrayOutputStream();
+    try {
+      if (groupRows > 0) {
+        endPages();
+        endGroup();
+      }
+      Util.writeFileMetaData(footer, bytes);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    byte[] length = new byte[Integer.BYTES];
+    Bytes.putInt(length, 0, bytes.size());
+    put(bytes.toByteArray());
+    put(length);
+    put(MAGIC);
+  }
+
+  /** Compressed pages lie in buffers that double, and are copied once more at the group's end. */
+  @Override
+  long keptBytes() {
+    return 3 * compressedBytes()
+        + chunks.stream().mapToLong(ParquetChunk::encoderBytes).sum()
+        + (long) FOOTER_BYTES_A_CHUNK * columns.size() * footer.getRow_groupsSize();
+  }
+}

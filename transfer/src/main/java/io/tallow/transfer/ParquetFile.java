@@ -1,0 +1,83 @@
+package io.tallow.transfer;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnSchema;
+import io.tallow.client.Parallel;
+import io.tallow.gateway.results.ParquetResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Parquet file with flat columns.
+ *
+ * @param note the {@link KeyNote} of an exported table, or other text
+ */
+record ParquetFile(Path path, List<ParquetColumn> columns, long count, String note) {
+  private static final int BATCH_BYTES = 1 << 17;
+
+  /** Rows with a value for each column. The file's first row has the number 1. */
+  record Batch(long firstNumber, List<List<@Nullable Object>> rows) {}
+
+  static ParquetFile open(Path path) throws IOException {
+    try (var reader = ParquetFileReader.open(InputFile.of(path))) {
+      if (!reader.getFileSchema().isFlatSchema()) {
+        throw new TransferException("the file has lists or nested columns, which a table cannot hold");
+      }
+      var columns = new ArrayList<ParquetColumn>();
+      for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+        if (!(column.logicalType() instanceof LogicalType.NullType)) {
+          columns.add(ParquetColumn.of(column));
+        }
+      }
+      var footer = reader.getFileMetaData();
+      // Another program may have kept the note, and changed the columns.
+      String note =
+          ParquetResult.CREATOR.equals(footer.createdBy())
+              ? footer.keyValueMetadata().getOrDefault(ParquetResult.NOTE, "")
+              : "";
+      return new ParquetFile(path, columns, footer.numRows(), note);
+    } catch (TransferException refusal) {
+      throw refusal;
+    } catch (IOException | RuntimeException failure) {
+      throw unreadable(failure);
+    }
+  }
+
+  void read(Parallel.Action<Batch> taker) throws IOException {
+    try (var reader = ParquetFileReader.open(InputFile.of(path));
+        RowReader row = reader.rowReader()) {
+      for (long number = 1; row.hasNext(); ) {
+        List<List<@Nullable Object>> rows = nextRows(row);
+        taker.apply(new Batch(number, rows));
+        number += rows.size();
+      }
+    } catch (RuntimeException failure) {
+      throw unreadable(failure);
+    }
+  }
+
+  private List<List<@Nullable Object>> nextRows(RowReader row) {
+    var rows = new ArrayList<List<@Nullable Object>>();
+    for (long bytes = 0; bytes < BATCH_BYTES && row.hasNext(); ) {
+      row.next();
+      var values = new ArrayList<@Nullable Object>(columns.size());
+      for (ParquetColumn column : columns) {
+        Object value = column.read(row);
+        bytes += Long.BYTES + (value instanceof String text ? text.length() : 0);
+        values.add(value);
+      }
+      rows.add(values);
+    }
+    return rows;
+  }
+
+  private static TransferException unreadable(Exception failure) {
+    return new TransferException("the file cannot be read as Parquet: " + failure.getMessage(), failure);
+  }
+}

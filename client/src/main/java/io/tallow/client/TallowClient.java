@@ -1,12 +1,11 @@
 package io.tallow.client;
 
-import java.io.UncheckedIOException;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +178,8 @@ public final class TallowClient {
   }
 
   /**
-   * Hands the body of a successful reply to a sink, no faster than that takes it. If the sink throws
-   * an UncheckedIOException, this throws it too.
+   * Hands the body of a successful reply to a sink, no faster than that takes it. If the sink
+   * throws an UncheckedIOException, this throws it too.
    */
   public Reply post(String target, byte[] body, Consumer<byte[]> sink) throws IOException {
     return send(request(target).POST(BodyPublishers.ofByteArray(body)), sink);
@@ -212,10 +212,14 @@ public final class TallowClient {
     return send(request, null);
   }
 
-  private Reply send(HttpRequest.Builder request, @Nullable Consumer<byte[]> sink) throws IOException {
+  private Reply send(HttpRequest.Builder request, @Nullable Consumer<byte[]> sink)
+      throws IOException {
     try {
       Duration silence = Collections.min(List.of(timeout, LONGEST_SILENCE));
-      HttpResponse<byte[]> response = http.send(request.build(), head -> new WatchedBody(silence, head.statusCode() == 200 ? sink : null));
+      HttpResponse<byte[]> response =
+          http.send(
+              request.build(),
+              head -> new WatchedBody(silence, head.statusCode() == 200 ? sink : null));
       hasAnswered.set(true);
       return new Reply(response.statusCode(), response.headers(), response.body());
     } catch (ConnectException refused) {

@@ -1,8 +1,6 @@
 package io.tallow.client;
 
 import java.io.UncheckedIOException;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
@@ -13,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow.Subscription;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a reply's body, and fails if it falls silent. The JDK's time-out ends at the headers.

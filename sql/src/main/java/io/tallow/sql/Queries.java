@@ -1,6 +1,5 @@
 package io.tallow.sql;
 
-import io.tallow.sql.plan.TimesRead;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,6 +24,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.PlanText;
+import io.tallow.sql.plan.TimesRead;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.run.Execution;
 import io.tallow.sql.syntax.NamesUsed;

@@ -44,7 +44,8 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     TimeColumns time = new TimeChoice(best, names, options, claims).choose();
     boolean certain = options.header != null || options.time != null || best.namesItsTime();
     var units = new ArrayList<>(more);
-    units.addAll(UnitLines.under(top, more.isEmpty() ? best.line() : more.getLast(), time, certain));
+    units.addAll(
+        UnitLines.under(top, more.isEmpty() ? best.line() : more.getLast(), time, certain));
     var header = new CsvHeader(top, best.line(), names, time, units);
     if (options.header == null && options.time == null) {
       UnitLines.requireNotToBeTitle(header, best, claims);

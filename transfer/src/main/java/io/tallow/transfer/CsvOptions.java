@@ -20,7 +20,19 @@ final class CsvOptions {
 
   /** The other options apply to Parquet too. */
   static final List<String> ONLY_FOR_CSV =
-      List.of("--time-format", "--period", "--dash", "--header", "--header-lines", "--no-quotes", "--multiline", "--separator", "--decimal", "--missing", "--skip-bad-rows", "--encoding");
+      List.of(
+          "--time-format",
+          "--period",
+          "--dash",
+          "--header",
+          "--header-lines",
+          "--no-quotes",
+          "--multiline",
+          "--separator",
+          "--decimal",
+          "--missing",
+          "--skip-bad-rows",
+          "--encoding");
 
   @Option(
       names = "--time",
@@ -151,7 +163,8 @@ final class CsvOptions {
 
   /** Whether the user has said that a column is a tag or a field. */
   boolean names(String column) {
-    Stream<String> periods = period == null ? Stream.empty() : Stream.of(period.replaceFirst("=\\d+$", ""));
+    Stream<String> periods =
+        period == null ? Stream.empty() : Stream.of(period.replaceFirst("=\\d+$", ""));
     return Stream.of(tags.stream(), types.keySet().stream(), periods)
         .flatMap(each -> each)
         .anyMatch(each -> each.strip().equalsIgnoreCase(column));

@@ -38,7 +38,8 @@ record CsvRows(
     Set<String> missing,
     Set<String> missingText,
     BitSet skipped,
-    long count) implements FileRows {
+    long count)
+    implements FileRows {
 
   /**
    * Where a field's cells are, and how their numbers are written.

@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +61,13 @@ final class CsvSurvey {
   /** Returns the file's rows, as they fit the table if it exists. */
   CsvRows run(String table, Optional<TableShape> existing) throws IOException {
     List<String> names = existing.isPresent() ? header.namesIn(existing.get()) : header.names();
-    tags = TagChoice.positions(header.names(), names, header.time().positions(), existing.map(TableShape::tags).orElse(List.of()), options);
+    tags =
+        TagChoice.positions(
+            header.names(),
+            names,
+            header.time().positions(),
+            existing.map(TableShape::tags).orElse(List.of()),
+            options);
     for (int position = 0; position < names.size(); position++) {
       ValueType ofTable =
           existing.isEmpty() ? null : existing.get().typeOf(names.get(position)).orElse(null);

@@ -1,14 +1,13 @@
 package io.tallow.transfer;
 
-import picocli.CommandLine.ParameterException;
-import io.tallow.client.Sql;
-import io.tallow.gateway.results.Formulas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallow.client.GatewayOptions;
+import io.tallow.client.Sql;
+import io.tallow.gateway.results.Formulas;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -96,7 +96,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (query != null) {
       if (table != null || !filter.equals("true") || withTypes || chosen == Format.LINES) {
         throw new ParameterException(
-            command.commandLine(), "--query gives CSV or Parquet, and takes no --table, --where or --with-types");
+            command.commandLine(),
+            "--query gives CSV or Parquet, and takes no --table, --where or --with-types");
       }
       if (!Sql.onlyReads(query)) {
         throw new ParameterException(command.commandLine(), "--query takes a query, and no change");

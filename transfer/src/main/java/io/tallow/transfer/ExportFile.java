@@ -1,11 +1,11 @@
 package io.tallow.transfer;
 
-import java.io.BufferedOutputStream;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
 
 import io.tallow.wire.netty.DurableFiles;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystemException;
@@ -30,7 +30,9 @@ final class ExportFile {
     /** Empties it. The caller closes the stream. */
     OutputStream open() throws IOException {
       OutputStream bytes = Files.newOutputStream(path);
-      return gzipped ? new GZIPOutputStream(bytes, 1 << 16) : new BufferedOutputStream(bytes, 1 << 16);
+      return gzipped
+          ? new GZIPOutputStream(bytes, 1 << 16)
+          : new BufferedOutputStream(bytes, 1 << 16);
     }
   }
 

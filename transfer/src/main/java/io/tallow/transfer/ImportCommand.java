@@ -29,7 +29,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     sortOptions = false,
-    description = "Load a file of CSV, Parquet or line protocol, and create what is missing for it.",
+    description =
+        "Load a file of CSV, Parquet or line protocol, and create what is missing for it.",
     footer = {
       "%nExamples:",
       "  tallow import january.csv --db north --table turbines --tags farm,turbine",
@@ -44,7 +45,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--db", required = true, paramLabel = "NAME", description = "The database.")
   private String database = "";
 
-  @Option(names = "--table", description = "The table, for CSV or Parquet. Line protocol names its own.")
+  @Option(
+      names = "--table",
+      description = "The table, for CSV or Parquet. Line protocol names its own.")
   private @Nullable String table;
 
   @Option(
@@ -104,7 +107,8 @@ public final class ImportCommand implements Callable<Integer> {
     var progress = new Progress(command.commandLine().getErr());
     boolean lines = table == null && !file.toString().matches("(?i).*\\.[ct]sv(\\.gz)?");
     Format named = Format.ofName(file);
-    Format chosen = Objects.requireNonNullElse(format, lines && named == Format.CSV ? Format.LINES : named);
+    Format chosen =
+        Objects.requireNonNullElse(format, lines && named == Format.CSV ? Format.LINES : named);
     chosen.requireFitFor(file);
     if (chosen == Format.LINES) {
       TableImport.createDatabaseIfMissing(client, database);
@@ -113,7 +117,9 @@ public final class ImportCommand implements Callable<Integer> {
       return new LineImport(sender, precision != null, progress).run(source);
     }
     if (table == null) {
-      throw new ParameterException(command.commandLine(), "A " + (chosen == Format.CSV ? "CSV" : "Parquet") + " file needs --table");
+      throw new ParameterException(
+          command.commandLine(),
+          "A " + (chosen == Format.CSV ? "CSV" : "Parquet") + " file needs --table");
     }
     var target = new TableImport(client, database, table, progress);
     if (chosen == Format.CSV) {

@@ -19,7 +19,12 @@ final class KeyNote {
     int first = shape.firstTag() == null ? -1 : shape.tags().indexOf(shape.firstTag());
     return shape.time() == null && shape.tags().isEmpty()
         ? ""
-        : "key: times=" + (shape.time() == null ? 0 : 1) + " tags=" + shape.tags().size() + " first=" + first;
+        : "key: times="
+            + (shape.time() == null ? 0 : 1)
+            + " tags="
+            + shape.tags().size()
+            + " first="
+            + first;
   }
 
   /** If the file has such a note, it settles whatever the user's options leave open. */

@@ -24,13 +24,19 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
                 default -> null;
               };
           case LogicalType.IntType whole ->
-              whole.isSigned() || whole.bitWidth() < Long.SIZE ? ValueType.BIGINT : ValueType.UNSIGNED;
+              whole.isSigned() || whole.bitWidth() < Long.SIZE
+                  ? ValueType.BIGINT
+                  : ValueType.UNSIGNED;
           case LogicalType.DecimalType decimal ->
               decimal.scale() == 0 ? ValueType.BIGINT : ValueType.DOUBLE;
           case LogicalType.Float16Type _ -> ValueType.DOUBLE;
           case LogicalType.TimestampType _, LogicalType.DateType _ -> ValueType.TIMESTAMP;
-          case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _,
-              LogicalType.UuidType _, LogicalType.TimeType _ -> ValueType.TEXT;
+          case LogicalType.StringType _,
+              LogicalType.EnumType _,
+              LogicalType.JsonType _,
+              LogicalType.UuidType _,
+              LogicalType.TimeType _ ->
+              ValueType.TEXT;
           default -> null;
         };
     if (type == null) {
@@ -48,7 +54,8 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
   /** Whether it holds dates or times that need a zone. */
   boolean isLocal() {
     return schema.logicalType() instanceof LogicalType.DateType
-        || (schema.logicalType() instanceof LogicalType.TimestampType time && !time.isAdjustedToUTC());
+        || (schema.logicalType() instanceof LogicalType.TimestampType time
+            && !time.isAdjustedToUTC());
   }
 
   @Nullable Object read(RowReader row) {
@@ -61,7 +68,9 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
           ? new BigInteger(Long.toUnsignedString(row.getLong(index)))
           : Integer.toUnsignedLong(row.getInt(index));
     }
-    return type == ValueType.TIMESTAMP && !isLocal() ? row.getTimestamp(index) : row.getValue(index);
+    return type == ValueType.TIMESTAMP && !isLocal()
+        ? row.getTimestamp(index)
+        : row.getValue(index);
   }
 
   /** Spells a value for a column of some type, or gives null if that would change it. */
@@ -74,10 +83,13 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
     if (target == ValueType.TEXT || (target == type && !(value instanceof BigDecimal))) {
       return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
     }
-    if (!target.isNumeric() || !(value instanceof Number number) || !Double.isFinite(number.doubleValue())) {
+    if (!target.isNumeric()
+        || !(value instanceof Number number)
+        || !Double.isFinite(number.doubleValue())) {
       return null;
     }
-    BigDecimal exact = isFloat ? new BigDecimal(number.doubleValue()) : new BigDecimal(value.toString());
+    BigDecimal exact =
+        isFloat ? new BigDecimal(number.doubleValue()) : new BigDecimal(value.toString());
     boolean isWhole = exact.stripTrailingZeros().scale() <= 0;
     if (target == ValueType.DOUBLE) {
       boolean losesDigits = isWhole && new BigDecimal(exact.doubleValue()).compareTo(exact) != 0;

@@ -27,7 +27,8 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
   static ParquetFile open(Path path) throws IOException {
     try (var reader = ParquetFileReader.open(InputFile.of(path))) {
       if (!reader.getFileSchema().isFlatSchema()) {
-        throw new TransferException("the file has lists or nested columns, which a table cannot hold");
+        throw new TransferException(
+            "the file has lists or nested columns, which a table cannot hold");
       }
       var columns = new ArrayList<ParquetColumn>();
       for (ColumnSchema column : reader.getFileSchema().getColumns()) {
@@ -78,6 +79,7 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
   }
 
   private static TransferException unreadable(Exception failure) {
-    return new TransferException("the file cannot be read as Parquet: " + failure.getMessage(), failure);
+    return new TransferException(
+        "the file cannot be read as Parquet: " + failure.getMessage(), failure);
   }
 }

@@ -12,7 +12,8 @@ import java.util.Set;
 final class ParquetLayout {
   private ParquetLayout() {}
 
-  static ParquetRows of(ParquetFile file, String table, Optional<TableShape> existing, CsvOptions options)
+  static ParquetRows of(
+      ParquetFile file, String table, Optional<TableShape> existing, CsvOptions options)
       throws TransferException {
     List<String> headings = file.columns().stream().map(ParquetColumn::name).toList();
     String timeName = existing.map(TableShape::time).orElse(options.newTimeName);
@@ -26,7 +27,12 @@ final class ParquetLayout {
       throw new TransferException("two columns have one name: " + CsvHeader.list(names));
     }
     List<Integer> tags =
-        TagChoice.positions(headings, names, List.of(time), existing.map(TableShape::tags).orElse(List.of()), options);
+        TagChoice.positions(
+            headings,
+            names,
+            List.of(time),
+            existing.map(TableShape::tags).orElse(List.of()),
+            options);
     var declared = new ValueType[names.size()];
     for (var type : options.types.entrySet()) {
       declared[CsvHeader.position(headings, type.getKey(), "--types")] = type.getValue();
@@ -41,16 +47,20 @@ final class ParquetLayout {
       }
       ValueType own = declared[at] != null ? declared[at] : file.columns().get(at).type();
       ValueType type =
-          existing.flatMap(shape -> shape.typeOf(name)).orElse(own == ValueType.TIMESTAMP ? ValueType.TEXT : own);
+          existing
+              .flatMap(shape -> shape.typeOf(name))
+              .orElse(own == ValueType.TIMESTAMP ? ValueType.TEXT : own);
       fields.add(new Field(name, type));
       sources.add(new ParquetRows.Source(at, type, declared[at] != null));
     }
     List<String> tagNames = tags.stream().map(names::get).toList();
-    var shape = new TableShape(table, options.noTime ? null : timeName, tagNames, options.firstTag, fields);
+    var shape =
+        new TableShape(table, options.noTime ? null : timeName, tagNames, options.firstTag, fields);
     return new ParquetRows(file, shape, time, sources, options);
   }
 
-  private static int timePosition(ParquetFile file, List<String> headings, String usualName, CsvOptions options)
+  private static int timePosition(
+      ParquetFile file, List<String> headings, String usualName, CsvOptions options)
       throws TransferException {
     List<String> times =
         file.columns().stream()
@@ -67,7 +77,8 @@ final class ParquetLayout {
               ? "no column holds timestamps or dates; for a table without a time, give --no-time and its key as --tags"
               : "several columns hold times; choose one with --time: " + CsvHeader.list(times));
     }
-    int position = CsvHeader.position(headings, chosen == null ? times.getFirst() : chosen, "--time");
+    int position =
+        CsvHeader.position(headings, chosen == null ? times.getFirst() : chosen, "--time");
     if (file.columns().get(position).type() != ValueType.TIMESTAMP) {
       throw new TransferException(
           "column %s is no timestamp or date in the file; convert it, or choose another with --time"

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param time the position of the time, or -1 for a table without one
  * @param sources one for each tag, and then one for each field
  */
-record ParquetRows(ParquetFile file, TableShape shape, int time, List<Source> sources, CsvOptions options)
+record ParquetRows(
+    ParquetFile file, TableShape shape, int time, List<Source> sources, CsvOptions options)
     implements FileRows {
   private static final Instant TOO_EARLY = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
   private static final Instant TOO_LATE = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
@@ -75,7 +76,8 @@ record ParquetRows(ParquetFile file, TableShape shape, int time, List<Source> so
       if (value != null && cell == null) {
         throw new TransferException(
             "row %d: %s does not fit column %s, which is %s"
-                .formatted(number, quote(value.toString()), quote(column.name()), source.type.sqlName()));
+                .formatted(
+                    number, quote(value.toString()), quote(column.name()), source.type.sqlName()));
       }
       cells.add(cell);
     }
@@ -85,7 +87,8 @@ record ParquetRows(ParquetFile file, TableShape shape, int time, List<Source> so
     }
     Instant instant = time < 0 ? Instant.EPOCH : instant(values.get(time), number);
     if (!instant.isAfter(TOO_EARLY) || !instant.isBefore(TOO_LATE)) {
-      throw new TransferException("row %d: %s is outside the years 1678 to 2261".formatted(number, instant));
+      throw new TransferException(
+          "row %d: %s is outside the years 1678 to 2261".formatted(number, instant));
     }
     return new Row(instant, tags, cells.subList(tags.size(), cells.size()));
   }
@@ -106,7 +109,8 @@ record ParquetRows(ParquetFile file, TableShape shape, int time, List<Source> so
     }
     if (offsets.size() > 1 && options.repeatedHour == null) {
       throw new TransferException(
-          "row %d: a clock change repeats %s; give --repeated-hour earlier or later".formatted(number, local));
+          "row %d: a clock change repeats %s; give --repeated-hour earlier or later"
+              .formatted(number, local));
     }
     boolean later = options.repeatedHour == RepeatedHours.Choice.LATER;
     return local.toInstant(later ? offsets.getLast() : offsets.getFirst());

@@ -1,21 +1,21 @@
 package io.tallow.transfer;
 
-import java.util.Optional;
-import java.io.ByteArrayOutputStream;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import io.tallow.model.ErrorCode;
-import io.tallow.gateway.results.ResultFormat;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.client.Reply;
 import io.tallow.client.TallowClient;
+import io.tallow.gateway.results.ResultFormat;
+import io.tallow.model.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the result of one query, which the gateway encodes. */
 final class QueryExport {
@@ -30,7 +30,8 @@ final class QueryExport {
   private long lines;
   private boolean inQuotes;
 
-  QueryExport(TallowClient client, String database, String query, Format format, Progress progress) {
+  QueryExport(
+      TallowClient client, String database, String query, Format format, Progress progress) {
     this(client, database, query, format, null, progress);
   }
 
@@ -39,7 +40,13 @@ final class QueryExport {
     this(table.client(), table.database(), table.allRows(), Format.PARQUET, table, progress);
   }
 
-  private QueryExport(TallowClient client, String database, String query, Format format, @Nullable OneTable table, Progress progress) {
+  private QueryExport(
+      TallowClient client,
+      String database,
+      String query,
+      Format format,
+      @Nullable OneTable table,
+      Progress progress) {
     this.table = table;
     this.client = client;
     this.query = query;
@@ -59,7 +66,8 @@ final class QueryExport {
           try {
             requireWhole(TallowClient.retrying(() -> fetch(draft.open())));
           } catch (UncheckedIOException ofFile) {
-            throw new TransferException("cannot write " + file + ": " + ofFile.getMessage(), ofFile);
+            throw new TransferException(
+                "cannot write " + file + ": " + ofFile.getMessage(), ofFile);
           }
           return format == Format.PARQUET ? ParquetFile.open(draft.path()).count() : lines - 1;
         });
@@ -102,19 +110,24 @@ final class QueryExport {
     Consumer<byte[]> keepSecondLine =
         piece -> {
           int start = 0;
-          for (boolean inFirst = secondLine.size() == 0; inFirst && start < piece.length && piece[start] != '\n'; ) {
+          for (boolean inFirst = secondLine.size() == 0;
+              inFirst && start < piece.length && piece[start] != '\n'; ) {
             start++;
           }
           secondLine.write(piece, start, piece.length - start);
         };
-    Reply reply = client.withHeader("Tallow-Late-Error", "inline").post(asJson, query.getBytes(UTF_8), keepSecondLine);
+    Reply reply =
+        client
+            .withHeader("Tallow-Late-Error", "inline")
+            .post(asJson, query.getBytes(UTF_8), keepSecondLine);
     if (reply.status() != 200 || secondLine.size() <= 1) {
       return Optional.empty();
     }
     String error = secondLine.toString(UTF_8);
     boolean isTemporary =
         Stream.of(ErrorCode.values())
-            .anyMatch(code -> code.isTemporary() && error.contains("\"code\":\"" + code.sqlState()));
+            .anyMatch(
+                code -> code.isTemporary() && error.contains("\"code\":\"" + code.sqlState()));
     return Optional.of(reply.failedLate(isTemporary ? 503 : 400, secondLine.toByteArray()));
   }
 

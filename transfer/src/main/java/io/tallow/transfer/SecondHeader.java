@@ -70,6 +70,7 @@ final class SecondHeader {
     return new TransferException(
         ("line %d looks like the names of other columns than those in line %d (%s); put each table"
                 + " in a file of its own, or remove the line if it is no header")
-            .formatted(line.number(), header.line().number(), quote(String.join(",", line.cells()))));
+            .formatted(
+                line.number(), header.line().number(), quote(String.join(",", line.cells()))));
   }
 }

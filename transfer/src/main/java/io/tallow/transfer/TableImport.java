@@ -1,14 +1,16 @@
 package io.tallow.transfer;
 
-import java.nio.file.Path;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import io.tallow.transfer.TableShape.Field;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Optional;
 
-/** Imports a file into one table. Nothing is written until the whole file is known to be readable. */
+/**
+ * Imports a file into one table. Nothing is written until the whole file is known to be readable.
+ */
 record TableImport(TallowClient client, String database, String table, Progress progress) {
   /** Returns the number of rows. */
   long csv(SourceFile file, CsvOptions options) throws IOException {

@@ -10,7 +10,12 @@ final class TagChoice {
   private TagChoice() {}
 
   /** The file calls its columns by the {@code headings}, and the table by the {@code names}. */
-  static List<Integer> positions(List<String> headings, List<String> names, List<Integer> time, List<String> tagsOfTable, CsvOptions options)
+  static List<Integer> positions(
+      List<String> headings,
+      List<String> names,
+      List<Integer> time,
+      List<String> tagsOfTable,
+      CsvOptions options)
       throws TransferException {
     var positions = new LinkedHashSet<Integer>();
     for (String tag : options.tags) {

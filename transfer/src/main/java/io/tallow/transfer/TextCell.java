@@ -1,10 +1,10 @@
 package io.tallow.transfer;
 
 import static io.tallow.gateway.results.Formulas.GUARD;
+
 import io.tallow.gateway.results.Formulas;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

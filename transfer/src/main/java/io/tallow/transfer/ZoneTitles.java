@@ -1,10 +1,10 @@
 package io.tallow.transfer;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import io.tallow.transfer.CsvFile.Line;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -22,7 +22,8 @@ final class ZoneTitles {
   private static final Pattern LABEL = Pattern.compile("(?i)" + ZoneNames.LABEL + "|\\btz\\b");
 
   private static final Predicate<String> IS_LABEL =
-      Pattern.compile("(?i)(?:" + LABEL + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?:?")
+      Pattern.compile(
+              "(?i)(?:" + LABEL + ")(?:[_ ](?:seconds|minutes|hours|abbreviation|name|id))?:?")
           .asMatchPredicate();
 
   private static final Pattern HARMLESS_WORD =

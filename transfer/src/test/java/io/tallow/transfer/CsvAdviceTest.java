@@ -39,7 +39,8 @@ class CsvAdviceTest {
   @Test
   void namesMayTakeTwoLines() throws IOException {
     String text = "quantity,speed,speed\nheight,40,100\n2025-01-13 00:00+01:00,5.5,7.5\n";
-    assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--header 1 --header-lines 2");
+    assertThatThrownBy(() -> CsvText.lines(text))
+        .hasMessageContaining("--header 1 --header-lines 2");
     assertThat(CsvText.lines(text, "--header=1", "--header-lines=2"))
         .startsWith("t speed_40=5.5,speed_100=7.5 ");
     assertThatThrownBy(() -> CsvText.lines(text, "--header=1", "--header-lines=3"))
@@ -48,7 +49,13 @@ class CsvAdviceTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Heure locale", "Hora local", "Czas lokalny", "Lokale tijd", "\u73FE\u5730\u6642\u9593"})
+      strings = {
+        "Heure locale",
+        "Hora local",
+        "Czas lokalny",
+        "Lokale tijd",
+        "\u73FE\u5730\u6642\u9593"
+      })
   void aTitleThatMentionsTimeNeedsTheZone(String title) {
     assertThatThrownBy(() -> CsvText.lines("# " + title + "\ntime,v\n2025-01-13 01:30,1\n"))
         .hasMessageContaining("--zone");

@@ -51,7 +51,7 @@ class CsvHalfOfDayTest {
   void readsAClearCase(String text, @Nullable String options, String rows) throws IOException {
     assertThat(
             CsvText.ofCase(text, options).stream()
-                .map(CsvRows.Prepared::row)
+                .map(FileRows.Prepared::row)
                 .map(row ->
                     row.time().toString().substring(11, 16) + " " + String.join(" ", row.values()))
                 .collect(joining(", ")))

@@ -30,6 +30,7 @@ final class ConsolePage implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final ChromeDriver browser;
+  private final Path downloads;
 
   /** Skips the tests if there is no browser. */
   ConsolePage(Path folder) {
@@ -39,6 +40,9 @@ final class ConsolePage implements AutoCloseable {
         chromium.isPresent() && driver.isPresent(), "needs chromium and chromedriver on the PATH");
     var options = new ChromeOptions().setBinary(chromium.get());
     options.setAcceptInsecureCerts(true);
+    downloads = folder.resolve("downloads");
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
     options.addArguments(
         "--headless",
         "--disable-gpu",
@@ -61,6 +65,10 @@ final class ConsolePage implements AutoCloseable {
   @Override
   public void close() {
     browser.quit();
+  }
+
+  Path downloads() {
+    return downloads;
   }
 
   void signIn(URI gateway, String token) {

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Results as CSV, Parquet and Arrow, and Parquet's import, checked against PyArrow. */
 class ResultFilesTest {
-  private static final String PYTHON = System.getProperty("tallow.pyarrow", "/opt/pyarrow/bin/python");
+  private static final String PYTHON =
+      System.getProperty("tallow.pyarrow", "/opt/pyarrow/bin/python");
 
   @TempDir static Path folder;
   private static SingleServer server;
@@ -89,13 +90,15 @@ class ResultFilesTest {
     assertThat(lines.stream().skip(1).map(line -> line.replaceFirst(", \"\\w{64}\"]", "")).toList())
         .isEqualTo(
             IntStream.rangeClosed(1, 200_000)
-                .mapToObj(n -> "[%s, \"%s\"".formatted(n == 7 ? "null" : n, n < 50_000 ? "same" : "v" + n))
+                .mapToObj(n ->
+                    "[%s, \"%s\"".formatted(n == 7 ? "null" : n, n < 50_000 ? "same" : "v" + n))
                 .toList());
   }
 
   @Test
   void csvTellsNullFromEmptyAndRunsNoFormula() throws IOException {
-    assertThat(new String(fetch("csv", "SELECT at, site, x, note FROM odd ORDER BY 1").body(), UTF_8))
+    assertThat(
+            new String(fetch("csv", "SELECT at, site, x, note FROM odd ORDER BY 1").body(), UTF_8))
         .isEqualTo(
             """
             at,site,x,note
@@ -103,7 +106,9 @@ class ResultFilesTest {
             1970-01-01T00:00:01Z,,NaN,""
             1970-01-01T00:00:02Z,"\u00e9\""",,
             """);
-    assertThat(fetch("csv&formulas=keep", "SELECT '=1' AS f").body()).asString(UTF_8).isEqualTo("f\n=1\n");
+    assertThat(fetch("csv&formulas=keep", "SELECT '=1' AS f").body())
+        .asString(UTF_8)
+        .isEqualTo("f\n=1\n");
   }
 
   @ParameterizedTest
@@ -120,7 +125,10 @@ class ResultFilesTest {
   void anExportThatFailsLateSaysWhyAndLeavesNoFile() {
     Path file = folder.resolve("late.csv");
     assertThatThrownBy(() ->
-            tallow("export", file, "--query=SELECT md5(n::text), 1 / (300000 - n) FROM generate_series(1, 300000) n"))
+            tallow(
+                "export",
+                file,
+                "--query=SELECT md5(n::text), 1 / (300000 - n) FROM generate_series(1, 300000) n"))
         .hasMessageContaining("division by zero");
     assertThat(file).doesNotExist();
   }
@@ -135,7 +143,8 @@ class ResultFilesTest {
           .asString(UTF_8)
           .isEqualTo(new String(fetch("json", query.formatted("odd")).body(), UTF_8));
     }
-    Path cut = Files.write(folder.resolve("cut.parquet"), Arrays.copyOf(Files.readAllBytes(file), 200));
+    Path cut =
+        Files.write(folder.resolve("cut.parquet"), Arrays.copyOf(Files.readAllBytes(file), 200));
     assertThatThrownBy(() -> tallow("import", cut, "--table=cut"))
         .hasMessageContaining("cannot be read as Parquet");
   }
@@ -148,7 +157,8 @@ class ResultFilesTest {
     assertThatThrownBy(() -> tallow("import", file, "--table=" + compression))
         .hasMessageContaining("rows 1 and 2 differ");
     tallow("import", file, "--table=" + compression, "--tags=turbine", "--zone=Europe/Berlin");
-    assertThat(tallow("export", Path.of("-"), "--query=SELECT * FROM " + compression + " ORDER BY 2"))
+    assertThat(
+            tallow("export", Path.of("-"), "--query=SELECT * FROM " + compression + " ORDER BY 2"))
         .isEqualTo(
             """
             time,turbine,power,count,small,price
@@ -164,8 +174,11 @@ class ResultFilesTest {
         {"sql": "SELECT $1, n FROM odd WHERE at > $2 AND site = ANY($3) AND n > $4 AND flag = $5 LIMIT $6",
          "params": ["'; --", "1970-01-01T00:00:01Z", ["\u00e9\\"", null], 6.5, false, 1]}
         """;
-    assertThat(fetch("csv&formulas=keep", body).body()).asString(UTF_8).isEqualTo("?column?,n\n\"'; --\",7\n");
-    for (String bad : List.of("{", "{\"sql\": \"SELECT $1\"}", "{\"sql\": \"SELECT $1\", \"params\": [{}]}")) {
+    assertThat(fetch("csv&formulas=keep", body).body())
+        .asString(UTF_8)
+        .isEqualTo("?column?,n\n\"'; --\",7\n");
+    for (String bad :
+        List.of("{", "{\"sql\": \"SELECT $1\"}", "{\"sql\": \"SELECT $1\", \"params\": [{}]}")) {
       assertThat(fetch("json", bad).status()).as(bad).isEqualTo(400);
     }
   }
@@ -175,7 +188,10 @@ class ResultFilesTest {
     client.store("d", "keyed v=0 0");
     TallowClient keyed = client.withNewKey();
     for (int value : List.of(1, 1, 2)) {
-      String body = "{\"sql\": \"INSERT INTO keyed (time, v) VALUES (now(), $1)\", \"params\": [" + value + "]}";
+      String body =
+          "{\"sql\": \"INSERT INTO keyed (time, v) VALUES (now(), $1)\", \"params\": ["
+              + value
+              + "]}";
       TallowClient.retrying(() -> keyed.post("/sql?db=d", body.getBytes(UTF_8))).orThrow();
     }
     assertThat(client.execute("d", "SELECT sum(v)::bigint FROM keyed").integer(0, 0)).isEqualTo(3);
@@ -186,20 +202,23 @@ class ResultFilesTest {
   }
 
   private static List<String> read(String format, String query) throws IOException {
-    Path file = Files.write(folder.resolve("result." + format), fetch(format, query).orThrow().body());
+    Path file =
+        Files.write(folder.resolve("result." + format), fetch(format, query).orThrow().body());
     return python("read", file.toString()).lines().toList();
   }
 
   private static String python(String... arguments) throws IOException {
     assumeTrue(Files.isExecutable(Path.of(PYTHON)), "needs a Python with PyArrow at " + PYTHON);
-    Path script = Path.of(URI.create(String.valueOf(ResultFilesTest.class.getResource("files.py"))));
+    Path script =
+        Path.of(URI.create(String.valueOf(ResultFilesTest.class.getResource("files.py"))));
     var command = new ArrayList<>(List.of(PYTHON, script.toString()));
     command.addAll(List.of(arguments));
     return Programs.run(command);
   }
 
   private static String tallow(String command, Path file, String... options) throws IOException {
-    var arguments = new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + client.url()));
+    var arguments =
+        new ArrayList<>(List.of(command, file.toString(), "--db=d", "--url=" + client.url()));
     arguments.addAll(List.of(options));
     return Programs.run(Programs.tallow(arguments));
   }

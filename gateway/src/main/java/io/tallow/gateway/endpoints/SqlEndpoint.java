@@ -1,9 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import java.time.Instant;
-import java.util.stream.LongStream;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.gateway.results.ResultFormat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
@@ -14,17 +10,16 @@ import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.Backends;
+import io.tallow.gateway.results.ResultFormat;
 import io.tallow.model.Reliance;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
-import io.tallow.sql.api.Page;
-import io.tallow.sql.api.Pages;
-import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Optional;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /** Runs one statement, and answers with its rows. */
 public final class SqlEndpoint {
@@ -61,7 +56,8 @@ public final class SqlEndpoint {
     Session session = Session.ofOneRequest(backend, call.database());
     session.setKeysLiterals(!"unkeyed".equals(call.header("Tallow-Literals")));
     // In a file, an error's text could pass for a row.
-    boolean inlinesError = format == ResultFormat.JSON && "inline".equals(call.header("Tallow-Late-Error"));
+    boolean inlinesError =
+        format == ResultFormat.JSON && "inline".equals(call.header("Tallow-Late-Error"));
     return backend
         .step(() -> engine.execute(session, statement, request.arguments(), key))
         .thenCompose(result -> SqlReply.to(call, backend, result, format))
@@ -69,14 +65,16 @@ public final class SqlEndpoint {
             "times".equals(call.header("Tallow-Trace"))
                 ? backend
                     .step(() -> backend.compute(session::boundedScan))
-                    .thenApply(scan -> scan.map(each -> reply.with("Tallow-Times", timesOf(each, backend.wallNanos()))).orElse(reply))
+                    .thenApply(scan ->
+                        scan.map(each ->
+                                reply.with("Tallow-Times", timesOf(each, backend.wallNanos())))
+                            .orElse(reply))
                 : completedFuture(reply))
         .thenApply(reply ->
             "tables".equals(call.header("Tallow-Trace"))
                 ? reply.with("Tallow-Tables", versionsRead(session))
                 : reply)
-        .thenApply(reply ->
-            inlinesError ? reply.endingInItsError() : reply)
+        .thenApply(reply -> inlinesError ? reply.endingInItsError() : reply)
         .exceptionallyCompose(failure ->
             failedFuture(
                 session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
@@ -85,7 +83,10 @@ public final class SqlEndpoint {
   /** The first and the last time asked for, each empty if it is open, and the present time. */
   private static String timesOf(ScanPlan scan, long now) {
     return LongStream.of(scan.minTime(), scan.maxTime(), now)
-        .mapToObj(time -> time == Long.MIN_VALUE || time == Long.MAX_VALUE ? "" : Instant.EPOCH.plusNanos(time).toString())
+        .mapToObj(time ->
+            time == Long.MIN_VALUE || time == Long.MAX_VALUE
+                ? ""
+                : Instant.EPOCH.plusNanos(time).toString())
         .collect(joining(","));
   }
 

@@ -49,7 +49,8 @@ final class SqlReply implements Response.Rest {
     encoder =
         switch (format) {
           case JSON ->
-              new JsonResult(result.command(), result.columns(), "bits".equals(call.header("Tallow-NaN")));
+              new JsonResult(
+                  result.command(), result.columns(), "bits".equals(call.header("Tallow-NaN")));
           case CSV -> new CsvResult(result.columns(), !"keep".equals(call.parameter("formulas")));
           case PARQUET -> new ParquetResult(result.columns(), call.parameter("note"));
           case ARROW -> new ArrowResult(result.columns());
@@ -74,7 +75,8 @@ final class SqlReply implements Response.Rest {
     }
     return encoder.isComplete()
         ? completedFuture(Optional.empty())
-        : encodeMore(format == ResultFormat.JSON ? PIECE_BYTES : HELD_BACK_BYTES).thenCompose(_ -> next());
+        : encodeMore(format == ResultFormat.JSON ? PIECE_BYTES : HELD_BACK_BYTES)
+            .thenCompose(_ -> next());
   }
 
   private CompletableFuture<?> encodeMore(int enoughBytes) {

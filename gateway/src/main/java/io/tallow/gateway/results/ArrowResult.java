@@ -70,13 +70,16 @@ public final class ArrowResult extends ColumnarResult {
           new TypeTable(Type.Int, Int.createInt(builder, Long.SIZE, type == FileType.INT64));
       case FLOAT, DOUBLE -> {
         short precision = type == FileType.FLOAT ? Precision.SINGLE : Precision.DOUBLE;
-        yield new TypeTable(Type.FloatingPoint, FloatingPoint.createFloatingPoint(builder, precision));
+        yield new TypeTable(
+            Type.FloatingPoint, FloatingPoint.createFloatingPoint(builder, precision));
       }
       case DATE -> new TypeTable(Type.Date, Date.createDate(builder, DateUnit.DAY));
-      case TIME -> new TypeTable(Type.Time, Time.createTime(builder, TimeUnit.NANOSECOND, Long.SIZE));
+      case TIME ->
+          new TypeTable(Type.Time, Time.createTime(builder, TimeUnit.NANOSECOND, Long.SIZE));
       case INSTANT, LOCAL_TIMESTAMP -> {
         int zone = type == FileType.INSTANT ? builder.createString("UTC") : 0;
-        yield new TypeTable(Type.Timestamp, Timestamp.createTimestamp(builder, TimeUnit.NANOSECOND, zone));
+        yield new TypeTable(
+            Type.Timestamp, Timestamp.createTimestamp(builder, TimeUnit.NANOSECOND, zone));
       }
     };
   }
@@ -121,7 +124,8 @@ public final class ArrowResult extends ColumnarResult {
     if (target == FileType.BOOLEAN) {
       return List.of(bits(end, at -> ((Vector.Longs) vector).values()[at] != 0));
     }
-    boolean narrow = target == FileType.INT32 || target == FileType.DATE || target == FileType.FLOAT;
+    boolean narrow =
+        target == FileType.INT32 || target == FileType.DATE || target == FileType.FLOAT;
     ByteBuffer buffer = allocate((end - row) * (narrow ? Integer.BYTES : Long.BYTES));
     if (narrow) {
       for (int at = row; at < end; at++) {

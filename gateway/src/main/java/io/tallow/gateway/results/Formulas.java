@@ -11,7 +11,8 @@ public final class Formulas {
   // A spreadsheet that splits at another separator sees no quotes, and starts a cell after these.
   private static final String BREAKS = ";\t|\r\n";
   private static final String AHEAD = "(?=['\" ]*+[" + Pattern.quote(STARTS) + "])";
-  private static final Pattern AT_START = Pattern.compile("'*+\\s*+[" + Pattern.quote(STARTS) + "]");
+  private static final Pattern AT_START =
+      Pattern.compile("'*+\\s*+[" + Pattern.quote(STARTS) + "]");
   private static final Pattern INNER = Pattern.compile("([" + BREAKS + "])" + AHEAD);
   private static final Pattern INNER_GUARD = Pattern.compile("([" + BREAKS + "])" + GUARD + AHEAD);
 

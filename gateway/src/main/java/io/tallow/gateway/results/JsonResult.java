@@ -2,10 +2,8 @@ package io.tallow.gateway.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.model.bytes.ByteSink;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.io.JsonStringEncoder;

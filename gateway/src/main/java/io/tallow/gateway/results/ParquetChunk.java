@@ -55,17 +55,29 @@ final class ParquetChunk {
     texts = new EncodedTexts(column.type(), text -> text);
     metadata =
         new ColumnMetaData(
-            ParquetTypes.physical(type), new ArrayList<>(), List.of(column.name()), CompressionCodec.ZSTD, 0, 0, 0, 0);
+            ParquetTypes.physical(type),
+            new ArrayList<>(),
+            List.of(column.name()),
+            CompressionCodec.ZSTD,
+            0,
+            0,
+            0,
+            0);
     PrimitiveTypeName physical =
-        type == FileType.TEXT ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(metadata.type.name());
+        type == FileType.TEXT
+            ? PrimitiveTypeName.BINARY
+            : PrimitiveTypeName.valueOf(metadata.type.name());
     var descriptor =
-        new ColumnDescriptor(new String[] {column.name()}, Types.optional(physical).named(column.name()), 0, 1);
+        new ColumnDescriptor(
+            new String[] {column.name()}, Types.optional(physical).named(column.name()), 0, 1);
     // Times get the second version's delta encoding. The default factory is shared between threads.
     ParquetProperties properties =
         ParquetProperties.builder()
             .withWriterVersion(holdsTimes ? WriterVersion.PARQUET_2_0 : WriterVersion.PARQUET_1_0)
             .withValuesWriterFactory(
-                holdsTimes ? new DefaultV2ValuesWriterFactory() : new DefaultV1ValuesWriterFactory())
+                holdsTimes
+                    ? new DefaultV2ValuesWriterFactory()
+                    : new DefaultV1ValuesWriterFactory())
             .withDictionaryEncoding(type == FileType.TEXT)
             .withDictionaryPageSize(dictionaryBytes)
             .build();
@@ -113,8 +125,11 @@ final class ParquetChunk {
   void endPage(int rows) throws IOException {
     // The library settles on an encoding only as it hands over the bytes.
     BytesInput content = BytesInput.concat(presence.getBytes(), values.getBytes());
-    var details = new DataPageHeader(rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
-    writePage(new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(details), content, pages);
+    var details =
+        new DataPageHeader(
+            rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
+    writePage(
+        new PageHeader().setType(PageType.DATA_PAGE).setData_page_header(details), content, pages);
     metadata.num_values += rows;
     presence.reset();
     values.reset();
@@ -134,7 +149,8 @@ final class ParquetChunk {
     int start = out.size();
     DictionaryPage dictionary = values.toDictPageAndClose();
     if (dictionary != null) {
-      var details = new DictionaryPageHeader(dictionary.getDictionarySize(), used(dictionary.getEncoding()));
+      var details =
+          new DictionaryPageHeader(dictionary.getDictionarySize(), used(dictionary.getEncoding()));
       writePage(
           new PageHeader().setType(PageType.DICTIONARY_PAGE).setDictionary_page_header(details),
           dictionary.getBytes(),

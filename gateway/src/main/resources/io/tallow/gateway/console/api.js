@@ -31,15 +31,14 @@ export async function get(path, parameters, signal) {
   return (await send("GET", path, { parameters, signal })).json();
 }
 
-const ownStatements = new Set();
+const OWN_MARK = "/* console */ ";
 
-/** Whether this is a statement by which the console watches the cluster. */
-export const isOwnStatement = (statement) => ownStatements.has(statement);
+/** Whether this is a statement by which a console, in any browser, watches the cluster. */
+export const isOwnStatement = (statement) => Boolean(statement?.startsWith(OWN_MARK));
 
 /** Gives a query's rows as objects, by column name. */
 export async function records(statement, signal) {
-  ownStatements.add(statement);
-  const { columns, rows } = await (await send("POST", "sql", { body: statement, signal })).json();
+  const { columns, rows } = await (await send("POST", "sql", { body: OWN_MARK + statement, signal })).json();
   return rows.map((row) => Object.fromEntries(columns.map((column, i) => [column.name, row[i]])));
 }
 

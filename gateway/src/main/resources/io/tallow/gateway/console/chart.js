@@ -1,6 +1,7 @@
 // Draws lines over time.
 //
-// A line has a `label`, a `stroke`, a `dash`, `times` in seconds, and `values` with null for a gap.
+// A line has a `label`, a `stroke`, a `dash`, `times` in seconds, and `values` with null for a gap. It may have
+// `exact` texts for its values, by time.
 
 import { axisLabels } from "./format.js";
 import { onSessionEnd } from "./session.js";
@@ -29,26 +30,36 @@ export function dropChart(container) {
   resizing.unobserve(container);
   container.plot?.destroy();
   container.plot = undefined;
+  container.shown = { lines: [] };
   drawn.delete(container);
 }
 
 onSessionEnd(() => drawn.forEach(dropChart));
 
-/** Drawing again, until {@link dropChart}, only renews the points. */
-export function drawChart(container, lines, { height, format = String, fromZero = false }) {
+/** Drawing the same lines again, until {@link dropChart}, only renews the points. `extent` is that of the time axis. */
+export function drawChart(container, lines, { height, format = String, fromZero = false, extent }) {
   const data = joined(lines);
+  const [first, last] = extent ?? [data[0][0] ?? null, data[0].at(-1) ?? null];
+  const labelsOf = (some) => JSON.stringify(some.map((line) => line.label));
+  if (container.plot !== undefined && labelsOf(container.shown.lines) !== labelsOf(lines)) dropChart(container);
+  const before = container.shown;
+  container.shown = { lines, first, last };
   if (container.plot !== undefined) {
     // The time axis stays as it is while the user has zoomed in.
     const { min, max } = container.plot.scales.x;
-    const [times] = container.plot.data;
-    const zoomed = max < times.at(-1);
     container.plot.setData(data);
-    if (zoomed) container.plot.setScale("x", { min, max });
+    if (max < before.last) container.plot.setScale("x", { min, max });
     return;
   }
-  const series = lines.map(({ label, stroke, dash }) => ({
+  // uPlot asks with the ends of its data, unless the user has zoomed in.
+  const timeRange = ({ data: [times] }, min, max) => {
+    const [from, to] = min <= times[0] && max >= times.at(-1) ? [container.shown.first, container.shown.last] : [min, max];
+    return from === to && from !== null ? [from - 30, to] : [from, to];
+  };
+  const series = lines.map(({ label, stroke, dash }, n) => ({
     label, stroke, dash, width: 1.5,
-    value: (plot, value) => (value === null || value === undefined ? "" : format(value)),
+    value: (plot, value, _, i) => (value === null || value === undefined ? ""
+      : container.shown.lines[n]?.exact?.get(plot.data[0][i]) ?? format(value)),
     points: { show: false, filter: lonePoints, size: 4, fill: stroke },
   }));
   container.plot = new uPlot({
@@ -57,7 +68,7 @@ export function drawChart(container, lines, { height, format = String, fromZero 
     padding: [8, 30, 0, 0],
     series: [{ label: "UTC", value: `${DAY} {HH}:{mm}:{ss}` }, ...series],
     scales: {
-      x: { range: (plot, min, max) => (min === max && min !== null ? [min - 30, max] : [min, max]) },
+      x: { range: timeRange },
       y: fromZero ? { range: (plot, min, max) => uPlot.rangeNum(0, max || 1, 0.1, true) } : {},
     },
     axes: [

@@ -37,12 +37,11 @@ export const clusterFeed = {
       (region.state === "open" && !serves(region) ? { ...region, state: "unavailable" } : region));
     noteEpochs(regions);
     const unserved = regions.filter((region) => !serves(region));
-    const up = nodes.filter((node) => node.state === "up");
     const doubted = nodes.filter((node) => node.doubt !== null);
     showStatus(nodes, regions.length, unserved.length);
     render(byId("summary"),
       share("Regions serving", regions.length - unserved.length, regions.length),
-      nodes.length > 0 && share("Nodes up", up.length, nodes.length));
+      nodes.length > 0 && nodesUp(nodes));
     render(byId("attention"), doubted.length > 0 && doubtCard(doubted), unserved.length > 0 && unservedCard(unserved));
     // The two lists are of two moments, so a region may name a node that is not listed.
     const listed = new Set(nodes.map((node) => node.node));
@@ -61,6 +60,15 @@ function noteEpochs(regions) {
 
 const share = (label, part, all) =>
   figure(label, `${whole(part)} of ${whole(all)}`, part < all ? "bad" : all > 0 ? "good" : "");
+
+/** A leader that has just woken calls a node catching up until it hears from it. That is no sign that the node is down. */
+function nodesUp(nodes) {
+  const countOf = (...states) => nodes.filter((node) => states.includes(node.state)).length;
+  const [failed, unsure] = [countOf("down", "unhealthy"), countOf("catching_up")];
+  const up = nodes.length - failed - unsure;
+  return unsure === 0 ? share("Nodes up", up, nodes.length)
+    : figure(`Nodes up; ${whole(unsure)} not yet confirmed`, `≥ ${whole(up)} of ${whole(nodes.length)}`, failed > 0 ? "bad" : "busy");
+}
 
 function firstRows(columns, rows, keyOf) {
   const more = rows.length - SHOWN_ROWS;

@@ -37,7 +37,7 @@ export function openDraft(text) {
 /** Moves the editor's text to a new tab, and gives the present one back the statement that runs in it. */
 export function branchOff() {
   drafts.texts.push(drafts.texts[drafts.current]);
-  drafts.texts[drafts.current] = currentTab().ran.statement;
+  drafts.texts[drafts.current] = currentTab().ran.text;
   turnTo(drafts.texts.length - 1);
 }
 

@@ -38,7 +38,7 @@ function reveal(name) {
 }
 
 function revealCurrent() {
-  const name = location.hash.slice(1);
+  const [name] = location.hash.slice(1).split("?");
   reveal(Object.hasOwn(VIEWS, name) ? name : "overview");
 }
 
@@ -53,7 +53,10 @@ onSessionEnd((refusal) => {
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  startSession(byId("token").value.trim());
+  const token = byId("token").value.trim();
+  // A browser refuses to send other characters, and that would look like a gateway that is down.
+  if (/^[!-~]+$/.test(token)) startSession(token);
+  else render(byId("problem"), "A token has no spaces, curly quotes or accents. Copy it again.");
   byId("token").value = "";
 };
 byId("sign-out").onclick = () => mayAbandon() && startSession(null);

@@ -8,6 +8,8 @@ import { listing } from "./listing.js";
 import { onSessionEnd, sessionSignal } from "./session.js";
 
 const CANCEL_MILLIS = 10000;
+/** Anybody can mark a statement as the console's, so a slow one is listed all the same. */
+const LONGEST_HIDDEN_SECONDS = 3;
 
 const COLUMNS = [
   column("", (query) => button("Cancel", once(() => cancel(query.id)), query.ended === true)),
@@ -41,7 +43,7 @@ export const queriesFeed = {
   period: 1000,
   patience: 3500,
   load: async (signal) => (await records("SELECT * FROM system.queries ORDER BY seconds DESC", signal))
-    .filter((query) => !isOwnStatement(query.statement)),
+    .filter((query) => !isOwnStatement(query.statement) || query.seconds > LONGEST_HIDDEN_SECONDS),
   show(rows) {
     const queries = rows.filter((row) => row.id !== null);
     silent = rows.filter((row) => row.id === null).map((row) => row.gateway);

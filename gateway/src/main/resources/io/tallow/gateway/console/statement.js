@@ -7,6 +7,7 @@ const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
 const OUTCOME_UNKNOWN = "40003";
 
+const PRESENT = /\b(now\s*\(|current_(timestamp|date)|localtimestamp)/i;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** A number that JavaScript would round, or spell in another way, stays text. */
@@ -45,11 +46,12 @@ export async function execute(statement, database, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   // Any change needs the key: a browser silently repeats a request whose reused connection closes.
   const keyed = { "Idempotency-Key": key, "Tallow-Literals": "unkeyed" };
-  const headers = { "Tallow-Late-Error": "inline", ...(!onlyReads(statement) && keyed) };
+  const headers = { "Tallow-Late-Error": "inline", "Tallow-Trace": "times", ...(!onlyReads(statement) && keyed) };
   const [wallStart, steadyStart] = [Date.now(), performance.now()];
   for (;;) {
     try {
-      return await read(await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal }));
+      const reply = await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal });
+      return { ...await read(reply), asked: timesAsked(reply, statement) };
     } catch (error) {
       if (signal.aborted || !changesSchema(statement) || !isInconclusive(error)) throw error;
       if (error.code === OUTCOME_UNKNOWN) throw error;
@@ -61,6 +63,16 @@ export async function execute(statement, database, signal, onRetry) {
   }
 }
 
+/**
+ * The times that a query asked for, in seconds, with NaN for an open end. One that speaks of the present, such as
+ * `time > now() - INTERVAL '1 hour'`, ends now by the gateway's clock.
+ */
+function timesAsked(reply, statement) {
+  const [from, to, now] = (reply.headers.get("Tallow-Times") ?? ",,").split(",").map((time) => new Date(time) / 1000);
+  const endsNow = Number.isNaN(to) ? !Number.isNaN(from) && PRESENT.test(statement) : to > now;
+  return { from, to: endsNow ? now : to };
+}
+
 async function read(reply) {
   const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
@@ -68,7 +80,7 @@ async function read(reply) {
     text += piece.value;
     if (text.length > MOST_CHARACTERS) {
       await reader.cancel();
-      return { ...firstRows(text), cutBy: "the result is too large for the console; use tallow export" };
+      return { ...firstRows(text), cutBy: "the result is too large for the console; save it to get all rows" };
     }
   }
   const [document, error] = text.split("\n");

@@ -6,6 +6,7 @@ import { byId, figure, render } from "./dom.js";
 import { duration, missingGateways, moment, rate, rateOfGateways } from "./format.js";
 
 const HEIGHT = 150;
+const START_SECONDS = 60;
 const [AMBER, BLUE, RED] = ["#d97706", "#3b82f6", "#dc2626"];
 
 export const trafficFeed = {
@@ -15,17 +16,24 @@ export const trafficFeed = {
   patience: 3500,
   load: (signal) => records("SELECT * FROM system.traffic ORDER BY time", signal),
   show(rows) {
-    const moments = [...Map.groupBy(rows, (row) => row.time)].map(([time, kinds]) => ({
+    const all = [...Map.groupBy(rows, (row) => row.time)].map(([time, kinds]) => ({
       seconds: Date.parse(time) / 1000,
       missing: kinds[0].gateways_missing,
       errors: kinds.reduce((sum, row) => sum + row.errors_per_second, 0),
       ...Object.fromEntries(kinds.map((row) => [row.kind, row])),
     }));
+    const moments = withoutStart(all);
     showFigures(moments.at(-1));
     showCharts(moments);
     render(byId("traffic-partial"), remarkOn(moments));
   },
 };
+
+/** A cluster's gateways start seconds apart. The charts begin once all are counted, which needs no warning. */
+function withoutStart(moments) {
+  const whole = moments.findIndex((each) => each.missing === 0);
+  return whole > 0 && moments[whole].seconds - moments[0].seconds <= START_SECONDS ? moments.slice(whole) : moments;
+}
 
 function remarkOn(moments) {
   const partial = moments.findLast((each) => each.missing !== 0);

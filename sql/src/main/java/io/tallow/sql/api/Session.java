@@ -1,12 +1,12 @@
 package io.tallow.sql.api;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection or request: its backend, its database and its settings. */

@@ -1,0 +1,137 @@
+package io.tallow.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.check.cluster.ClusterShape;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A chart hides no outage and shows no false one, and can be refreshed, shared and saved. */
+class ConsoleChartTest extends ConsoleOnCluster {
+  private static final String LAST_HOUR =
+      "SELECT time, v FROM stopped WHERE time > now() - INTERVAL '1 hour'";
+
+  @BeforeAll
+  void startAndFill(@TempDir Path folder) throws Exception {
+    start(new ClusterShape(1, 1, 1, 1, 1), folder);
+    root.execute(null, "CREATE DATABASE north WITH (regions = 1, ttl = '30d')");
+    root.execute(null, "CREATE DATABASE south WITH (regions = 1)");
+    root.execute("north", "CREATE TABLE stopped (time TIMESTAMP PRIMARY KEY, v FLOAT8)");
+    root.execute(
+        "north",
+        "INSERT INTO stopped SELECT now() - n * INTERVAL '1 minute', n % 7 FROM generate_series(25, 45) AS n");
+  }
+
+  @BeforeEach
+  void openTheEditor() {
+    signIn(cluster.rootToken());
+    page.open("SQL");
+    page.choose("north");
+  }
+
+  @Test
+  void theLastHourEndsNowAndNotAtItsLastRow() throws IOException {
+    page.run(LAST_HOUR);
+    page.awaitText("#chart-remark", "No data in the last");
+    assertThat(minutesShown()).isEqualTo(60L);
+    page.screenshot("outage");
+
+    page.run("SELECT time, v AS ever FROM stopped");
+    page.awaitText("#chart", "ever");
+    assertThat(minutesShown()).isEqualTo(20L);
+  }
+
+  @Test
+  void oneNullIsAGapButASparseFieldHasNone() {
+    page.run(
+        "SELECT to_timestamp(n), nullif(n, 3) AS one, nullif(n % 2, 0) AS sparse FROM generate_series(1, 7) AS n");
+    page.awaitText("#chart", "sparse");
+    assertThat(
+            page.script(
+                "return chart.plot.data.slice(1).map(line => line.filter(y => y === null).length).join()"))
+        .isEqualTo("1,0");
+  }
+
+  @Test
+  void hoveringKeepsEveryDigit() {
+    page.run("SELECT to_timestamp(n), 9007199254740992 + n AS big FROM generate_series(1, 3) AS n");
+    page.awaitText("#chart", "big");
+    page.script("chart.plot.setCursor({left: 1, top: 10})");
+    page.awaitText("#chart", "9007199254740993");
+  }
+
+  @Test
+  void aCutResultHasNoChartAndIsSavedWhole() throws IOException {
+    page.run("SELECT to_timestamp(n), n, repeat('x', 1000) FROM generate_series(1, 20000) AS n");
+    page.awaitText("#chart-remark", "No chart: some rows are missing");
+
+    page.find("#save-csv").click();
+    Path file = page.downloads().resolve("north.csv");
+    page.await("the file", () -> Files.exists(file) && Files.size(file) > 0);
+    assertThat(Files.readAllLines(file)).hasSize(20_001);
+  }
+
+  @Test
+  void aRefreshShowsNewRowsAndTurnsGreyWhenItFails() throws IOException {
+    root.store("north", "live v=1");
+    page.run("SELECT time, v FROM live");
+    page.awaitText("#outcome", "1 row");
+    page.find("#period option[value='5']").click();
+    root.store("north", "live v=2");
+    skipTenSeconds();
+    page.awaitText("#outcome", "2 rows");
+
+    root.execute("north", "DROP TABLE live");
+    skipTenSeconds();
+    page.awaitText("#outcome.bad", "live");
+    assertThat(page.count("#chart-card.stale canvas")).isOne();
+  }
+
+  @Test
+  void aLinkOutlastsSigningInAndRunsNothingByItself() {
+    page.paste(LAST_HOUR);
+    page.find("#period option[value='30']").click();
+    page.find("#share").click();
+    String link = String.valueOf(page.find("#link").getDomProperty("value"));
+    assertThat(link).doesNotContain(cluster.rootToken());
+    page.find("#sign-out").click();
+
+    page.script("location.href = arguments[0]", link);
+    page.reload();
+    page.enterToken(cluster.rootToken());
+
+    page.awaitText("#database", "south");
+    assertThat(page.script("return [database.value, period.value, statement.value].join()"))
+        .isEqualTo("north,30," + LAST_HOUR);
+    assertThat(page.text("#outcome")).contains("Ctrl+Enter");
+  }
+
+  @Test
+  void onlyTheSelectedStatementOfAScriptRuns() {
+    page.paste("SELECT 'first'; SELECT 'second'");
+    page.script("statement.setSelectionRange(16, 31)");
+    page.find("#run").click();
+    page.awaitText("#result", "second");
+  }
+
+  @Test
+  void aTokenInCurlyQuotesIsNotBlamedOnTheGateway() {
+    signIn("\u201C" + cluster.rootToken() + "\u201D");
+    page.awaitText("#problem", "curly quotes");
+  }
+
+  private void skipTenSeconds() {
+    page.script(
+        "const now = performance.now.bind(performance); performance.now = () => now() + 10000");
+  }
+
+  private Object minutesShown() {
+    return page.script(
+        "const {min, max} = chart.plot.scales.x; return Math.round((max - min) / 60)");
+  }
+}

@@ -1,0 +1,32 @@
+// Saves all rows of a query as a file, however few of them the page can show.
+
+import { reasonOf, send } from "./api.js";
+import { button, byId, element, render, span } from "./dom.js";
+import { bytes } from "./format.js";
+import { sessionSignal } from "./session.js";
+
+/** The browser must have begun to copy the file by then. */
+const KEPT_MILLIS = 60000;
+
+let running = null;
+
+/** Runs the query again. The file appears only once it is whole. */
+export async function save({ statement, database }, format) {
+  if (running !== null) return;
+  running = new AbortController();
+  const session = sessionSignal();
+  const say = (...content) => session.aborted || render(byId("saving"), ...content);
+  say(span("faint", "Fetching all rows… "), button("Stop", () => running?.abort()));
+  try {
+    const reply = await send("POST", "sql", { parameters: { db: database, format }, body: statement, signal: running.signal });
+    // A browser keeps a large blob on disk.
+    const file = await reply.blob();
+    const [href, download] = [URL.createObjectURL(file), `${database || "result"}.${format}`];
+    element("a", { href, download }).click();
+    setTimeout(() => URL.revokeObjectURL(href), KEPT_MILLIS);
+    say(span("faint", `Saved ${bytes(file.size)} as ${download}.`));
+  } catch (error) {
+    say(running.signal.aborted ? span("faint", "Nothing was saved.") : span("bad", `Nothing was saved: ${reasonOf(error)}`));
+  }
+  running = null;
+}

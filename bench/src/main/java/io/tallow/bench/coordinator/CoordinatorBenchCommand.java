@@ -100,7 +100,8 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
         var traffic =
             new SchemaTraffic(
                 coordinators, regions, new SchemaTraffic.Shape(tableRegions, fields))) {
-      coordinators.start(folder == null ? scratch.path() : Files.createDirectory(folder));
+      Path logs = folder == null ? scratch.path() : Files.createDirectory(folder);
+      coordinators.start(logs);
       say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
       fleet.start();
       say("creating %,d regions", regions);
@@ -116,6 +117,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       measureTakeover(coordinators, fleet, traffic);
       traffic.finish();
       verify(coordinators, fleet, traffic);
+      measureRestart(coordinators, fleet, traffic, logs);
     } finally {
       say("%s", figures);
     }
@@ -199,9 +201,28 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     leader.destroyForcibly().onExit().join();
     traffic.addColumn(0).join();
     figures.add("leader killed until a schema change is done, s", secondsSince(start));
+    poll("the backlog of schema changes to go", () -> traffic.hasNoBacklog(changesAMinute));
+    figures.add("leader killed until the backlog is gone, s", secondsSince(start));
+    figures.add("false failovers", falseFailovers(coordinators, fleet));
+  }
+
+  private void measureRestart(
+      Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic, Path logs)
+      throws IOException {
+    say("restarting all coordinators");
+    long start = System.nanoTime();
+    coordinators.launch(logs);
+    traffic.addColumn(0).join();
+    figures.add("all coordinators killed until a schema change is done, s", secondsSince(start));
+    figures.add("false failovers by then", falseFailovers(coordinators, fleet));
+  }
+
+  /** A stand-in never asks for a second lease, so each one that was revoked stays missing. */
+  private static long falseFailovers(Coordinators coordinators, StandInFleet fleet)
+      throws IOException {
     Pause.sleep(Duration.ofSeconds(5));
     long leases = coordinators.nodes().stream().filter(node -> node.lease() != 0).count();
-    figures.add("false failovers", fleet.workingStorageNodes() - leases);
+    return fleet.workingStorageNodes() - leases;
   }
 
   /** Every region is open where the catalog says, at its table's version. No change is lost. */

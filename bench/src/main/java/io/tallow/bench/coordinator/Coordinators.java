@@ -31,7 +31,7 @@ final class Coordinators implements AutoCloseable {
   /** They share hosts with stand-ins, but not with the gateway whose routes are watched. */
   private static final int FIRST_HOST = 1;
 
-  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final Duration LIMIT = Duration.ofSeconds(240);
 
   private final List<Address> addresses;
   private final List<Process> processes = new ArrayList<>();
@@ -54,6 +54,16 @@ final class Coordinators implements AutoCloseable {
 
   void start(Path folder) throws IOException {
     Runtime.getRuntime().addShutdownHook(stopAtExit);
+    launch(folder);
+    Pause.until("the coordinators to start", LIMIT, () -> !clusterId().isEmpty());
+    transport.join(clusterId());
+    Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
+  }
+
+  /** Kills any that run, and starts all three on their folders. */
+  void launch(Path folder) throws IOException {
+    stop();
+    processes.clear();
     String all = addresses.stream().map(Address::toString).collect(Collectors.joining(","));
     for (Address address : addresses) {
       Path own = folder.resolve("coordinator-" + (processes.size() + 1));
@@ -67,11 +77,8 @@ final class Coordinators implements AutoCloseable {
               "--coordinators=" + all);
       var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
-      processes.add(process.redirectOutput(Path.of(own + ".log").toFile()).start());
+      processes.add(process.redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile())).start());
     }
-    Pause.until("the coordinators to start", LIMIT, () -> !clusterId().isEmpty());
-    transport.join(clusterId());
-    Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
   }
 
   List<Address> addresses() {

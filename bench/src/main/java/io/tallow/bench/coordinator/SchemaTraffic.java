@@ -95,6 +95,11 @@ final class SchemaTraffic implements AutoCloseable {
         new SchemaChange.AlterTable(databaseOf(table), "table" + table, List.of(action), false));
   }
 
+  /** Whether no more changes are under way than are sent in a quarter of a second. */
+  boolean hasNoBacklog(int changesAMinute) {
+    return unanswered.get() <= Math.ceilDiv(changesAMinute, 240);
+  }
+
   /** Stops, and waits for the changes that are still under way. */
   void finish() throws IOException {
     clock.close();

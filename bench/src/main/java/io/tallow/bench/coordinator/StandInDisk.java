@@ -1,6 +1,7 @@
 package io.tallow.bench.coordinator;
 
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
@@ -18,20 +19,32 @@ final class StandInDisk extends StandIn {
   private static final Duration REGION_PERIOD = Duration.ofSeconds(20);
   private static final DiskHealth HEALTH = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
 
+  /** What a real node would hold by now, and name in its next request. */
+  private List<Long> leases = List.of();
+
+  private List<Long> regionIds = List.of();
+
   StandInDisk(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
     super(identity, loop, coordinator);
   }
 
   @Override
   void start() {
-    String name = identity.name();
     register()
         .thenRun(() -> {
-          every(LOG_PERIOD, () -> ask(new CoordinatorRequest.FetchDuties(name, List.of(), null)));
-          every(
-              REGION_PERIOD,
-              () -> ask(new CoordinatorRequest.FetchDuties(name, List.of(), List.of())));
+          every(LOG_PERIOD, this::fetchLogDuties);
+          every(REGION_PERIOD, this::fetchRegionDuties);
         });
+  }
+
+  private void fetchLogDuties() {
+    ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
+        .thenAccept(duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
+  }
+
+  private void fetchRegionDuties() {
+    ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), regionIds))
+        .thenAccept(duties -> regionIds = duties.regions().stream().map(DiskDuties.RegionDuty::regionId).toList());
   }
 
   @Override

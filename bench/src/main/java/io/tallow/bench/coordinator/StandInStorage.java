@@ -19,7 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class StandInStorage extends StandIn {
   private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
   private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
+  private static final int MOST_VERSION_CHECKS = 2;
 
   /** For each region, on average, between two requests that a change affects. */
   private static final Duration REQUEST_GAP = Duration.ofMillis(100);
@@ -40,7 +44,10 @@ final class StandInStorage extends StandIn {
   private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Map<Long, CoordinatorRequest.TableVersion> marked = new HashMap<>();
+  private final Set<CoordinatorRequest.TableVersion> nextTables = new HashSet<>();
   private final Shard.Events events;
+  private CompletableFuture<Done> nextAnswer = new CompletableFuture<>();
+  private int unanswered;
   private long lease;
   private long entries;
 
@@ -144,11 +151,29 @@ final class StandInStorage extends StandIn {
         () -> {
           if (table.equals(marked.get(regionId))) {
             long start = loop.nanoTime();
-            ask(new CoordinatorRequest.CheckVersions(List.of(table)))
-                .whenComplete((_, _) -> events.waited(loop.nanoTime() - start));
+            nextTables.add(table);
+            nextAnswer.whenComplete((_, _) -> events.waited(loop.nanoTime() - start));
+            askNext();
             awaitRequest(regionId, table);
           }
         });
+  }
+
+  /** Like a real node, it gathers the tables into one question while others are unanswered. */
+  private void askNext() {
+    if (unanswered < MOST_VERSION_CHECKS && !nextTables.isEmpty()) {
+      var question = new CoordinatorRequest.CheckVersions(List.copyOf(nextTables));
+      CompletableFuture<Done> answer = nextAnswer;
+      nextTables.clear();
+      nextAnswer = new CompletableFuture<>();
+      unanswered++;
+      ask(question)
+          .whenComplete((_, _) -> {
+            unanswered--;
+            askNext();
+            answer.complete(Done.DONE);
+          });
+    }
   }
 
   private boolean isNews(long regionId, long index) {
@@ -168,8 +193,11 @@ final class StandInStorage extends StandIn {
   private void flush(long id, Held held) {
     ObjectName manifest = new ObjectName(held.epoch(), entries);
     Held flushed = new Held(held.epoch(), held.index(), held.schema(), held.placement(), manifest);
-    ask(new CoordinatorRequest.CommitManifest(
-            lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries))
+    var commit =
+        new CoordinatorRequest.CommitManifest(
+            lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries);
+    ask(new CoordinatorRequest.BeginRewrite(lease, id, true))
+        .thenCompose(_ -> ask(commit))
         .thenAccept(committed -> {
           if (committed.accepted()) {
             regions.replace(id, held, flushed);

@@ -16,7 +16,7 @@ If a region is gone, all later folders that nobody claims become hidden regions 
 
 **Cost.** One more small write to the disks while the region is not serving.
 
-**What stays.** A table that was split without a note is unreadable. If it had never flushed before the older folder, it comes back empty, since it cannot be told from one that was never written to.
+**What stays.** A table that was split without a note is unreadable.
 
 **Tests.** `AcceptedLossTest.aTableThatWasOnlySplitKeepsItsRows` and the three after it.
 
@@ -24,6 +24,9 @@ Two more cases were found later: [a split after `UNDROP`](an-accepted-loss-misse
 
 **Tried for a split without a note.** A region with no manifest and no whole log was made unreadable if two unknown folders had ids in a row, as a split's children do.
 But so do the regions of any new table. An empty table then failed its queries, and one with rows only in the log had no way back but `TRUNCATE`, so this was taken out. `anEmptyTableIsNotTakenForOneThatWasSplit` guards against it.
+Such a table then came back empty, with status 200. The rule now looks at the folders' contents in place of their ids. A split leaves two children that end with the same object, or one with an object of a later epoch.
+Folders whose first objects of epoch 1 differ are no relatives. An empty table is still refused if lost tables have both changed owner and compacted, since the disks then cannot tell; `TRUNCATE` ends that.
+
 Notes cannot be written earlier: they are a new format, and a coordinator of 0.3.0 would still split without them.
 
 `aTableThatWasSplitBeforeVersionFourKeepsItsRows` is expected to fail.

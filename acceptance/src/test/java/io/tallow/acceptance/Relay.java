@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Stands before a server that the test started, to hold some of its requests or take it away. */
 public final class Relay implements AutoCloseable {
@@ -21,6 +22,7 @@ public final class Relay implements AutoCloseable {
   private ServerSocket listener;
   private String holdAt;
   private int held;
+  private volatile UnaryOperator<String> rewriteReplies = UnaryOperator.identity();
 
   public Relay(URI server) throws IOException {
     serverPort = server.getPort();
@@ -35,6 +37,11 @@ public final class Relay implements AutoCloseable {
   public synchronized void holdAt(String text) {
     holdAt = text;
     held = 0;
+  }
+
+  /** Changes each piece that the server sends, read as one character a byte. */
+  public void rewriteReplies(UnaryOperator<String> rewrite) {
+    rewriteReplies = rewrite;
   }
 
   public synchronized int held() {
@@ -92,10 +99,13 @@ public final class Relay implements AutoCloseable {
         to) {
       to.setTcpNoDelay(true);
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+        String piece = new String(buffer, 0, length, ISO_8859_1);
         if (areRequests) {
-          awaitRelease(new String(buffer, 0, length, ISO_8859_1));
+          awaitRelease(piece);
+        } else {
+          piece = rewriteReplies.apply(piece);
         }
-        to.getOutputStream().write(buffer, 0, length);
+        to.getOutputStream().write(piece.getBytes(ISO_8859_1));
       }
     } catch (IOException | InterruptedException _) {
       // One side has hung up.

@@ -21,11 +21,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -145,6 +148,47 @@ class S3BackupTest {
         .hasMessageContaining("is damaged");
     assertThat(target.client().execute(null, "SHOW DATABASES").rows())
         .hasToString("[[earlier], [north]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NoSuchKey", "NotFound"})
+  void pruningGoesOnPastKeysThatAreAlreadyGone(String code) throws IOException {
+    String place = "s3://archive/" + code;
+    link.rewriteReplies(reply -> reply.startsWith("HTTP/1.1 204") ? refusal(404, code) : reply);
+    try {
+      for (int day = 1; day <= 3; day++) {
+        tallow(source, "backup", "--db=north", "--incremental", place);
+      }
+      tallow(source, "backup", "--db=north", "--incremental", "--keep=1", place);
+    } finally {
+      link.rewriteReplies(reply -> reply);
+    }
+
+    assertThat(tallow(target, "backups", place))
+        .containsPattern("(?m)^\\W*4 ")
+        .doesNotContainPattern("(?m)^\\W*[123] ");
+  }
+
+  @Test
+  void anUploadThatWasDamagedOnItsWayIsSentAgain() throws IOException {
+    var damaged = new AtomicBoolean();
+    link.rewriteReplies(reply ->
+        reply.contains("Content-Length: 0\r") && reply.contains("ETag") && !damaged.getAndSet(true)
+            ? refusal(400, "BadDigest")
+            : reply);
+    try {
+      tallow(source, "backup", "--db=north", "s3://archive/noisy");
+    } finally {
+      link.rewriteReplies(reply -> reply);
+    }
+
+    assertThat(damaged).isTrue();
+    assertThat(tallow(target, "backups", "s3://archive/noisy")).contains("north");
+  }
+
+  private static String refusal(int status, String code) {
+    String body = "<Error><Code>" + code + "</Code><Message>refused</Message></Error>";
+    return "HTTP/1.1 %d No\r\nContent-Length: %d\r\n\r\n%s".formatted(status, body.length(), body);
   }
 
   @Test

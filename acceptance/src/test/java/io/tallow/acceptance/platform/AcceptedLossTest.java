@@ -9,7 +9,6 @@ import io.tallow.client.Ports;
 import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import io.tallow.coordinator.procedures.SplitNote;
-import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,8 +68,7 @@ class AcceptedLossTest {
   @Test
   void norIsItInTheMiddleOfAnUpgrade() throws Exception {
     foundBeforeVersionFour();
-    assertThat(cluster.run("version"))
-        .contains("runs at version " + (VersionRange.OF_THIS_BUILD.newest() - 1));
+    assertThat(cluster.run("version")).contains("runs at version 3");
 
     // Leases whose ids are used again get fenced, which by itself uses up an epoch or two.
     assertANewFlushOutlivesLostOnes(4);
@@ -219,6 +217,25 @@ class AcceptedLossTest {
     awaitDeletion(parent);
     goOnFromTheCopy();
 
+    assertTheFortyRows();
+  }
+
+  @Test
+  void oneThatHadNotFlushedDoesNotPassForEmpty() throws Exception {
+    foundBeforeVersionFour("--flush-age=6s");
+    client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    client.store("north", rows(40, 1));
+    copyTheFolder();
+    long parent = regionIds().getFirst();
+    split(parent);
+    // Long enough for the log to be trimmed.
+    Pause.sleep(Duration.ofSeconds(4));
+    awaitDeletion(parent);
+    goOnFromTheCopy();
+
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
+    client.execute("north", "TRUNCATE TABLE t");
+    client.store("north", rows(40, 1));
     assertTheFortyRows();
   }
 
@@ -375,8 +392,8 @@ class AcceptedLossTest {
     return client.execute(null, query).integer(0, 0);
   }
 
-  private void foundBeforeVersionFour() throws Exception {
-    found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
+  private void foundBeforeVersionFour(String... options) throws Exception {
+    found(new Releases(top).installOneThatSpeaksUpTo(3).resolve("bin/tallow"), options);
     cluster.down();
     cluster.run("up");
   }

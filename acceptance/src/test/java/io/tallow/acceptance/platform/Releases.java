@@ -1,6 +1,7 @@
 package io.tallow.acceptance.platform;
 
 import io.tallow.client.Programs;
+import io.tallow.model.version.VersionRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,10 @@ final class Releases {
 
   /** It lacks the newest cluster version, as the release before does. */
   Path installOneThatSpeaksLess() throws IOException {
+    return installOneThatSpeaksUpTo(VersionRange.OF_THIS_BUILD.newest() - 1);
+  }
+
+  Path installOneThatSpeaksUpTo(int version) throws IOException {
     Path home = install("old");
     Path patch = Files.createDirectory(folder.resolve("patch"));
     String name = "io/tallow/model/version/VersionRange";
@@ -34,7 +39,7 @@ final class Releases {
     Path source =
         Files.writeString(
             patch.resolve("VersionRange.java"),
-            text.replaceFirst("(new VersionRange\\(\\d+, \\d+)", "$1 - 1"));
+            text.replaceFirst("(new VersionRange\\(\\d+), \\d+", "$1, " + version));
     Path jdk = Path.of(System.getProperty("java.home"), "bin");
     Programs.run(List.of(jdk + "/javac", "-d", patch.toString(), source.toString()));
     Programs.run(

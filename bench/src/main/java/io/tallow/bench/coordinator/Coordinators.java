@@ -31,7 +31,7 @@ final class Coordinators implements AutoCloseable {
   /** They share hosts with stand-ins, but not with the gateway whose routes are watched. */
   private static final int FIRST_HOST = 1;
 
-  private static final Duration LIMIT = Duration.ofSeconds(240);
+  private static final Duration LIMIT = Duration.ofMinutes(4);
 
   private final List<Address> addresses;
   private final List<Process> processes = new ArrayList<>();
@@ -77,7 +77,10 @@ final class Coordinators implements AutoCloseable {
               "--coordinators=" + all);
       var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
-      processes.add(process.redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile())).start());
+      processes.add(
+          process
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile()))
+              .start());
     }
   }
 

@@ -39,12 +39,14 @@ final class StandInDisk extends StandIn {
 
   private void fetchLogDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
-        .thenAccept(duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
+        .thenAccept(
+            duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
   }
 
   private void fetchRegionDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), regionIds))
-        .thenAccept(duties -> regionIds = duties.regions().stream().map(DiskDuties.RegionDuty::regionId).toList());
+        .thenAccept(duties ->
+            regionIds = duties.regions().stream().map(DiskDuties.RegionDuty::regionId).toList());
   }
 
   @Override

@@ -7,15 +7,23 @@ import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -28,7 +36,7 @@ import picocli.CommandLine.Option;
     name = "credentials",
     description = {
       "Make the certificates and the root token for a cluster.",
-      "Run it again on the same folder to renew the certificate or to change the hosts."
+      "Run it again on the same folder to renew the certificate or to add hosts."
     },
     footerHeading = "%nExample:%n",
     footer = "  tallow credentials --dir credentials --hosts db1,db2,db3")
@@ -55,14 +63,22 @@ public final class CredentialsCommand implements Callable<Integer> {
           "The names or IP addresses by which clients reach gateways. Loopback is always included.")
   List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--remove-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Names to take out of the certificate. It keeps all its others.")
+  List<String> removed = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
+    Set<String> hostNames = hostNames();
     String names =
-        Stream.concat(Stream.of("localhost", NetworkOptions.LOOPBACK), hosts.stream())
-            .distinct()
-            .map(host -> (host.matches("[0-9.]+|.*:.*") ? "ip:" : "dns:") + host)
+        hostNames.stream()
+            .map(host -> (isAddress(host) ? "ip:" : "dns:") + host)
             .collect(Collectors.joining(","));
     prepareFolder();
+
     // Keytool refuses to replace an alias, so each certificate gets a new one.
     String alias = "node-" + UUID.randomUUID();
     generate(
@@ -94,9 +110,48 @@ public final class CredentialsCommand implements Callable<Integer> {
           node.crt, node.key   for every host
           root.token           for every host with a gateway, and for administrators
           authority.p12        for no host; keep it to renew the certificate
+        The certificate is for %s.
         """,
-        folder);
+        folder, String.join(", ", hostNames));
     return 0;
+  }
+
+  /** Clients that use a name would refuse a renewed certificate that lacks it. */
+  private Set<String> hostNames() throws IOException, GeneralSecurityException {
+    Set<String> names = presentNames();
+    for (String host : removed) {
+      if (!names.remove(spelling(host))) {
+        throw new IOException("the certificate has no name " + host + ", only " + names);
+      }
+    }
+    Stream.concat(Stream.of("localhost", NetworkOptions.LOOPBACK), hosts.stream())
+        .map(CredentialsCommand::spelling)
+        .forEach(names::add);
+    return names;
+  }
+
+  private Set<String> presentNames() throws IOException, GeneralSecurityException {
+    Set<String> names = new LinkedHashSet<>();
+    Path file = folder.resolve(Credentials.CERTIFICATE);
+    if (Files.exists(file)) {
+      try (InputStream in = Files.newInputStream(file)) {
+        var present =
+            (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+        Objects.requireNonNullElse(present.getSubjectAlternativeNames(), List.<List<?>>of())
+            .forEach(typeAndName -> names.add(spelling(typeAndName.get(1).toString())));
+      }
+    }
+    return names;
+  }
+
+  private static String spelling(String host) {
+    return isAddress(host)
+        ? InetAddress.ofLiteral(host).getHostAddress()
+        : host.toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean isAddress(String host) {
+    return host.matches("[0-9.]+|.*:.*");
   }
 
   private void prepareFolder() throws IOException {

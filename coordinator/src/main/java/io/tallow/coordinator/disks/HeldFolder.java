@@ -12,9 +12,13 @@ import io.tallow.wire.DiskRequest.GetObject;
 import io.tallow.wire.Done;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +34,10 @@ final class HeldFolder {
   final long regionId;
   private final HedgedReads reads;
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
+  private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
   private @Nullable SplitNote note;
+
   private boolean isUnread;
 
   HeldFolder(long regionId, HedgedReads reads) {
@@ -59,6 +65,29 @@ final class HeldFolder {
   /** Whether an object that was needed could not be read. */
   boolean isUnread() {
     return isUnread;
+  }
+
+  /** Its objects, the oldest first. */
+  NavigableSet<ObjectName> objects() {
+    return holders.navigableKeySet().headSet(SplitNote.NAME, false);
+  }
+
+  /** For the first and the last object, after {@link #hashEnds}. */
+  int hashOf(ObjectName name) {
+    return hashes.getOrDefault(name, 0);
+  }
+
+  CompletableFuture<?> hashEnds() {
+    return CompletableFuture.allOf(hash(objects().first()), hash(objects().last()));
+  }
+
+  private CompletableFuture<?> hash(ObjectName name) {
+    return read(name)
+        .handle((bytes, failure) -> {
+          isUnread |= failure != null;
+          hashes.put(name, Arrays.hashCode(bytes));
+          return Done.DONE;
+        });
   }
 
   /** For a region that the state knows. */

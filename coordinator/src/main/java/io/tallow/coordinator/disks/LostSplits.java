@@ -28,6 +28,9 @@ final class LostSplits {
   private final ClusterState state;
   private final List<Child> latestFirst = new ArrayList<>();
 
+  /** The latest epoch at which a region may have been split without a note. */
+  private final long latestUnnotedSplit;
+
   LostSplits(ClusterState state, Collection<HeldFolder> folders) {
     this.state = state;
     for (HeldFolder folder : folders) {
@@ -39,6 +42,55 @@ final class LostSplits {
       }
     }
     latestFirst.sort(Comparator.comparing(Child::lastSignOfLife).reversed());
+    latestUnnotedSplit =
+        latestSplitAmong(folders.stream().filter(folder -> mayLackItsNote(state, folder)).toList());
+  }
+
+  /** Whether a folder could be a child of a split before cluster version 4. */
+  static boolean mayLackItsNote(ClusterState state, HeldFolder folder) {
+    Region known = state.regions().find(folder.regionId);
+    return state.version() < SplitNote.SINCE
+        && folder.note() == null
+        && !folder.objects().isEmpty()
+        && (known == null || known.lease() == Tenure.NO_OWNER);
+  }
+
+  /**
+   * Every split leaves one of two traces. Either a child has stored an object under a later epoch
+   * than the parent's, or both children still end with the parent's last object. The regions of a
+   * new table show neither, until they change owner.
+   */
+  private static long latestSplitAmong(List<HeldFolder> folders) {
+    Set<Integer> lastObjects = new HashSet<>();
+    long latest = 0;
+    for (HeldFolder folder : folders) {
+      ObjectName last = folder.objects().last();
+      boolean isShared = !lastObjects.add(folder.hashOf(last));
+      latest = Math.max(latest, isShared ? last.epoch() : last.epoch() - 1);
+    }
+    return areUnrelated(folders) ? 0 : latest;
+  }
+
+  /** No child writes in the first epoch, so relatives agree on any such object that both hold. */
+  private static boolean areUnrelated(List<HeldFolder> folders) {
+    if (folders.size() < 2) {
+      return true;
+    }
+    ObjectName first = folders.getFirst().objects().first();
+    Set<Integer> seen = new HashSet<>();
+    return first.epoch() == 1
+        && folders.stream()
+            .allMatch(each -> each.objects().first().equals(first) && seen.add(each.hashOf(first)));
+  }
+
+  /** Whether some folder may hold a region's rows, although {@link #replace} gave nothing. */
+  boolean mayHaveTaken(Region region) {
+    return latestUnnotedSplit >= region.epoch()
+        || latestFirst.stream()
+            .anyMatch(child ->
+                child.folder.manifest() != null
+                    && child.note.range().overlaps(region.range())
+                    && descendsFrom(child, region));
   }
 
   /** The older folder may be from the middle of the split. */

@@ -91,9 +91,7 @@ public final class Salvage {
         changes.addAll(split);
       } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
-        boolean flushed =
-            contents.replay().stream()
-                .anyMatch(span -> span.firstEntry() < firstEntries.getOrDefault(span.lease(), 0L));
+        boolean flushed = isReplayTrimmed(region, firstEntries);
         changes.add(
             new Change.ManifestCommitted(
                 region.id(), manifest, flushed ? contents.flushedBefore() : null));
@@ -101,10 +99,35 @@ public final class Salvage {
           && contents.manifest() != null
           && folder.copiesOf(contents.manifest()) == 0) {
         gone.add(region);
+      } else if (!region.hidden()
+          && manifest == null
+          && !hasWholeLog(region, firstEntries)
+          && splits.mayHaveTaken(region)) {
+        // A split flushes first. With that lost flush on record, the region cannot pass for empty.
+        changes.add(
+            new Change.ManifestCommitted(
+                region.id(), new ObjectName(region.epoch(), 0), contents.flushedBefore()));
+        gone.add(region);
       }
     }
     changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
     return changes;
+  }
+
+  /** Whether the disks still hold the start of each log that a region has written to. */
+  private boolean hasWholeLog(Region region, Map<Long, Long> firstEntries) {
+    Lease owner = state.leases().get(region.lease());
+    long start = Math.max(region.contents().flushedBefore(), owner.flushedBefore());
+    return stocks.values().stream()
+            .flatMap(stock -> stock.logs().stream())
+            .anyMatch(log -> log.lease() == owner.id())
+        && firstEntries.getOrDefault(owner.id(), 0L) <= start
+        && !isReplayTrimmed(region, firstEntries);
+  }
+
+  private static boolean isReplayTrimmed(Region region, Map<Long, Long> firstEntries) {
+    return region.contents().replay().stream()
+        .anyMatch(span -> span.firstEntry() < firstEntries.getOrDefault(span.lease(), 0L));
   }
 
   /** Whether a split or a restore is still filling its folder, or it keeps an unclaimed one. */
@@ -153,6 +176,10 @@ public final class Salvage {
     return (region == null || isUnfilled(region)
             ? folder.findNoteAndManifest()
             : folder.findManifestAfter(region.contents().manifest()))
+        .thenCompose(done ->
+            LostSplits.mayLackItsNote(state, folder)
+                ? folder.hashEnds().thenApply(_ -> done)
+                : completedFuture(done))
         .thenRun(() -> {
           if (folder.isUnread()) {
             gaps.add("region " + folder.regionId);

@@ -63,11 +63,6 @@ public final class LostHistory {
     shown = ids(disk).filter(id -> id >= state.nextId()).reduce(shown, Math::max);
     if (!begun) {
       begun = true;
-      // An earlier version cannot record a skip, and its builds would not keep to one.
-      if (state.version() < Change.HistorySkipped.SINCE) {
-        LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
-        workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
-      }
       salvage(workspace.term().nanoTime());
     } else if (skippedTo != 0 && shown > skippedTo - MARGIN / 2) {
       skip();
@@ -89,9 +84,20 @@ public final class LostHistory {
               if (!gaps.isEmpty()) {
                 LOG.warn("going on without what only {} could show", gaps);
               }
-              salvage.changes().forEach(workspace::change);
+              // The folder's own version tells the salvage whether every lost split left notes.
+              List<Change> salvaged = salvage.changes();
+              raiseVersion();
+              salvaged.forEach(workspace::change);
               skip();
             }));
+  }
+
+  /** An earlier version cannot record a skip, and its builds would not keep to one. */
+  private void raiseVersion() {
+    if (workspace.state().version() < Change.HistorySkipped.SINCE) {
+      LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
+      workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
+    }
   }
 
   private void skip() {

@@ -22,7 +22,7 @@ public record SplitNote(
     KeyRange range,
     long epoch,
     @Nullable ObjectName manifest) {
-  static final int SINCE = 4;
+  public static final int SINCE = 4;
 
   /** Later than any other object, so that it never counts as garbage. */
   public static final ObjectName NAME = new ObjectName(999_999_999_999_999_999L, 0);

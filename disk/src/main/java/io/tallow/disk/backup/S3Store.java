@@ -29,6 +29,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -42,14 +43,16 @@ record S3Store(String bucket, String prefix) implements Store {
   private static final Pattern ADDRESS =
       Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,62})((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/*");
   private static final int ATTEMPTS = 6;
+  private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
 
   /** Time-outs, a write that met another, overload, and a server that is down behind its proxy. */
   private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409, 429, 500, 502, 503, 504);
 
-  /** An upload that the network held up or cut short is answered with a 400. */
-  private static final Set<String> PASSING_CODES = Set.of("RequestTimeout", "IncompleteBody");
+  /** An upload that the network held up, cut short or damaged is answered with a 400. */
+  private static final Set<String> PASSING_CODES =
+      Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch");
 
   private static @Nullable S3Client shared;
 
@@ -125,7 +128,7 @@ record S3Store(String bucket, String prefix) implements Store {
     try {
       put(file, Parcel.of(bytes), "*");
     } catch (IOException failure) {
-      int status = failure.getCause() instanceof S3Exception refused ? refused.statusCode() : 0;
+      int status = statusOf(failure);
       if (status == NOT_IMPLEMENTED) {
         write(file, bytes);
       } else if (status != PRECONDITION_FAILED) {
@@ -155,7 +158,15 @@ record S3Store(String bucket, String prefix) implements Store {
 
   @Override
   public void deleteFile(String file) throws IOException {
-    call(file, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(prefix + file)));
+    try {
+      call(file, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(prefix + file)));
+    } catch (NoSuchFileException _) {
+      // Amazon confirms the deletion of a missing key, but other servers answer 404.
+    } catch (IOException failure) {
+      if (statusOf(failure) != NOT_FOUND || failure.getCause() instanceof NoSuchBucketException) {
+        throw failure;
+      }
+    }
   }
 
   @Override
@@ -199,6 +210,10 @@ record S3Store(String bucket, String prefix) implements Store {
           ? new AwayException(message, failure)
           : new IOException(message, failure);
     }
+  }
+
+  private static int statusOf(IOException failure) {
+    return failure.getCause() instanceof S3Exception refused ? refused.statusCode() : 0;
   }
 
   private static boolean isCausedBy(@Nullable Throwable failure, Class<? extends Throwable> type) {

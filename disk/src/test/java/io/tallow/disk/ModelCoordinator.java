@@ -77,7 +77,7 @@ final class ModelCoordinator implements Network.Handler {
     if (chosen.size() < Math.min(2, copies)) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "too few disks");
     }
-    return new Disks(chosen, copies);
+    return new Disks(chosen, copies, chosen.size() == 4 ? 3 : 0);
   }
 
   private long openSegmentsOn(NodeIdentity disk) {
@@ -96,8 +96,7 @@ final class ModelCoordinator implements Network.Handler {
       if (!log.segments.isEmpty()) {
         Segment last = log.segments.removeLast();
         log.segments.add(
-            new Segment(
-                last.id(), last.lease(), last.firstEntry(), next.firstEntry(), last.replicas()));
+            last.endingAt(next.firstEntry()));
       }
       log.segments.add(next);
     }

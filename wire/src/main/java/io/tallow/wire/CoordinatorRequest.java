@@ -84,8 +84,12 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /**
    * Disk nodes on distinct hosts or racks. There are fewer than {@code wanted} while those are
    * down.
+   *
+   * @param quorum as in {@link Segment}
    */
-  record Disks(List<NodeIdentity> disks, int wanted) {}
+  record Disks(List<NodeIdentity> disks, int wanted, @Since(Segment.QUORUM_SINCE) int quorum) {
+  public Disks(List<NodeIdentity> disks, int wanted) { this(disks, wanted, 0); }
+  }
 
   /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */
   record RollSegment(Segment next) implements CoordinatorRequest<Rolled> {}

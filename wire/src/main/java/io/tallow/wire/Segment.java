@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 
 /**
@@ -7,8 +8,32 @@ import java.util.List;
  *
  * @param endEntry one past the last entry, or {@link #OPEN}
  * @param replicas the disk nodes that hold it, each with its boot id when it was chosen (S12)
+ * @param quorum how many replicas sync an entry before it is acknowledged, or 0 for at most two
  */
 public record Segment(
-    long id, long lease, long firstEntry, long endEntry, List<NodeIdentity> replicas) {
+    long id,
+    long lease,
+    long firstEntry,
+    long endEntry,
+    List<NodeIdentity> replicas,
+    @Since(Segment.QUORUM_SINCE) int quorum) {
   public static final long OPEN = Long.MAX_VALUE;
+  public static final int QUORUM_SINCE = 5;
+
+  public Segment(long id, long lease, long firstEntry, long endEntry, List<NodeIdentity> replicas) {
+    this(id, lease, firstEntry, endEntry, replicas, 0);
+  }
+
+  /** The syncs that acknowledge an entry (S10). */
+  public int syncsNeeded() {
+    return quorum != 0 ? quorum : replicas.size() == 1 ? 1 : 2;
+  }
+
+  public Segment endingAt(long end) {
+    return new Segment(id, lease, firstEntry, end, replicas, quorum);
+  }
+
+  public Segment withReplicas(List<NodeIdentity> disks) {
+    return new Segment(id, lease, firstEntry, endEntry, disks, quorum);
+  }
 }

@@ -2,15 +2,17 @@ package io.tallow.disk.client;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
-/** A writer's encoded entries that some replica may still need. */
+/** A writer's encoded entries that some replica may still need, in a ring. */
 final class Backlog {
-  /** An entry, and the bytes of all entries before it. */
-  private record Held(byte[] bytes, long offset) {}
+  private static final byte[] DISCARDED = {};
 
-  private final NavigableMap<Long, Held> entries = new TreeMap<>();
+  private byte[][] entries = new byte[32][];
+
+  /** For each entry, the bytes of all entries before it. */
+  private long[] offsets = new long[entries.length];
+
+  private long firstEntry;
   private long endEntry;
   private long endOffset;
 
@@ -19,32 +21,51 @@ final class Backlog {
   }
 
   void add(byte[] entry) {
-    entries.put(endEntry++, new Held(entry, endOffset));
+    if (endEntry - firstEntry == entries.length) {
+      grow();
+    }
+    entries[slot(endEntry)] = entry;
+    offsets[slot(endEntry++)] = endOffset;
     endOffset += entry.length;
   }
 
   /** Returns the entries from one on, until they reach a size. */
-  List<byte[]> from(long firstEntry, int enoughBytes) {
-    List<byte[]> batch = new ArrayList<>();
+  List<byte[]> from(long first, int enoughBytes) {
+    if (first < firstEntry) {
+      throw new IllegalStateException("entry " + first + " was discarded");
+    }
+    List<byte[]> batch = new ArrayList<>(1);
     long bytes = 0;
-    for (Held held : entries.tailMap(firstEntry).values()) {
-      batch.add(held.bytes());
-      bytes += held.bytes().length;
-      if (bytes >= enoughBytes) {
-        break;
-      }
+    for (long entry = first; entry < endEntry && bytes < enoughBytes; entry++) {
+      batch.add(entries[slot(entry)]);
+      bytes += batch.getLast().length;
     }
     return batch;
   }
 
-  long bytesFrom(long firstEntry) {
-    Held first = entries.get(firstEntry);
-    return first == null ? 0 : endOffset - first.offset();
+  long bytesFrom(long first) {
+    return first < firstEntry || first >= endEntry ? 0 : endOffset - offsets[slot(first)];
   }
 
   void discardBefore(long entry) {
-    while (!entries.isEmpty() && entries.firstKey() < entry) {
-      entries.pollFirstEntry();
+    while (firstEntry < Math.min(entry, endEntry)) {
+      entries[slot(firstEntry++)] = DISCARDED;
+    }
+  }
+
+  private int slot(long entry) {
+    return (int) entry & (entries.length - 1);
+  }
+
+  private void grow() {
+    byte[][] oldEntries = entries;
+    long[] oldOffsets = offsets;
+    entries = new byte[2 * oldEntries.length][];
+    offsets = new long[entries.length];
+    for (long entry = firstEntry; entry < endEntry; entry++) {
+      int oldSlot = (int) entry & (oldEntries.length - 1);
+      entries[slot(entry)] = oldEntries[oldSlot];
+      offsets[slot(entry)] = oldOffsets[oldSlot];
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import java.util.stream.Stream;
 import io.tallow.disk.LogRecovery;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Seals the open segment of a revoked lease (S12).
  *
- * <p>An acknowledged entry is on two replicas, so any set that leaves out only one has it, and no
- * two unfenced replicas remain to acknowledge another. A replica that restarted may have an old
- * disk and proves nothing alone; when all answer, at most one of them has lost anything.
+ * <p>All replicas but one must be fenced, so that no two remain to take a write or confirm a query.
+ * One of those that answer must also be sure to have each acknowledged entry. A replica that has not
+ * restarted has all that it ever had. Of those that have restarted, at most one has an old disk, so
+ * two that once had the entry are enough. With a quorum of three, any answers that leave out only one
+ * replica include two such. With a quorum of two, that takes every replica.
  *
  * <p>Another disk node may have come back at a replica's address, and would call the log empty. So
  * an answer counts only from a life that is known under the replica's name.
@@ -62,7 +65,8 @@ public final class LogSealer implements LogRecovery {
       unrestarted += bootId != null && bootId == replica.bootId() ? 1 : 0;
     }
     int replicas = open.replicas().size();
-    return answering == replicas || unrestarted >= Math.max(1, replicas - 1);
+    int twoOfAnyQuorum = replicas - open.syncsNeeded() + 2;
+return answering >= Math.min(replicas, twoOfAnyQuorum) || unrestarted >= Math.max(1, replicas - 1);
   }
 
   @Override
@@ -140,17 +144,18 @@ public final class LogSealer implements LogRecovery {
 
     /**
      * Where the acknowledged entries end at the latest. An entry that is missing from so many
-     * unrestarted replicas that the rest are no quorum was never acknowledged.
+     * unrestarted replicas that the rest are no quorum was never acknowledged. Restarted replicas count too, but for the one that may have lost it.
      */
     long acknowledgedBound() {
-      int replicas = open.replicas().size();
-      return tails.entrySet().stream()
+      int spare = open.replicas().size() - open.syncsNeeded();
+      Stream<Tail> unrestarted = tails.entrySet().stream()
           .filter(tail -> tail.getKey().bootId() == tail.getValue().bootId())
-          .mapToLong(tail -> tail.getValue().endEntry())
-          .sorted()
-          .skip(replicas - Quorum.of(replicas))
-          .findFirst()
-          .orElse(Long.MAX_VALUE);
+          .map(Map.Entry::getValue);
+      return Math.min(shortestBut(spare, unrestarted), shortestBut(spare + 1, tails.values().stream()));
+    }
+
+    static long shortestBut(int skipped, Stream<Tail> tails) {
+      return tails.mapToLong(Tail::endEntry).sorted().skip(skipped).findFirst().orElse(Long.MAX_VALUE);
     }
 
     long longest(ToLongFunction<Tail> length) {
@@ -191,7 +196,8 @@ public final class LogSealer implements LogRecovery {
                               : copyTo(spare, request))));
       return firstToSatisfy(copies, this::isSecure)
           .thenApply(secure -> {
-            if (!secure) {
+            // Where no third disk can take the tail, two are as many as the cluster can write to.
+if (!secure && holders.size() < Quorum.of(open.replicas().size())) {
               throw tooFew("hold");
             }
             return endAt(end);
@@ -212,7 +218,7 @@ public final class LogSealer implements LogRecovery {
     }
 
     boolean isSecure() {
-      return holders.size() >= Quorum.of(open.replicas().size());
+      return holders.size() >= open.syncsNeeded();
     }
 
     /** Readers ask in this order, so they meet a dead or stalled replica last. */
@@ -224,7 +230,7 @@ public final class LogSealer implements LogRecovery {
     }
 
     Segment endAt(long end) {
-      return new Segment(open.id(), open.lease(), open.firstEntry(), end, bestFirst());
+      return open.endingAt(end).withReplicas(bestFirst());
     }
 
     TallowException tooFew(String verb) {

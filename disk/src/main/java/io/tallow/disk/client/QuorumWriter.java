@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
-/** Writes a lease's log. It acknowledges on two replicas, and never waits for the third (S10). */
+/** Writes a lease's log. It waits for its segment's quorum, and never for more (S10). */
 final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int ENTRY_BYTES = 512 << 10;
 
@@ -27,7 +27,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private static final int CHECKS_UNTIL_UNUSED = 25;
 
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
-  private static final Duration LONGEST_WAIT_FOR_TWO = Duration.ofMillis(400);
+  private static final Duration LONGEST_WAIT_FOR_QUORUM = Duration.ofMillis(400);
 
   private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
@@ -38,13 +38,13 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private final long mostLagBytes;
   private final Backlog backlog = new Backlog();
   private final SegmentRoller segments;
-  private final RestingReplica third;
+  private final RestingReplica spare;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Round> rounds = new ArrayDeque<>();
   private final UsualDelay roundDelay = waitOfAtLeast(Duration.ofMillis(3));
 
-  /** The least is longer than a burst of writes takes, which a third copy would only prolong. */
+  /** The least is longer than a burst of writes takes, which one more copy would only prolong. */
   private final UsualDelay appendDelay = waitOfAtLeast(Duration.ofMillis(8));
 
   private final List<LogRecord> gathered = new ArrayList<>();
@@ -69,11 +69,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
             this,
             () -> acknowledgedEnd,
             (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
-    this.third = new RestingReplica(loop, backlog, segments.streams());
+    this.spare = new RestingReplica(loop, backlog, segments.streams());
   }
 
   private static UsualDelay waitOfAtLeast(Duration least) {
-    return new UsualDelay(least, least, LONGEST_WAIT_FOR_TWO);
+    return new UsualDelay(least, least, LONGEST_WAIT_FOR_QUORUM);
   }
 
   void start() {
@@ -84,7 +84,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     }
   }
 
-  /** A log that nobody uses asks its replicas in turn, which is a third of the messages. */
+  /** A log that nobody uses asks its replicas in turn, which saves most of the messages. */
   private void checkReplicas() {
     List<ReplicaStream> streams = segments.streams();
     boolean inTurn = ++idleChecks > CHECKS_UNTIL_UNUSED;
@@ -138,7 +138,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
       gathered.clear();
       gatheredBytes = 0;
       segments.streams().forEach(ReplicaStream::sendEntries);
-      third.feedIfFarBehind();
+      spare.feedIfFarBehind();
       awaitOldest();
     }
   }
@@ -158,10 +158,10 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   private void awaitOldest() {
     if (!rounds.isEmpty()) {
-      third.awaitUntil(rounds.element().since() + roundDelay.limitNanos());
+      spare.awaitUntil(rounds.element().since() + roundDelay.limitNanos());
     }
     if (!appends.isEmpty()) {
-      third.awaitUntil(appends.element().since() + appendDelay.limitNanos());
+      spare.awaitUntil(appends.element().since() + appendDelay.limitNanos());
     }
   }
 
@@ -180,8 +180,8 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     if (ended.isDone()) {
       return;
     }
-    acknowledgedEnd = Math.max(acknowledgedEnd, segments.reached(ReplicaStream::syncedEnd));
-    long confirmedRound = segments.reached(ReplicaStream::vouchedRound);
+    acknowledgedEnd = Math.max(acknowledgedEnd, segments.syncedEnd());
+    long confirmedRound = segments.vouchedRound();
     trimBacklog();
     segments.rollIfNeeded();
     boolean answered = false;
@@ -202,12 +202,14 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     }
     if (answered) {
       sendAfterThisTurn();
-      third.answered();
+      spare.answered(segments.syncsNeeded());
       awaitOldest();
     }
   }
 
-  private void trimBacklog() {
+  @Override public void rolled() { spare.wake(); streamChanged(); }
+
+private void trimBacklog() {
     long unacknowledged = backlog.bytesFrom(acknowledgedEnd);
     long needed = acknowledgedEnd;
     for (ReplicaStream stream : segments.streams()) {

@@ -29,6 +29,8 @@ final class ReplicaStream {
 
     void streamChanged();
 
+void rolled();
+
     void fenced();
   }
 
@@ -65,8 +67,10 @@ final class ReplicaStream {
   private long vouchedRound;
   private boolean sentLately;
 
-  /** While it rests, it is sent no round, and entries only up to {@link #dueEnd}. */
+  /** While it rests, it is sent entries only up to {@link #dueEnd}. */
   private boolean resting;
+
+  private boolean sparedRounds;
 
   private long dueEnd;
 
@@ -169,8 +173,10 @@ final class ReplicaStream {
     dueEnd = backlog.endEntry();
   }
 
-  void wake() {
-    resting = false;
+  void spareRounds() { sparedRounds = true; }
+
+void wake() {
+    resting = false; sparedRounds = false;
     resume();
   }
 
@@ -195,7 +201,7 @@ final class ReplicaStream {
 
   /** Asks the replica to vouch for the latest round, unless it is being asked already. */
   void sendRound() {
-    if (!resting && askedRound < owner.round()) {
+    if (!sparedRounds && askedRound < owner.round()) {
       sendConfirmation();
     }
   }

@@ -1,5 +1,7 @@
 package io.tallow.disk.client;
 
+import java.util.ArrayList;
+import java.util.Objects;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spares the replica that a quorum does not need. It gets entries in batches and no rounds, until
  * the others keep a request waiting for longer than usual. Then all are asked, and whichever comes
- * last rests next.
+ * last rests next. Rounds need only two replicas, so any others are spared those too.
  *
  * <p>This decides only when a message is sent. What counts as a quorum is up to {@link Ensemble}.
  */
@@ -23,7 +25,8 @@ final class RestingReplica {
   private final List<ReplicaStream> streams;
 
   private @Nullable ReplicaStream resting;
-  private Loop.@Nullable Timer alarm;
+  private final List<ReplicaStream> spared = new ArrayList<>();
+private Loop.@Nullable Timer alarm;
   private long alarmAt;
 
   RestingReplica(Loop loop, Backlog backlog, List<ReplicaStream> streams) {
@@ -34,7 +37,7 @@ final class RestingReplica {
 
   /** The others must have answered a request by then. */
   void awaitUntil(long deadline) {
-    if (resting != null && (alarm == null || deadline - alarmAt < 0)) {
+    if (!spared.isEmpty() && (alarm == null || deadline - alarmAt < 0)) {
       cancelAlarm();
       alarmAt = deadline;
       alarm = loop.schedule(Duration.ofNanos(Math.max(0, deadline - loop.nanoTime())), this::wake);
@@ -42,11 +45,17 @@ final class RestingReplica {
   }
 
   /** A quorum has answered. Call {@link #awaitUntil} again for the requests that are left. */
-  void answered() {
+  void answered(int syncsNeeded) {
     cancelAlarm();
-    if ((resting == null || resting.isAbandoned()) && streams.size() > Quorum.of(streams.size())) {
-      resting = last();
-      resting.rest();
+    if (spared.isEmpty()) {
+      while (streams.size() - spared.size() > Quorum.of(streams.size())) {
+        spared.add(last());
+        spared.getLast().spareRounds();
+      }
+      if (streams.size() > syncsNeeded && !spared.isEmpty()) {
+        resting = spared.getFirst();
+        resting.rest();
+      }
     }
   }
 
@@ -64,21 +73,20 @@ final class RestingReplica {
   }
 
   private ReplicaStream last() {
-    ReplicaStream last = streams.getFirst();
+    ReplicaStream last = null;
     for (ReplicaStream stream : streams) {
-      if (stream.isBehind(last)) {
+      if (!spared.contains(stream) && (last == null || stream.isBehind(last))) {
         last = stream;
       }
     }
-    return last;
+    return Objects.requireNonNull(last);
   }
 
-  private void wake() {
-    ReplicaStream woken = resting;
-    alarm = null;
+  /** Asks every replica again, when a request is late or the replicas have changed. */
+  void wake() {
+    cancelAlarm();
     resting = null;
-    if (woken != null) {
-      woken.wake();
-    }
+    spared.forEach(ReplicaStream::wake);
+    spared.clear();
   }
 }

@@ -70,11 +70,18 @@ final class SegmentRoller {
     return streams;
   }
 
-  /** Returns the highest value that a quorum has reached, in every segment that may be open. */
-  long reached(ToLongFunction<ReplicaStream> progress) {
-    long reached = committed.reached(progress);
-    return proposed == null ? reached : Math.min(reached, proposed.reached(progress));
+  /** Returns what a quorum has synced, in every segment that may be open. */
+  long syncedEnd() {
+    long end = committed.syncedEnd();
+    return proposed == null ? end : Math.min(end, proposed.syncedEnd());
   }
+
+  long vouchedRound() {
+    long round = committed.vouchedRound();
+    return proposed == null ? round : Math.min(round, proposed.vouchedRound());
+  }
+
+  int syncsNeeded() { return committed.segment().syncsNeeded(); }
 
   boolean reachesDisks() {
     return committed.streams().isEmpty() ? !searchFailed : committed.hasWorkingQuorum();
@@ -98,7 +105,7 @@ final class SegmentRoller {
           lastSearchAt = loop.nanoTime();
           searchFailed = failure != null;
           if (failure == null && !closed && improves(offer)) {
-            propose(offer.disks());
+            propose(offer);
           } else {
             rolling = false;
             loop.schedule(pause(), this::rollIfNeeded);
@@ -125,13 +132,14 @@ final class SegmentRoller {
   private boolean improves(Disks offer) {
     wantedCopies = offer.wanted();
     List<NodeIdentity> inUse = committed.replicasWhere(stream -> !stream.isAbandoned());
-    return offer.disks().size() != committed.streams().size() || !inUse.containsAll(offer.disks());
+    return offer.disks().size() != committed.streams().size() || offer.quorum() != committed.segment().quorum() || !inUse.containsAll(offer.disks());
   }
 
   /** Every entry that is not yet acknowledged goes into the new segment, in order. */
-  private void propose(List<NodeIdentity> disks) {
+  private void propose(Disks offer) {
+List<NodeIdentity> disks = offer.disks();
     long id = committed.segment().id() + 1;
-    Segment next = new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks);
+    Segment next = new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks, offer.quorum());
     proposed = new Ensemble(next, disks.stream().map(disk -> streamTo(disk, next)).toList());
     commit(proposed);
   }
@@ -180,7 +188,6 @@ final class SegmentRoller {
     streams.addAll(next.streams());
     committed = next;
     proposed = null;
-    rolling = false;
-    writer.streamChanged();
+    rolling = false; writer.rolled();
   }
 }

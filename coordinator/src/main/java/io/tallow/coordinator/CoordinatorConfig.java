@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param self its name is its name in the consensus group too
  * @param coordinators all of them, this one included
- * @param copies how many hosts hold each log segment and object
+ * @param copies how many hosts hold each object and sealed log segment
+ * @param logQuorum for open segments, when there are three copies
  * @param silence how long a process may be silent before it is given up; a whole host gets 5/7
  * @param defaultRegions the regions of a table that states no count, or 0 to suit the cluster
  * @param autoBalance whether regions are moved and split without being asked
@@ -22,6 +23,7 @@ public record CoordinatorConfig(
     NodeIdentity self,
     List<Address> coordinators,
     int copies,
+    LogQuorum logQuorum,
     Duration silence,
     int defaultRegions,
     boolean autoBalance,
@@ -40,6 +42,7 @@ public record CoordinatorConfig(
         self,
         List.copyOf(coordinators),
         copies,
+        LogQuorum.THREE_OF_FOUR,
         DEFAULT_SILENCE,
         0,
         true,
@@ -49,11 +52,27 @@ public record CoordinatorConfig(
         Runtime.getRuntime().maxMemory());
   }
 
+  public CoordinatorConfig withLogQuorum(LogQuorum quorum) {
+    return new CoordinatorConfig(
+        self,
+        coordinators,
+        copies,
+        quorum,
+        silence,
+        defaultRegions,
+        autoBalance,
+        limits,
+        versions,
+        clusterId,
+        heapBytes);
+  }
+
   public CoordinatorConfig withSilence(Duration duration) {
     return new CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         duration,
         defaultRegions,
         autoBalance,
@@ -68,6 +87,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         count,
         autoBalance,
@@ -82,6 +102,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         defaultRegions,
         on,
@@ -97,6 +118,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         defaultRegions,
         autoBalance,
@@ -111,6 +133,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         defaultRegions,
         autoBalance,
@@ -125,6 +148,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         defaultRegions,
         autoBalance,
@@ -139,6 +163,7 @@ public record CoordinatorConfig(
         self,
         coordinators,
         copies,
+        logQuorum,
         silence,
         defaultRegions,
         autoBalance,

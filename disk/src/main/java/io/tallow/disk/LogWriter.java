@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 /** The writing end of one lease's log. Its futures wait until they succeed or the log ends. */
 public interface LogWriter {
   /**
-   * Appends the records to one entry, which other appends may share, and gives its number once a quorum of
-* replicas has synced it (S10). Futures complete in the order of the calls. After a failure the
-   * records may or may not be in the log.
+   * Appends the records to one entry, which other appends may share, and gives its number once a
+   * quorum of replicas has synced it (S10). Futures complete in the order of the calls. After a
+   * failure the records may or may not be in the log.
    */
   CompletableFuture<Long> append(List<LogRecord> records);
 

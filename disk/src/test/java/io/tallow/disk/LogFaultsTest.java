@@ -39,18 +39,18 @@ class LogFaultsTest {
   @MethodSource("seeds")
   void keepsEveryAcknowledgedEntry(int seed) {
     cluster = new DiskCluster(seed, 3 + seed % (DISKS - 2));
-run();
-}
+    run();
+  }
 
-@ParameterizedTest
-@MethodSource("seeds")
-void keepsEveryEntryThatThreeOfFourAcknowledged(int seed) {
-cluster = new DiskCluster(seed, 4 + seed % (DISKS - 2));
-cluster.coordinator.copies = 4;
-run();
-}
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsEveryEntryThatThreeOfFourAcknowledged(int seed) {
+    cluster = new DiskCluster(seed, 4 + seed % (DISKS - 2));
+    cluster.coordinator.copies = 4;
+    run();
+  }
 
-private void run() {
+  private void run() {
     random = cluster.world.random();
     writer = cluster.openWriter();
     oldDisk = new SimulatedVolume();

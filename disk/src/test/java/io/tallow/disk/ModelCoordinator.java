@@ -95,8 +95,7 @@ final class ModelCoordinator implements Network.Handler {
     if (next.id() > log.segments.size()) {
       if (!log.segments.isEmpty()) {
         Segment last = log.segments.removeLast();
-        log.segments.add(
-            last.endingAt(next.firstEntry()));
+        log.segments.add(last.endingAt(next.firstEntry()));
       }
       log.segments.add(next);
     }

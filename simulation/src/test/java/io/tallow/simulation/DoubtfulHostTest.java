@@ -299,7 +299,7 @@ final class DoubtfulHostTest {
         .filteredOn(lease -> !heard.contains(lease.node().host()))
         .allSatisfy(lease -> {
           Stream<NodeIdentity> replicas = lease.lastSegment().replicas().stream();
-          boolean canBeSealed = replicas.filter(disk -> heard.contains(disk.host())).count() >= 2;
+          boolean canBeSealed = replicas.filter(disk -> !heard.contains(disk.host())).count() <= 1;
           assertThat(lease.phase()).isEqualTo(canBeSealed ? Lease.Phase.SEALED : Lease.Phase.LIVE);
         });
     boolean anySealed =

@@ -58,7 +58,18 @@ final class KnownWaitsTest {
   @ExpectedToFail(
       value = "a restarted replica may have an old disk",
       withExceptions = AssertionError.class)
+  void onThreeHostsAFailoverEndsThoughOneReplicaIsSilentAndAnotherHasRestarted() {
+    stage.cluster.destroy(stage.world.machine("disk-4"));
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertFailoverWithOneReplicaSilentAndOneRestarted();
+  }
+
+  @Test
   void aFailoverEndsThoughOneReplicaIsSilentAndAnotherHasRestarted() {
+    assertFailoverWithOneReplicaSilentAndOneRestarted();
+  }
+
+  private void assertFailoverWithOneReplicaSilentAndOneRestarted() {
     List<NodeIdentity> replicas =
         stage.state().leases().get(region.lease()).segments().getLast().replicas();
     stage.owner(region).kill();

@@ -54,7 +54,7 @@ final class MessageCountTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3.2, 3.3, 2.3", "50, 1.9, 2.7, 0.8"})
+  @CsvSource({"1, 4.2, 3.3, 3.3", "50, 2.1, 2.7, 0.9"})
   void aWrite(int atOnce, double calls, double timers, double handOvers) {
     Counts counts = beyondRest(() -> serve(atOnce, "/write", this::row));
 

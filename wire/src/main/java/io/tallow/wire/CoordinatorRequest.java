@@ -88,7 +88,9 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param quorum as in {@link Segment}
    */
   record Disks(List<NodeIdentity> disks, int wanted, @Since(Segment.QUORUM_SINCE) int quorum) {
-  public Disks(List<NodeIdentity> disks, int wanted) { this(disks, wanted, 0); }
+    public Disks(List<NodeIdentity> disks, int wanted) {
+      this(disks, wanted, 0);
+    }
   }
 
   /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
 public final class Reports {
   private Reports() {}
 
-  /** {@code rackRisks} say why the loss of a rack might not be survived. */
+  /**
+   * {@code rackRisks} say why the loss of a rack might not be survived, and {@code
+   * secondFailureRisks} why two failures at once might not.
+   */
   public record Nodes(
-      List<Node> nodes, @Since(value = 3, hint = true) @Nullable List<String> rackRisks)
+      List<Node> nodes,
+      @Since(value = 3, hint = true) @Nullable List<String> rackRisks,
+      @Since(value = 5, hint = true) @Nullable List<String> secondFailureRisks)
       implements SharedReply {}
 
   /**

@@ -39,6 +39,8 @@ final class StatusCommand implements Callable<Integer> {
       remarks.addAll(shortages(layout, regions, reports));
       Objects.requireNonNullElse(all.rackRisks(), List.<String>of())
           .forEach(risk -> remarks.add("Racks: " + risk));
+      Objects.requireNonNullElse(all.secondFailureRisks(), List.<String>of())
+          .forEach(risk -> remarks.add("A second failure: " + risk));
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }

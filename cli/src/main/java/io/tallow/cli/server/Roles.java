@@ -139,6 +139,9 @@ final class Roles {
             .withClusterId(clusterId)
             .withHeapBytes(whole ? heap() / 3 : heap())
             .withAutoBalance(!shared.noBalance);
+    if (shared.logQuorum != null) {
+      config = config.withLogQuorum(shared.logQuorum);
+    }
     if (shared.silence != null) {
       config = config.withSilence(shared.silence);
     }

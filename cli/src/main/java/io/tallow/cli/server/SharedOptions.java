@@ -1,6 +1,7 @@
 package io.tallow.cli.server;
 
 import io.tallow.cli.common.Units;
+import io.tallow.coordinator.LogQuorum;
 import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -61,6 +62,13 @@ public final class SharedOptions {
       description =
           "Copies of all data, each on another host: 1 to 3. Default: 3, or as many as a local cluster has hosts with disks.")
   @Nullable Integer copies;
+
+  @Option(
+      names = "--log-quorum",
+      paramLabel = "N/M",
+      description =
+          "With three copies, how many of a log's disks sync each write: ${COMPLETION-CANDIDATES}. Default: 3/4, or 2/3 while only three hosts are usable.")
+  @Nullable LogQuorum logQuorum;
 
   @Option(
       names = "--silence",

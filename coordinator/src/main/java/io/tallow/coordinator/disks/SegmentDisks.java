@@ -30,10 +30,22 @@ public final class SegmentDisks {
   /** An offer counts as a log until its writer has had time to open it. */
   private static final Duration OFFER_TIME = Duration.ofSeconds(1);
 
+  /** A replica that fails together with its writer leaves the seal no other to spare (S12). */
+  private enum Nearness {
+    APART,
+    SAME_RACK,
+    SAME_HOST;
+
+    boolean exceeds(Nearness other) {
+      return compareTo(other) > 0;
+    }
+  }
+
   private final Term term;
   private final Context context;
   private final ClusterState state;
   private final Liveness liveness;
+  private final LogQuorums quorums;
   private final Map<String, Integer> offers = new HashMap<>();
 
   public SegmentDisks(Term term, Context context) {
@@ -41,28 +53,43 @@ public final class SegmentDisks {
     this.context = context;
     state = context.state();
     liveness = context.liveness();
+    quorums = new LogQuorums(context);
   }
 
   /**
-   * A disk in doubt is offered only to make up the copies, and one whose syncs take over a second
-   * only to make up a quorum.
+   * A disk in doubt is offered only to make up the replicas, an impaired one only to make up the
+   * copies, and one whose syncs take over a second only to make up a quorum.
    */
   public Disks choose(ChooseDisks request) {
     CoordinatorConfig config = context.config();
     Lease writer = state.leases().find(request.lease());
     int cell = writer == null ? 0 : state.cellOf(writer.node().name());
+    int wanted = quorums.replicas();
     Predicate<Node> usable =
         disk -> liveness.isUsable(disk) && !request.avoid().contains(disk.name());
-    List<NodeIdentity> keep = context.domains().oneOfEach(request.keep());
-    List<NodeIdentity> disks = among(usable.and(this::isGood)).choose(cell, keep);
+    Predicate<Node> good = usable.and(this::isGood);
+    List<NodeIdentity> keep = context.domains().ofWidth(wanted).oneOfEach(request.keep());
+    List<NodeIdentity> disks = keep;
+    for (Nearness most : List.of(Nearness.APART, Nearness.SAME_RACK)) {
+      if (writer != null && disks.size() < wanted) {
+        Predicate<Node> far = disk -> !nearness(disk.identity(), writer).exceeds(most);
+        disks = among(good.and(far), wanted).chooseWithin(cell, disks);
+      }
+    }
+    if (disks.size() < wanted) {
+      disks = among(good, wanted).choose(cell, disks);
+    }
+    if (disks.size() < wanted) {
+      disks = among(usable.and(this::isUnimpaired), wanted).choose(cell, disks);
+    }
     if (disks.size() < config.copies()) {
-      disks = among(usable.and(this::isQuick)).choose(cell, disks);
+      disks = among(usable.and(this::isQuick), config.copies()).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
-      disks = among(usable).choose(cell, disks);
+      disks = among(usable, config.copies()).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
-      disks = among(fullDisksFor(writer, request.avoid())::contains).choose(cell, disks);
+      disks = among(fullDisksFor(writer, request.avoid())::contains, wanted).choose(cell, disks);
     }
     if (disks.size() < config.fewestCopies()) {
       throw new TallowException(
@@ -71,7 +98,7 @@ public final class SegmentDisks {
               .formatted(config.fewestCopies(), context.domains().plural()));
     }
     disks.subList(keep.size(), disks.size()).forEach(disk -> noteOffer(disk.name()));
-    return new Disks(disks, config.copies());
+    return quorums.offer(writer, disks, wanted);
   }
 
   /**
@@ -93,26 +120,35 @@ public final class SegmentDisks {
   }
 
   /**
-   * Whether a replica of an open segment is its only one, could be lost together with another, or
-   * lies outside its writer's cell while a good disk inside could take its place.
+   * Whether a replica of an open segment is its only one, or could be lost together with another.
+   * It is also misplaced outside its writer's cell, or beside its writer, while a better disk could
+   * take its place.
    */
   boolean isMisplaced(Lease writer, String disk) {
     if (!isOpenOn(writer, disk)) {
       return false;
     }
-    if (LoneSegments.isLone(context, writer.segments().getLast())) {
+    Segment open = writer.segments().getLast();
+    if (LoneSegments.isLone(context, open)
+        || (open.replicas().getFirst().name().equals(disk) && quorums.shouldAskAgain(writer))) {
       return true;
     }
-    List<NodeIdentity> apart = context.domains().oneOfEach(writer.segments().getLast().replicas());
+    List<NodeIdentity> apart =
+        context.domains().ofWidth(open.replicas().size()).oneOfEach(open.replicas());
     if (!Replicas.includes(apart, disk)) {
       return true;
     }
     int cell = state.cellOf(writer.node().name());
     List<NodeIdentity> others = Replicas.without(apart, disk);
-    return state.cellOf(disk) != cell
+    boolean outside = state.cellOf(disk) != cell;
+    NodeIdentity replica =
+        apart.stream().filter(each -> each.name().equals(disk)).findAny().orElseThrow();
+    Nearness present = nearness(replica, writer);
+    return (outside || present != Nearness.APART)
         && state.sites().inCell(cell, Role.DISK).stream()
             .anyMatch(node ->
-                context.domains().isApartFromAll(node.identity(), others)
+                (outside || present.exceeds(nearness(node.identity(), writer)))
+                    && context.domains().isApartFromAll(node.identity(), others)
                     && liveness.isUsable(node)
                     && isGood(node));
   }
@@ -130,6 +166,8 @@ public final class SegmentDisks {
           && isGood(other)) {
         for (Lease log : state.leases().onDisk(disk)) {
           if (isOpenOn(log, disk)
+              && !nearness(other.identity(), log)
+                  .exceeds(nearness(state.node(disk).identity(), log))
               && context
                   .domains()
                   .isApartFromAll(
@@ -143,8 +181,17 @@ public final class SegmentDisks {
     return null;
   }
 
-  private DiskChooser among(Predicate<Node> able) {
-    return new DiskChooser(context.domains(), able, this::logsOn, context.random());
+  private Nearness nearness(NodeIdentity disk, Lease writer) {
+    if (context.config().copies() == 1 || context.domains().areApart(disk, writer.node())) {
+      return Nearness.APART;
+    }
+    return context.domains().shareHost(disk, writer.node())
+        ? Nearness.SAME_HOST
+        : Nearness.SAME_RACK;
+  }
+
+  private DiskChooser among(Predicate<Node> able, int count) {
+    return new DiskChooser(context.domains().ofWidth(count), able, this::logsOn, context.random());
   }
 
   private int logsOn(String disk) {
@@ -166,6 +213,10 @@ public final class SegmentDisks {
 
   private boolean isGood(Node disk) {
     return isQuick(disk) && liveness.isTrusted(disk.name());
+  }
+
+  private boolean isUnimpaired(Node disk) {
+    return isQuick(disk) && !liveness.shouldStandAside(disk.name());
   }
 
   private boolean isQuick(Node disk) {

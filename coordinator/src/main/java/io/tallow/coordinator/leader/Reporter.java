@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.disks.LoneSegments;
+import io.tallow.coordinator.disks.SecondFailureRisks;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
@@ -66,7 +67,8 @@ final class Reporter {
             .sorted(Comparator.comparing(Node::name))
             .map(node -> describe(node, soleHolders.contains(node.name())))
             .toList(),
-        RackRisks.of(workspace.context().domains(), workspace.context().strays()));
+        RackRisks.of(workspace.context().domains(), workspace.context().strays()),
+        SecondFailureRisks.of(workspace.context()));
   }
 
   /** A leader that is new, or has just woken, gives the owners a moment to answer it. */

@@ -43,7 +43,7 @@ public final class DiskChooser {
   /** Returns {@code keep} and as many more as are wanted, or as there are other domains. */
   public List<NodeIdentity> choose(int cell, List<NodeIdentity> keep) {
     List<NodeIdentity> near = chooseWithin(cell, keep);
-    return near.size() >= domains.copies() ? near : anywhere().extend(near);
+    return near.size() >= domains.width() ? near : anywhere().extend(near);
   }
 
   /** The same, from the cell alone. */
@@ -78,9 +78,7 @@ public final class DiskChooser {
     List<NodeIdentity> extend(List<NodeIdentity> keep) {
       List<NodeIdentity> chosen = new ArrayList<>(keep);
       List<Candidate> seen = new ArrayList<>();
-      while (chosen.size() < domains.copies()
-          && hasAnotherDomain(chosen)
-          && !candidates.isEmpty()) {
+      while (chosen.size() < domains.width() && hasAnotherDomain(chosen) && !candidates.isEmpty()) {
         Candidate next = candidates.remove();
         if (domains.isApartFromAll(next.disk(), chosen)) {
           chosen.add(next.disk());
@@ -94,7 +92,7 @@ public final class DiskChooser {
     }
 
     private boolean hasAnotherDomain(List<NodeIdentity> chosen) {
-      return oneOfEachDomain.size() == domains.copies()
+      return oneOfEachDomain.size() == domains.width()
           || oneOfEachDomain.stream().anyMatch(disk -> domains.isApartFromAll(disk, chosen));
     }
   }

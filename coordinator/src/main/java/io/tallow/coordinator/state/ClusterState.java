@@ -284,8 +284,7 @@ public final class ClusterState {
   /** Gives each replica its present address. A disk node may have moved since it was named. */
   public Segment readdressed(Segment segment) {
     List<NodeIdentity> replicas = segment.replicas().stream().map(this::readdressed).toList();
-    return new Segment(
-        segment.id(), segment.lease(), segment.firstEntry(), segment.endEntry(), replicas);
+    return segment.withReplicas(replicas);
   }
 
   /** A segment must keep the boot id that its replica had when it was chosen (S12). */

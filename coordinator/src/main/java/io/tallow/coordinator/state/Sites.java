@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Sites {
   private final NavigableMap<Integer, Map<String, Node>> byCell = new TreeMap<>();
   private final Map<String, Integer> disksByRack = new HashMap<>();
+  private final Map<String, Integer> disksByHost = new HashMap<>();
+  private final Map<String, Integer> unlabelledDisksByHost = new HashMap<>();
   private long changes;
 
   public int countCells() {
@@ -28,6 +30,14 @@ public final class Sites {
   /** Those with a disk node. */
   public int countRacks() {
     return disksByRack.size();
+  }
+
+  public int countHosts() {
+    return disksByHost.size();
+  }
+
+  public int countHostsWithoutRack() {
+    return unlabelledDisksByHost.size();
   }
 
   /** It rises when a node changes cell, host or rack, and when the number of racks changes. */
@@ -60,8 +70,18 @@ public final class Sites {
 
   private void count(Node node, int step) {
     String rack = node.identity().rack();
-    if (rack != null && node.role() == Role.DISK) {
-      disksByRack.merge(rack, step, (count, _) -> count + step == 0 ? null : count + step);
+    String host = node.identity().host();
+    if (node.role() == Role.DISK) {
+      count(disksByHost, host, step);
+      if (rack == null) {
+        count(unlabelledDisksByHost, host, step);
+      } else {
+        count(disksByRack, rack, step);
+      }
     }
+  }
+
+  private static void count(Map<String, Integer> disks, String site, int step) {
+    disks.merge(site, step, (count, _) -> count + step == 0 ? null : count + step);
   }
 }

@@ -189,9 +189,7 @@ final class Transition {
     List<Segment> segments = new ArrayList<>(lease.segments());
     if (!segments.isEmpty()) {
       Segment last = segments.removeLast();
-      segments.add(
-          new Segment(
-              last.id(), last.lease(), last.firstEntry(), next.firstEntry(), last.replicas()));
+      segments.add(last.endingAt(next.firstEntry()));
     }
     segments.add(next);
     put(lease.with(segments));
@@ -208,12 +206,7 @@ final class Transition {
   }
 
   private void setReplicas(Lease lease, Function<Segment, List<NodeIdentity>> replicas) {
-    put(
-        lease.with(
-            lease.segments().stream()
-                .map(s ->
-                    new Segment(s.id(), s.lease(), s.firstEntry(), s.endEntry(), replicas.apply(s)))
-                .toList()));
+    put(lease.with(lease.segments().stream().map(s -> s.withReplicas(replicas.apply(s))).toList()));
   }
 
   /** Forgets the segments of a lease that nobody needs, and in the end the lease itself. */

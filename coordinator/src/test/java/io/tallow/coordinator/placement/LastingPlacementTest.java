@@ -245,7 +245,9 @@ class LastingPlacementTest {
       Lease owner = state().leases().get(region.lease());
       Lease heir = state().leases().findLive(region.heir());
       assertThat(countRacks(state().placement(region).disks())).as("racks of copies").isEqualTo(3);
-      assertThat(countRacks(owner.lastSegment().replicas())).as("racks of a log").isEqualTo(3);
+      assertThat(countRacks(owner.lastSegment().replicas()))
+          .as("racks of a log")
+          .isEqualTo(Math.min(4, state().sites().countRacks()));
       assertThat(heir != null && countRacks(List.of(owner.node(), heir.node())) == 2)
           .as("an heir in another rack")
           .isTrue();

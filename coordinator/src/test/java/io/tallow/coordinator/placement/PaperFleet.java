@@ -285,7 +285,7 @@ final class PaperFleet implements Network {
       if (open != null) {
         List<NodeIdentity> keep =
             open.replicas().stream().filter(disk -> serves(disk, lease)).toList();
-        if (keep.size() < 3) {
+        if (keep.size() < Math.max(3, open.replicas().size())) {
           roll(lease.id(), open.id() + 1, keep);
         }
       }
@@ -306,11 +306,11 @@ final class PaperFleet implements Network {
 
   private void roll(long lease, long segment, List<NodeIdentity> keep) {
     ask(new CoordinatorRequest.ChooseDisks(keep, List.of(), lease))
-        .thenCompose(offer -> loop.sleep(Duration.ofMillis(50)).thenApply(_ -> offer.disks()))
-        .thenCompose(disks ->
+        .thenCompose(offer -> loop.sleep(Duration.ofMillis(50)).thenApply(_ -> offer))
+        .thenCompose(offer ->
             ask(
                 new CoordinatorRequest.RollSegment(
-                    new Segment(segment, lease, 0, Segment.OPEN, disks))));
+                    new Segment(segment, lease, 0, Segment.OPEN, offer.disks(), offer.quorum()))));
   }
 
   void change(SchemaChange change) {

@@ -1,6 +1,5 @@
 package io.tallow.disk.client;
 
-import java.util.stream.Stream;
 import io.tallow.disk.LogRecovery;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -22,16 +21,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Seals the open segment of a revoked lease (S12).
  *
  * <p>All replicas but one must be fenced, so that no two remain to take a write or confirm a query.
- * One of those that answer must also be sure to have each acknowledged entry. A replica that has not
- * restarted has all that it ever had. Of those that have restarted, at most one has an old disk, so
- * two that once had the entry are enough. With a quorum of three, any answers that leave out only one
- * replica include two such. With a quorum of two, that takes every replica.
+ * One of those that answer must also be sure to have each acknowledged entry. A replica that has
+ * not restarted has all that it ever had. Of those that have restarted, at most one has an old
+ * disk, so two that once had the entry are enough. With a quorum of three, any answers that leave
+ * out only one replica include two such. With a quorum of two, that takes every replica.
  *
  * <p>Another disk node may have come back at a replica's address, and would call the log empty. So
  * an answer counts only from a life that is known under the replica's name.
@@ -66,7 +66,8 @@ public final class LogSealer implements LogRecovery {
     }
     int replicas = open.replicas().size();
     int twoOfAnyQuorum = replicas - open.syncsNeeded() + 2;
-return answering >= Math.min(replicas, twoOfAnyQuorum) || unrestarted >= Math.max(1, replicas - 1);
+    return answering >= Math.min(replicas, twoOfAnyQuorum)
+        || unrestarted >= Math.max(1, replicas - 1);
   }
 
   @Override
@@ -144,18 +145,26 @@ return answering >= Math.min(replicas, twoOfAnyQuorum) || unrestarted >= Math.ma
 
     /**
      * Where the acknowledged entries end at the latest. An entry that is missing from so many
-     * unrestarted replicas that the rest are no quorum was never acknowledged. Restarted replicas count too, but for the one that may have lost it.
+     * unrestarted replicas that the rest are no quorum was never acknowledged. Restarted replicas
+     * count too, but for the one that may have lost it.
      */
     long acknowledgedBound() {
       int spare = open.replicas().size() - open.syncsNeeded();
-      Stream<Tail> unrestarted = tails.entrySet().stream()
-          .filter(tail -> tail.getKey().bootId() == tail.getValue().bootId())
-          .map(Map.Entry::getValue);
-      return Math.min(shortestBut(spare, unrestarted), shortestBut(spare + 1, tails.values().stream()));
+      Stream<Tail> unrestarted =
+          tails.entrySet().stream()
+              .filter(tail -> tail.getKey().bootId() == tail.getValue().bootId())
+              .map(Map.Entry::getValue);
+      return Math.min(
+          shortestBut(spare, unrestarted), shortestBut(spare + 1, tails.values().stream()));
     }
 
     static long shortestBut(int skipped, Stream<Tail> tails) {
-      return tails.mapToLong(Tail::endEntry).sorted().skip(skipped).findFirst().orElse(Long.MAX_VALUE);
+      return tails
+          .mapToLong(Tail::endEntry)
+          .sorted()
+          .skip(skipped)
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
     }
 
     long longest(ToLongFunction<Tail> length) {
@@ -197,7 +206,7 @@ return answering >= Math.min(replicas, twoOfAnyQuorum) || unrestarted >= Math.ma
       return firstToSatisfy(copies, this::isSecure)
           .thenApply(secure -> {
             // Where no third disk can take the tail, two are as many as the cluster can write to.
-if (!secure && holders.size() < Quorum.of(open.replicas().size())) {
+            if (!secure && holders.size() < Quorum.of(open.replicas().size())) {
               throw tooFew("hold");
             }
             return endAt(end);

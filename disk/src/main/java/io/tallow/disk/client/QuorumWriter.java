@@ -207,9 +207,13 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     }
   }
 
-  @Override public void rolled() { spare.wake(); streamChanged(); }
+  @Override
+  public void rolled() {
+    spare.wake();
+    streamChanged();
+  }
 
-private void trimBacklog() {
+  private void trimBacklog() {
     long unacknowledged = backlog.bytesFrom(acknowledgedEnd);
     long needed = acknowledgedEnd;
     for (ReplicaStream stream : segments.streams()) {

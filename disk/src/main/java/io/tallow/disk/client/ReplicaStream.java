@@ -29,7 +29,7 @@ final class ReplicaStream {
 
     void streamChanged();
 
-void rolled();
+    void rolled();
 
     void fenced();
   }
@@ -173,10 +173,13 @@ void rolled();
     dueEnd = backlog.endEntry();
   }
 
-  void spareRounds() { sparedRounds = true; }
+  void spareRounds() {
+    sparedRounds = true;
+  }
 
-void wake() {
-    resting = false; sparedRounds = false;
+  void wake() {
+    resting = false;
+    sparedRounds = false;
     resume();
   }
 

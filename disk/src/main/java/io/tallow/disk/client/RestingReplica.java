@@ -1,10 +1,10 @@
 package io.tallow.disk.client;
 
-import java.util.ArrayList;
-import java.util.Objects;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class RestingReplica {
 
   private @Nullable ReplicaStream resting;
   private final List<ReplicaStream> spared = new ArrayList<>();
-private Loop.@Nullable Timer alarm;
+  private Loop.@Nullable Timer alarm;
   private long alarmAt;
 
   RestingReplica(Loop loop, Backlog backlog, List<ReplicaStream> streams) {

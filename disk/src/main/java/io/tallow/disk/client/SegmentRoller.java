@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +80,9 @@ final class SegmentRoller {
     return proposed == null ? round : Math.min(round, proposed.vouchedRound());
   }
 
-  int syncsNeeded() { return committed.segment().syncsNeeded(); }
+  int syncsNeeded() {
+    return committed.segment().syncsNeeded();
+  }
 
   boolean reachesDisks() {
     return committed.streams().isEmpty() ? !searchFailed : committed.hasWorkingQuorum();
@@ -132,14 +133,17 @@ final class SegmentRoller {
   private boolean improves(Disks offer) {
     wantedCopies = offer.wanted();
     List<NodeIdentity> inUse = committed.replicasWhere(stream -> !stream.isAbandoned());
-    return offer.disks().size() != committed.streams().size() || offer.quorum() != committed.segment().quorum() || !inUse.containsAll(offer.disks());
+    return offer.disks().size() != committed.streams().size()
+        || offer.quorum() != committed.segment().quorum()
+        || !inUse.containsAll(offer.disks());
   }
 
   /** Every entry that is not yet acknowledged goes into the new segment, in order. */
   private void propose(Disks offer) {
-List<NodeIdentity> disks = offer.disks();
+    List<NodeIdentity> disks = offer.disks();
     long id = committed.segment().id() + 1;
-    Segment next = new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks, offer.quorum());
+    Segment next =
+        new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks, offer.quorum());
     proposed = new Ensemble(next, disks.stream().map(disk -> streamTo(disk, next)).toList());
     commit(proposed);
   }
@@ -188,6 +192,7 @@ List<NodeIdentity> disks = offer.disks();
     streams.addAll(next.streams());
     committed = next;
     proposed = null;
-    rolling = false; writer.rolled();
+    rolling = false;
+    writer.rolled();
   }
 }

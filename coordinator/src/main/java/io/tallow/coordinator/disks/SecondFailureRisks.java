@@ -1,0 +1,54 @@
+package io.tallow.coordinator.disks;
+
+import io.tallow.coordinator.LogQuorum;
+import io.tallow.coordinator.placement.FailureDomains;
+import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Says why a cluster with three copies might not ride out two failures at once. */
+public final class SecondFailureRisks {
+  private SecondFailureRisks() {}
+
+  /** One sentence for each risk. */
+  public static List<String> of(Context context) {
+    List<String> risks = new ArrayList<>();
+    if (context.config().copies() < 3) {
+      return risks;
+    }
+    List<Segment> open =
+        context.state().leases().all().stream()
+            .filter(Lease::isLive)
+            .map(Lease::lastSegment)
+            .filter(Objects::nonNull)
+            .toList();
+    long weak = open.stream().filter(segment -> segment.syncsNeeded() < 3).count();
+    if (weak > 0) {
+      risks.add(
+          "%d of %d logs acknowledge a write on two disks, since %s"
+              .formatted(weak, open.size(), whyOnlyTwo(context)));
+    }
+    return risks;
+  }
+
+  private static String whyOnlyTwo(Context context) {
+    LogQuorum rule = context.config().logQuorum();
+    if (rule == LogQuorum.TWO_OF_THREE) {
+      return "--log-quorum is " + rule;
+    }
+    FailureDomains domains = context.domains().ofWidth(rule.replicas);
+    List<Node> disks = context.liveness().usable(Role.DISK);
+    int usable = domains.oneOfEach(disks.stream().map(Node::identity).toList()).size();
+    if (usable < rule.replicas) {
+      return "only %d %s have usable disk nodes".formatted(usable, domains.plural());
+    }
+    return LogQuorums.inForce(context) != rule
+        ? "cluster version %d is not on".formatted(Segment.QUORUM_SINCE)
+        : "they have yet to find %d sound disk nodes".formatted(rule.replicas);
+  }
+}

@@ -1,0 +1,126 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Lease;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two hosts fail at once, while every answer is checked. It takes {@code -Dtallow.seeds}. */
+final class SecondFailureTest {
+  @Test
+  void logsLeaveTheirWritersHostsOnceThereAreOthers() {
+    Stage stage = onSixHosts(1);
+    assertThat(logs(stage))
+        .allSatisfy(log ->
+            assertThat(log.lastSegment().replicas())
+                .extracting(NodeIdentity::host)
+                .hasSize(4)
+                .doesNotHaveDuplicates()
+                .doesNotContain(log.node().host()));
+
+    List<Segment> settled = logs(stage).stream().map(Lease::lastSegment).toList();
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(logs(stage)).map(Lease::lastSegment).isEqualTo(settled);
+  }
+
+  @Test
+  void withThreeUsableHostsTwoSyncsAcknowledgeAndTheStatusSaysSo() {
+    Stage stage = new Stage(1);
+    awaitSyncs(stage, 3);
+
+    stage.world.machine("disk-4").kill();
+    awaitSyncs(stage, 2);
+    stage.awaitService();
+    assertThat(risks(stage))
+        .contains(
+            "4 of 4 logs acknowledge a write on two disks, since only 3 hosts have usable disk nodes");
+
+    stage.cluster.bootIfDown(stage.world.machine("disk-4"));
+    awaitSyncs(stage, 3);
+    assertThat(risks(stage)).noneMatch(risk -> risk.contains("logs"));
+  }
+
+  @Test
+  void logsTakeAFourthReplicaWhenTheVersionIsTurnedOn() {
+    Stage stage =
+        new Stage(
+            1,
+            null,
+            cluster ->
+                cluster.install(
+                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4)));
+
+    stage.world.runFor(Duration.ofSeconds(6));
+    assertThat(logs(stage)).allMatch(log -> log.lastSegment().replicas().size() == 3);
+    assertThat(risks(stage)).anyMatch(risk -> risk.contains("cluster version 5 is not on"));
+
+    stage.cluster.restartAs(stage.world.machine("coordinator-3"), VersionRange.OF_THIS_BUILD);
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(Segment.QUORUM_SINCE)));
+    awaitSyncs(stage, 3);
+  }
+
+  @Test
+  void allServesAfterABlackoutWithOneHostAbsentAndOneOldDisk() {
+    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-12"), SecondFailureTest::blackout))
+        .isEmpty();
+  }
+
+  private static Stage blackout(long seed) {
+    Stage stage = onSixHosts(seed);
+    List<Machine> disks = shuffledDisks(stage);
+    SimulatedVolume old = seed % 2 == 0 ? new SimulatedVolume() : disks.get(1).volume().copy();
+    stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(4000)));
+
+    stage.cluster.machines().forEach(Machine::losePower);
+    stage.cluster.sameHost(disks.get(0)).forEach(stage.cluster::destroy);
+    disks.get(1).replaceVolume(old);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.awaitService();
+    return stage;
+  }
+
+  private static Stage onSixHosts(long seed) {
+    Stage stage = new Stage(seed, Duration.ofSeconds(1));
+    for (int host = 5; host <= 6; host++) {
+      stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
+      stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
+    }
+    stage.cluster.addNode("gateway-3", Role.GATEWAY, "host-6");
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage.await(stage.change(Stage.createTable("wide", 12)));
+    stage.world.runFor(Duration.ofSeconds(10));
+    return stage;
+  }
+
+  private static List<Machine> shuffledDisks(Stage stage) {
+    List<Machine> disks = new ArrayList<>(stage.cluster.machines(Role.DISK));
+    Collections.shuffle(disks, stage.world.random());
+    return disks;
+  }
+
+  private static void awaitSyncs(Stage stage, int syncs) {
+    stage.until(
+        "every log needs " + syncs + " syncs",
+        () -> logs(stage).stream().allMatch(log -> log.lastSegment().syncsNeeded() == syncs));
+  }
+
+  private static List<Lease> logs(Stage stage) {
+    return stage.state().leases().all().stream().filter(Lease::isLive).toList();
+  }
+
+  private static List<String> risks(Stage stage) {
+    return stage.await(stage.ask(new AdminRequest.ListNodes())).secondFailureRisks();
+  }
+}

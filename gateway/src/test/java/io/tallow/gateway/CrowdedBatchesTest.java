@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Drivers' batches grow side by side, and together need more memory than there is. */
 class CrowdedBatchesTest extends GatewayOnPorts {
   private static final String PARSE =
-      "\0INSERT INTO m (time, s) VALUES ('2020-01-01', '" + "x".repeat(10_000) + "')\0\0\0";
+      "\0INSERT INTO %s (time, s) VALUES ('2020-01-01', '" + "x".repeat(10_000) + "')\0\0\0";
 
   /** A tenant has room for about 240 rows, and a batch is stored in pieces of 105. */
   private static final int BYTES_PER_ROW = 12 * PARSE.length();
@@ -27,7 +27,7 @@ class CrowdedBatchesTest extends GatewayOnPorts {
   void createTables() throws Exception {
     start("root", 180L * MEBIBYTE);
     for (String database : new String[] {"north", "south"}) {
-      assertThat(post("/write?p=root&db=" + database, text("m s=\"\" 1")).statusCode())
+      assertThat(post("/write?p=root&db=" + database, text(database + " s=\"\" 1")).statusCode())
           .isEqualTo(204);
     }
     storage.stored.clear();
@@ -150,7 +150,7 @@ class CrowdedBatchesTest extends GatewayOnPorts {
 
   private WireSession open(String database) throws IOException {
     var session = new WireSession(postgresPort, database, "root");
-    session.send("P", PARSE);
+    session.send("P", PARSE.formatted(database));
     assertThat(end(session)).isEmpty();
     onLoop(() -> heldWithoutRows = bytesHeld());
     return session;

@@ -12,8 +12,10 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -77,7 +79,10 @@ public final class Inserts {
       if (waiting != null) {
         values.forEach(each -> each.addTo(waiting));
       }
-      return session.backend().rehearse(table, joined(run, values));
+      Joined rows = joined(run, values);
+      return new StoredTimes(session)
+          .match(table, rows, rows::key)
+          .thenCompose(matched -> session.backend().rehearse(table, matched));
     });
   }
 
@@ -137,9 +142,17 @@ public final class Inserts {
   }
 
   private CompletableFuture<?> write(Run run, TableSchema table, List<InsertValues> values) {
+    Joined rows = joined(run, values);
+    return new StoredTimes(session)
+        .match(table, rows, rows::key)
+        .thenCompose(matched -> write(table, matched, values));
+  }
+
+  private CompletableFuture<?> write(
+      TableSchema table, InsertedRows rows, List<InsertValues> values) {
     return session
         .backend()
-        .write(table, joined(run, values))
+        .write(table, rows)
         .whenComplete((_, failure) -> {
           if ((failure == null || !Replanning.isStale(failure))
               && session.transaction().noteChanges(values.size(), failure)) {
@@ -170,10 +183,14 @@ public final class Inserts {
     return values;
   }
 
-  private record Row(InsertedRows source, int index) {}
+  private record Row(InsertValues source, int index) {}
 
   private record Joined(List<Row> rows, Set<Column> columnsUsed, boolean areFromTables)
       implements InsertedRows {
+    RowKey key(int row) {
+      return rows.get(row).source().key(rows.get(row).index());
+    }
+
     @Override
     public int size() {
       return rows.size();

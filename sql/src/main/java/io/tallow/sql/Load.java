@@ -18,9 +18,11 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.api.WaitingRows;
+import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
@@ -54,6 +56,7 @@ public final class Load {
   private final Targets targets;
   private final @Nullable UpsertedKeys keys;
   private final Sources sources;
+  private final StoredTimes storedTimes;
   private final boolean holdsAll;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
@@ -71,6 +74,7 @@ public final class Load {
     this.session = session;
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
+    this.storedTimes = new StoredTimes(session);
     this.keys = targets.upsertedKeys();
     this.sources = new Sources(sources, targets);
     // A query of the target would otherwise come upon the rows that it inserts.
@@ -240,12 +244,15 @@ public final class Load {
             throw Replanning.tableChanged();
           }
           sources.requireStorable(session.backend());
-          return () -> {
-            writing = true;
-            Backend backend = session.backend();
-            return (rehearsing ? backend.rehearse(table, piece) : backend.write(table, piece))
-                .thenApply(_ -> piece);
-          };
+          return () ->
+              storedTimes
+                  .match(table, piece, piece::key)
+                  .thenCompose(rows -> {
+                    writing = true;
+                    Backend backend = session.backend();
+                    return (rehearsing ? backend.rehearse(table, rows) : backend.write(table, rows))
+                        .thenApply(_ -> piece);
+                  });
         });
   }
 
@@ -259,6 +266,10 @@ public final class Load {
 
   private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTables)
       implements InsertedRows {
+    RowKey key(int position) {
+      return RowKey.of(targets.columns(), rows.get(position).values(targets));
+    }
+
     @Override
     public Set<Column> columnsUsed() {
       return targets.used();

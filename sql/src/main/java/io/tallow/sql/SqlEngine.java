@@ -18,6 +18,7 @@ import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Listings;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
+import io.tallow.sql.micros.CopiedTimes;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
@@ -227,7 +228,8 @@ public final class SqlEngine {
       case Statement.InsertQuery insert ->
           queries.insert(Context.running(session, arguments), insert);
       case Statement.CopyOut copy when session.isLasting() ->
-          run(Context.running(session, arguments), copy.query());
+          run(Context.running(session, arguments), copy.query())
+              .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);

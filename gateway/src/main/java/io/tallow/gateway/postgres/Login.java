@@ -96,6 +96,7 @@ final class Login implements Stage {
     connection.place().takeFor(backend.reserve(null).tenant());
     // The database need not exist: the client may be about to create it.
     Session session = new Session(backend, parameters.get("database"));
+    session.setReadsMicroseconds();
     StartupSettings.apply(parameters, session.settings());
     deadline.cancel(false);
     Reservation memory = backend.reserve(session.database());

@@ -15,6 +15,7 @@ public final class Session {
   private final @Nullable String database;
   private final Transaction transaction;
   private final boolean lasting;
+  private boolean readsMicroseconds;
   private long cancellations;
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
@@ -44,7 +45,18 @@ public final class Session {
   public Session forStatement(String text) {
     Backend own = backend.fork();
     own.begin(database, text, settings().statementTimeout());
-    return new Session(own, database, transaction, lasting);
+    Session forked = new Session(own, database, transaction, lasting);
+    forked.readsMicroseconds = readsMicroseconds;
+    return forked;
+  }
+
+  /** Whether the client gets times cut to microseconds, as over the PostgreSQL protocol. */
+  public boolean readsMicroseconds() {
+    return readsMicroseconds;
+  }
+
+  public void setReadsMicroseconds() {
+    readsMicroseconds = true;
   }
 
   public boolean isLasting() {

@@ -107,11 +107,13 @@ final class ArrayFunctions {
     }
     ZoneId zone = binder.context().zone();
     if (Comparisons.named(symbol) == (test.all() ? Operation.NOT_EQUAL : Operation.EQUAL)) {
-      Expression in = Comparisons.in(left, elements, zone);
+      Expression in = binder.sentTimes().widen(Comparisons.in(left, elements, zone));
       return test.all() ? Operators.not(in) : in;
     }
     return joined(
-        elements.stream().map(each -> Comparisons.of(symbol, left, each, zone)).toList(),
+        elements.stream()
+            .map(each -> binder.sentTimes().widen(Comparisons.of(symbol, left, each, zone)))
+            .toList(),
         test.all());
   }
 

@@ -39,6 +39,10 @@ final class Binder {
     return context;
   }
 
+  SentTimes sentTimes() {
+    return new SentTimes(place.scope());
+  }
+
   Tables tables() {
     Tables tables = place.scope().tables();
     if (tables == null) {

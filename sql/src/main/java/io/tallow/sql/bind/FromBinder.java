@@ -26,6 +26,10 @@ final class FromBinder {
 
   /** {@code lateral} also sees the items before this one. */
   private static Relation bind(Scope scope, Scope lateral, From from) {
+    return new SentTimes(scope).noted(item(scope, lateral, from));
+  }
+
+  private static Relation item(Scope scope, Scope lateral, From from) {
     return switch (from) {
       case From.Table(TableName name, boolean qualified) ->
           table(scope, name, qualified).as(name, List.of());

@@ -49,6 +49,10 @@ public final class InsertValues implements InsertedRows {
     return targets.needsLatestVersion();
   }
 
+  public RowKey key(int row) {
+    return RowKey.of(targets.columns(), rows.get(row)::get);
+  }
+
   public void addTo(WaitingRows waiting) {
     rows.forEach(row -> waiting.add(targets.table(), targets.columns(), row::get));
   }

@@ -20,7 +20,7 @@ import java.util.Set;
  */
 final class NearestBound {
   /** It starts no bucket, so that rounding down shows as an offset. */
-  private static final String SOME_TIME = "2001-02-03 04:05:06.789";
+  private static final String SOME_TIME = "2001-02-03 04:05:06.789012345";
 
   private NearestBound() {}
 

@@ -90,7 +90,11 @@ final class WithQuery {
     List<Expression> values = rows.values();
     List<Column> columns = scope.ids().like(values);
     List<Expression> shown = new ArrayList<>();
-    columns.forEach(column -> shown.add(Label.carry(values.get(shown.size()), column)));
+    for (Column column : columns) {
+      Expression value = values.get(shown.size());
+      new SentTimes(scope).carry(value, column);
+      shown.add(Label.carry(value, column));
+    }
     return Relation.of(new Node.Shared(slot, columns), rows.names(), shown);
   }
 

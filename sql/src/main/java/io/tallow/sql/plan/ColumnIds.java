@@ -4,10 +4,13 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.ValueType;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Hands out the ids of one statement's columns. */
 public final class ColumnIds {
+  private final Set<Column> sent = new HashSet<>();
   private int next;
 
   public Column next(ValueType type) {
@@ -27,5 +30,14 @@ public final class ColumnIds {
     Node.Table table = new Node.Table(schema, regions, next);
     next = Math.addExact(next, schema.nextColumnId());
     return table;
+  }
+
+  /** Notes that a column's values come from the statement or its arguments, and from no table. */
+  public void markSent(Column column) {
+    sent.add(column);
+  }
+
+  public boolean isSent(Column column) {
+    return sent.contains(column);
   }
 }

@@ -1,0 +1,147 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** A PostgreSQL client reads microseconds, and those must name rows that have nanoseconds. */
+@ExtendWith(SqlCluster.Provider.class)
+class NanosecondsTest {
+  private static final String READ = "'2026-01-05 10:00:00.123456Z'";
+
+  private final Connection connection;
+
+  NanosecondsTest(SqlCluster cluster) throws Exception {
+    connection = cluster.connect(cluster.newDatabase());
+    run("SET TIME ZONE 'UTC'");
+    run("CREATE TABLE t (time timestamptz, k text, v bigint, PRIMARY KEY (k, time))");
+    run(
+        """
+        INSERT INTO t VALUES ('2026-01-05 10:00:00.123455999Z', 'a', 1),
+          ('2026-01-05 10:00:00.123456389Z', 'a', 2), ('2026-01-05 10:00:00.123457Z', 'a', 3)\
+        """);
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    connection.close();
+  }
+
+  @Test
+  void everyComparisonSeesTheTimeThatWasRead() throws SQLException {
+    assertFinds("time = @", 2L);
+    assertFinds("@ = time", 2L);
+    assertFinds("time <> @", 1L, 3L);
+    assertFinds("time <= @", 1L, 2L);
+    assertFinds("time < @", 1L);
+    assertFinds("time > @", 3L);
+    assertFinds("time BETWEEN @ AND @", 2L);
+    assertFinds("time IS NOT DISTINCT FROM @", 2L);
+    assertFinds("(k, time) > ('a', @)", 3L);
+    assertFinds("time IN (@, '2026-01-05 10:00:00.123455999Z')", 1L, 2L);
+    assertFinds("time = ANY (ARRAY[@, '2000-01-01'])", 2L);
+    assertFinds("time = (SELECT @::timestamptz)", 2L);
+    assertFinds("(k, time) IN (VALUES ('a', @::timestamptz), ('b', now()))", 2L);
+    assertFinds("EXISTS (SELECT 1 FROM unnest(ARRAY[@::timestamptz]) u WHERE u = time)", 2L);
+    assertFinds("time = '2026-01-05 10:00:00.123456388Z'");
+    assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))");
+    assertThat(
+            column(
+                "SELECT v FROM (VALUES (%s::timestamptz), (now())) sent (u) ASOF JOIN t ON t.time BETWEEN u - interval '1 s' AND u"
+                    .formatted(READ)))
+        .containsExactly(2L);
+  }
+
+  /** The driver changes to binary values at a statement's sixth run. */
+  @Test
+  void aDriversCorrectionReachesTheRowThatItRead() throws SQLException {
+    try (var read = connection.prepareStatement("SELECT time FROM t WHERE v = ?");
+        var correct =
+            connection.prepareStatement(
+                "INSERT INTO t VALUES (?, 'a', ?) ON CONFLICT (k, time) DO UPDATE SET v = EXCLUDED.v")) {
+      for (long value = 2; value < 512; value *= 2) {
+        read.setLong(1, value);
+        try (var rows = read.executeQuery()) {
+          rows.next();
+          correct.setObject(1, rows.getObject(1, OffsetDateTime.class));
+        }
+        correct.setLong(2, 2 * value);
+        correct.executeUpdate();
+      }
+    }
+    assertFinds("true", 1L, 512L, 3L);
+    assertFinds("time::text LIKE '%.123456389+00'", 512L);
+  }
+
+  @Test
+  void anotherSeriesKeepsTheTimeThatWasSent() throws SQLException {
+    run("INSERT INTO t VALUES (%s, 'b', 4), (%1$s, NULL, 4), (%1$s, 'a', 5)".formatted(READ));
+    assertFinds("time::text LIKE '%.123456+00'", 4L, 4L);
+    assertFinds("k = 'a'", 1L, 5L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "binary"})
+  void aLargeCopyOutAndInCorrectsEachRow(String format) throws SQLException, IOException {
+    run(
+        """
+        INSERT INTO t SELECT '2026-01-01 00:00:00.000000007Z'::timestamptz + n * interval '1 s', 'k' || n % 7, 1
+        FROM generate_series(1, 70000) n\
+        """);
+    byte[] rows = copyOut("(SELECT time, k, 10 * v FROM t) TO STDOUT (FORMAT " + format + ")");
+    copier().copyIn("COPY t FROM STDIN (FORMAT " + format + ")", new ByteArrayInputStream(rows));
+    assertThat(Jdbc.query(connection, "SELECT count(*), min(v) FROM t"))
+        .containsExactly(List.of(70_003L, 10L));
+  }
+
+  @Test
+  void aTimeThatNamesTwoRowsIsRefused() throws SQLException, IOException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'b', 4)");
+    assertThat(copyOut("t TO STDOUT")).asString().hasLineCount(4);
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'a', 4)");
+
+    assertThatThrownBy(() -> run("INSERT INTO t VALUES (" + READ + ", 'a', 9)"))
+        .hasMessageContaining("names several rows");
+    assertThatThrownBy(() -> copyOut("t TO STDOUT")).hasMessageContaining("time::text");
+    assertThat(copyOut("(SELECT time::text, k, v FROM t) TO STDOUT")).asString().hasLineCount(5);
+    assertFinds("k = 'a'", 1L, 2L, 4L, 3L);
+  }
+
+  private void assertFinds(String condition, Object... values) throws SQLException {
+    assertThat(column("SELECT v FROM t WHERE " + condition.replace("@", READ) + " ORDER BY time"))
+        .as(condition)
+        .containsExactly(values);
+  }
+
+  private List<Object> column(String sql) throws SQLException {
+    return Jdbc.query(connection, sql).stream().map(List::getFirst).toList();
+  }
+
+  private byte[] copyOut(String rest) throws SQLException, IOException {
+    var output = new ByteArrayOutputStream();
+    copier().copyOut("COPY " + rest, output);
+    return output.toByteArray();
+  }
+
+  private CopyManager copier() throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  private void run(String sql) throws SQLException {
+    Jdbc.execute(connection, sql);
+  }
+}

@@ -1,0 +1,157 @@
+package io.tallow.sql.bind;
+
+import static io.tallow.model.expression.Timestamps.MICROSECOND;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Comparison;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Compares stored times with those that a PostgreSQL client sends. Such a client reads times cut to
+ * microseconds, so a whole microsecond that it sends back stands for every time within that
+ * microsecond. For example, {@code time = '10:00:00.123456'} finds the row at .123456389.
+ *
+ * <p>A time counts as sent if no table contributes to it: a literal, a parameter, or a column of
+ * VALUES or unnest. Two stored times are compared exactly.
+ */
+final class SentTimes {
+  private final Context context;
+  private final ColumnIds ids;
+
+  SentTimes(Scope scope) {
+    this.context = scope.context();
+    this.ids = scope.ids();
+  }
+
+  /** Remembers the times of a relation that reads no table, and returns the relation. */
+  Relation noted(Relation rows) {
+    if (!Nodes.any(
+        rows.node(), node -> node instanceof Node.Table || node instanceof Node.Shared)) {
+      var times = rows.values().stream().filter(value -> value.type().isTimestamp()).toList();
+      if (!times.isEmpty() && readsOnlyItself(rows.node())) {
+        Expressions.columns(times).stream().filter(Nodes.of(rows.node())).forEach(ids::markSent);
+      }
+    }
+    return rows;
+  }
+
+  private static boolean readsOnlyItself(Node rows) {
+    return Nodes.referenced(rows).stream()
+        .allMatch(column -> Nodes.any(rows, node -> Nodes.provides(node, column)));
+  }
+
+  /** Remembers that a new column holds a value. */
+  void carry(Expression value, Expression.Column column) {
+    if (value.type().isTimestamp() && isSent(value)) {
+      ids.markSent(column);
+    }
+  }
+
+  /** Takes what {@link Comparisons} has built, and widens each sent time to its microsecond. */
+  Expression widen(Expression exact) {
+    if (!(exact instanceof Expression.Call call) || call.arguments().isEmpty()) {
+      return exact;
+    }
+    if (call.operation() == Operation.OR) {
+      return call.mapChildren(this::widen);
+    }
+    if (!call.argument(0).type().isTimestamp()) {
+      return exact;
+    }
+    if (call.operation() == Operation.IN) {
+      return mayBeFiner(call.argument(0)) && applies() ? widenList(call) : exact;
+    }
+    if (call.operation() == Operation.NOT_EQUAL) {
+      Expression equal = Expressions.test(Operation.EQUAL, call.argument(0), call.argument(1));
+      Expression widened = widen(equal);
+      return widened.equals(equal) ? exact : Operators.not(widened);
+    }
+    Comparison comparison = Comparison.of(call);
+    if (comparison == null) {
+      return exact;
+    }
+    Comparison turned = isSent(comparison.left()) ? comparison.flipped() : comparison;
+    // The start of a microsecond already is the right bound for these two.
+    boolean usesEnd =
+        turned.operation() != Operation.LESS && turned.operation() != Operation.GREATER_OR_EQUAL;
+    return usesEnd && isSent(turned.right()) && mayBeFiner(turned.left()) && applies()
+        ? widen(turned)
+        : exact;
+  }
+
+  private static Expression widen(Comparison exact) {
+    Expression stored = exact.left();
+    if (exact.right() instanceof Constant sent) {
+      if (!isWhole(sent)) {
+        return exact.toExpression();
+      }
+      long last = Math.min(sent.asLong(), Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1;
+      Constant end = Constant.of(sent.type(), last);
+      Expression within =
+          Expressions.test(
+              Operation.AND,
+              Expressions.test(Operation.GREATER_OR_EQUAL, stored, sent),
+              Expressions.test(Operation.LESS_OR_EQUAL, stored, end));
+      return exact.isEquality() ? within : Expressions.test(exact.operation(), stored, end);
+    }
+    Expression sent = exact.right();
+    Expression isWhole = Expressions.test(Operation.EQUAL, sent, cut(sent));
+    if (exact.isEquality()) {
+      // The first part gives a join its key. The second keeps a time with nanoseconds exact.
+      return Expressions.test(
+          Operation.AND,
+          Expressions.test(Operation.EQUAL, cut(stored), cut(sent)),
+          Expressions.test(Operation.OR, isWhole, exact.toExpression()));
+    }
+    Expression end = Calls.call(Operation.ADD, sent.type(), sent, Calls.integer(MICROSECOND - 1));
+    return Expressions.test(
+        exact.operation(), stored, Calls.call(Operation.CASE, sent.type(), isWhole, end, sent));
+  }
+
+  private static Expression widenList(Expression.Call in) {
+    Expression stored = in.argument(0);
+    Map<Boolean, List<Constant>> byWholeness =
+        in.arguments().stream()
+            .skip(1)
+            .map(Constant.class::cast)
+            .collect(Collectors.partitioningBy(SentTimes::isWhole));
+    return Calls.join(
+        Operation.OR,
+        byWholeness.entrySet().stream()
+            .filter(part -> !part.getValue().isEmpty())
+            .map(part -> Expressions.in(part.getKey() ? cut(stored) : stored, part.getValue()))
+            .toList());
+  }
+
+  /** A view means the same to every client, so the times in its text stay exact. */
+  private boolean applies() {
+    return context.view() == null && context.session().readsMicroseconds();
+  }
+
+  private boolean isSent(Expression time) {
+    return !Expressions.reads(time, column -> !ids.isSent(column));
+  }
+
+  private boolean mayBeFiner(Expression time) {
+    return !isSent(time)
+        && !(time instanceof Expression.Bucket bucket
+            && bucket.width() % MICROSECOND == 0
+            && bucket.origin() % MICROSECOND == 0);
+  }
+
+  private static boolean isWhole(Constant time) {
+    return time.hasValue() && time.asLong() % MICROSECOND == 0;
+  }
+
+  private static Expression cut(Expression time) {
+    return new Expression.Bucket(time, MICROSECOND, 0);
+  }
+}

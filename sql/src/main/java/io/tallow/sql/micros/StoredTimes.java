@@ -1,0 +1,129 @@
+package io.tallow.sql.micros;
+
+import static io.tallow.model.expression.Timestamps.MICROSECOND;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.ValueText;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.bind.Targets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the rows of one INSERT or COPY the stored times that their client means. A PostgreSQL
+ * client reads .123456389 as .123456, so a row that it sends with .123456 corrects the row of that
+ * series within that microsecond. If there are several such rows, the statement is refused.
+ *
+ * <p>The price is one scan of the time column before each write, and a second if the first finds
+ * nanoseconds. The scans and the write need not be atomic, since a row that the client has read was
+ * stored before the statement began.
+ */
+public final class StoredTimes {
+  private static final int ROWS_WORTH_A_THREAD = 1000;
+
+  private final Session session;
+
+  /** Spares a load whose rows come in no order from scanning the same rows for each piece. */
+  private @Nullable KeyArea withoutNanoseconds;
+
+  public StoredTimes(Session session) {
+    this.session = session;
+  }
+
+  /** Gives the rows with their stored times. {@code keys} gives each row's key as it was sent. */
+  public CompletableFuture<InsertedRows> match(
+      TableSchema table, InsertedRows rows, IntFunction<RowKey> keys) {
+    if (!session.readsMicroseconds() || !table.hasTime()) {
+      return completedFuture(rows);
+    }
+    return work(rows, () -> areaInDoubt(table, rows, keys))
+        .thenCompose(
+            area -> area.keys().isEmpty() ? completedFuture(rows) : match(area, rows, keys));
+  }
+
+  private CompletableFuture<InsertedRows> match(
+      KeyArea area, InsertedRows rows, IntFunction<RowKey> keys) {
+    return area.hasNanoseconds(session.backend())
+        .thenCompose(found -> {
+          if (!found) {
+            if (area.keys().size() > rows.size() / 2) {
+              withoutNanoseconds = area.withoutKeys();
+            }
+            return completedFuture(rows);
+          }
+          Map<RowKey, Long> times = new HashMap<>();
+          return area.forEachNamedRow(session.backend(), stored -> note(stored, times))
+              .thenApply(_ -> new Matched(rows, keys, times));
+        });
+  }
+
+  private KeyArea areaInDoubt(TableSchema table, InsertedRows rows, IntFunction<RowKey> keys) {
+    KeyArea known = withoutNanoseconds;
+    List<RowKey> inDoubt =
+        IntStream.range(0, rows.size())
+            .mapToObj(keys)
+            .filter(key -> key.time() % MICROSECOND == 0 && (known == null || !known.covers(key)))
+            .toList();
+    return KeyArea.around(table, Targets.useOf(rows.columnsUsed()), inDoubt);
+  }
+
+  private void note(RowKey stored, Map<RowKey, Long> times) {
+    RowKey sent = stored.inMicroseconds();
+    if (times.put(sent, stored.time()) != null) {
+      throw new TallowException(
+          ErrorCode.CARDINALITY_VIOLATION,
+          "the time %s names several rows of one series, which differ only in nanoseconds; read their times as time::text, and correct them over HTTP"
+              .formatted(
+                  ValueText.format(ValueType.TIMESTAMP, sent.time(), session.settings().zone())));
+    }
+  }
+
+  private <T> CompletableFuture<T> work(InsertedRows rows, Supplier<T> task) {
+    return rows.size() < ROWS_WORTH_A_THREAD
+        ? completedFuture(task.get())
+        : session.backend().compute(task);
+  }
+
+  private record Matched(InsertedRows rows, IntFunction<RowKey> keys, Map<RowKey, Long> times)
+      implements InsertedRows {
+    @Override
+    public int size() {
+      return rows.size();
+    }
+
+    @Override
+    public Set<Column> columnsUsed() {
+      return rows.columnsUsed();
+    }
+
+    @Override
+    public long rowsBefore() {
+      return rows.rowsBefore();
+    }
+
+    @Override
+    public boolean areFromTables() {
+      return rows.areFromTables();
+    }
+
+    @Override
+    public long fill(int row, RowBuilder builder) {
+      return times.getOrDefault(keys.apply(row), rows.fill(row, builder));
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Keeps rows with nanoseconds whole for PostgreSQL clients, which read only microseconds. */
+@NullMarked
+package io.tallow.sql.micros;
+
+import org.jspecify.annotations.NullMarked;

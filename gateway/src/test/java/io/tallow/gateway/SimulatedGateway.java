@@ -1,5 +1,6 @@
 package io.tallow.gateway;
 
+import io.tallow.model.version.VersionRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,13 +39,16 @@ public final class SimulatedGateway {
   public final Writer writer;
   private final Environment coordinatorSide = coordinatorMachine.boot();
 
-  public SimulatedGateway() {
+  public SimulatedGateway() { this(VersionRange.OF_THIS_BUILD.newest()); }
+
+ public SimulatedGateway(int clusterVersion) {
     coordinator =
         new StandInCoordinator(
             coordinatorSide.loop(),
             coordinatorSide.network(),
             List.of(identity("owner", Role.STORAGE)));
-    coordinator.addDatabase("north", Database.Options.DEFAULT);
+    coordinator.clusterVersion = clusterVersion;
+ coordinator.addDatabase("north", Database.Options.DEFAULT);
     Environment own = gatewayMachine.boot();
     router =
         new Router(

@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 
 /** Keeps a catalog that a test changes by hand, and feeds it to gateways. It also makes tables. */
 public final class StandInCoordinator {
+  int clusterVersion = VersionRange.OF_THIS_BUILD.newest();
+
   public static final int MAX_COLUMNS = 8;
 
   public final List<SchemaChange> changes = new ArrayList<>();
@@ -194,7 +196,7 @@ public final class StandInCoordinator {
             List.of(),
             List.of(),
             List.of(),
-            VersionRange.OF_THIS_BUILD.newest(),
+            clusterVersion,
             null,
             0,
             null);
@@ -211,7 +213,7 @@ public final class StandInCoordinator {
         all(Token.class, since),
         changedSince(since).filter(id -> entries.get(id) == null).toList(),
         List.of(),
-        VersionRange.OF_THIS_BUILD.newest(),
+        clusterVersion,
         null,
         0,
         null);

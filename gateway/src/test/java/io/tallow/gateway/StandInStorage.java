@@ -40,7 +40,7 @@ public final class StandInStorage {
             request -> {
               if (request instanceof StorageRequest.Write write) {
                 List<Outcome> outcomes = write.batches().stream().map(this::take).toList();
-                lastReply = gate.thenApply(_ -> new StorageRequest.Written(outcomes));
+                lastReply = gate.thenApply(_ -> new StorageRequest.Written(outcomes, 0L, null));
                 return lastReply;
               }
               if (request instanceof StorageRequest.Scan) {

@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -14,9 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write that was stored, but whose reply never reached its gateway, is not stored again (S9). */
+/** A write that was stored, but whose reply never reached its gateway, succeeds and is not stored again (S9). */
 final class LostReplyTest {
   private static final String DATABASE = "south";
 
@@ -26,8 +27,8 @@ final class LostReplyTest {
   private final Machine second = stage.cluster.machines(Role.GATEWAY).getLast();
 
   @ParameterizedTest
-  @ValueSource(strings = {"kill", "stall", "move", "split"})
-  void aCorrectionOutlastsAChangeOfOwner(String change) {
+  @CsvSource({"kill, 204", "flush and kill, 204", "stall, 204", "move, 204", "split, 503"})
+  void aCorrectionOutlastsAChangeOfOwner(String change, int status) {
     Machine owner = ownerThatFirstCannotHear();
     Region region = region();
 
@@ -38,6 +39,12 @@ final class LostReplyTest {
     assertThat(stage.await(write(second, 2)).status()).isEqualTo(204);
     switch (change) {
       case "kill" -> owner.kill();
+      case "flush and kill" -> {
+        Router router = stage.cluster.router(second);
+        var table = router.mirror().current().table(DATABASE, "t");
+        assertThat(stage.await(router.flush(table.schema(), table.routes(), true, Router.PATIENCE))).isTrue();
+        owner.kill();
+      }
       case "stall" -> owner.pause();
       case "move" -> stage.run(new Operation.MoveRegion(region.id(), anotherThan(owner)));
       default -> stage.run(new Operation.SplitRegion(region.id()));
@@ -49,7 +56,7 @@ final class LostReplyTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isEqualTo(2);
-    assertThat(unanswered.resultNow().status()).isEqualTo(503);
+    assertThat(unanswered.resultNow().status()).isEqualTo(status);
   }
 
   @Test
@@ -71,7 +78,30 @@ final class LostReplyTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isEqualTo(2);
-    assertThat(unanswered.resultNow().status()).isEqualTo(503);
+    assertThat(unanswered.resultNow().status()).isEqualTo(204);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kill, 300", "kill, 2", "stall, 300", "stall, 2"})
+  void noWriteFailsWithItsOwner(String fault, int flushSeconds) {
+    Stage loaded = new Stage(2, Duration.ofSeconds(flushSeconds));
+    List<Machine> gateways = loaded.cluster.machines(Role.GATEWAY);
+    List<Boolean> stored = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      Router router = loaded.cluster.router(gateways.get(i % gateways.size()));
+      var table = router.mirror().current().table(Stage.DATABASE, "fleet");
+      router.loop().execute(() -> loaded.client.write(router, table).thenAccept(stored::add));
+      loaded.world.runFor(Duration.ofMillis(2));
+      if (i == 400) {
+        Machine owner = loaded.owner(loaded.region());
+        Runnable strike = fault.equals("kill") ? owner::kill : owner::pause;
+        strike.run();
+      }
+      loaded.world.runFor(Duration.ofMillis(3));
+    }
+    loaded.world.runFor(Duration.ofSeconds(4));
+
+    assertThat(stored).hasSize(600).containsOnly(true);
   }
 
   private Machine ownerThatFirstCannotHear() {

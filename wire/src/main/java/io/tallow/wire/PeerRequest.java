@@ -24,15 +24,16 @@ public sealed interface PeerRequest<R> extends Request<R> {
 
     @Override
     public boolean cancellable() {
-      return request.cancellable();
-    }
+      return request.cancellable(); }
+
+@Override public boolean repeatable() { return request.repeatable(); }
   }
 
   /** The encoded reply, or else why the relay got none. */
   record Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {}
 
   /**
-   * A write that may travel by several paths, and is carried out at most once (S9).
+   * A write from a gateway of 0.4.0, which may travel by several paths and is carried out once.
    *
    * @param sender random at each start of the sending process
    * @param settledBefore the sender no longer waits for any write with a lower serial number
@@ -44,18 +45,5 @@ public sealed interface PeerRequest<R> extends Request<R> {
       return write.cancellable();
     }
 
-    /**
-     * Any other process, such as the owner after a restart, knows nothing of the other copies,
-     * whoever made them. An owner of 0.3.0 does not say which process it is.
-     */
-    @Override
-    public StorageRequest.Written afterCopies(StorageRequest.Written reply, int sent) {
-      Long answeredBy = reply.bootId();
-      boolean isDefinite =
-          (answeredBy == null || write.bootId() == null)
-              ? sent == 1
-              : answeredBy.equals(write.bootId());
-      return isDefinite ? reply : reply.withRefusalsInDoubt();
     }
-  }
 }

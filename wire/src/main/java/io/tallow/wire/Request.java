@@ -27,8 +27,11 @@ public sealed interface Request<R>
     return false;
   }
 
-  /** What the reply to one copy shows, if this many copies were sent. */
-  default R afterCopies(R reply, int sent) {
-    return reply;
+  /**
+   * Says whether the network may send it a second time, by another path. If not, the call fails as
+   * lost, and its caller decides.
+   */
+  default boolean repeatable() {
+    return true;
   }
 }

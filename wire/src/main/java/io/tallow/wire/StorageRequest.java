@@ -111,7 +111,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
     STALE_SCHEMA,
     /** A definite refusal: the region is full, or needs a coordinator and found none. */
     BUSY,
-    /** The write may or may not be stored, so it must not be sent again (S9). */
+    /** This try, or an earlier one that got no answer, may or may not be stored (S9). */
     UNKNOWN
   }
 
@@ -121,7 +121,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param notAfter the deadline, on the monotonic clock of the node that gets the request
    * @param arriveBy on the same clock; a later arrival is refused, as the client may have hung up
-   * @param bootId that of the owner, by the gateway's route
+   * @param bootId sent only by gateways of 0.4.0
    */
   record Write(
       List<Batch> batches,
@@ -136,15 +136,38 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
 
     @Override
+    public boolean repeatable() {
+      return batches.isEmpty();
+    }
+
+    @Override
     public boolean cancellable() {
       return true;
     }
   }
 
-  /** {@code use} is that of all the request's lines for this table, in any region. */
-  record Batch(Target target, byte[] rows, @Since(value = 3, hint = true) @Nullable ColumnUse use) {
+  /**
+   * Rows for one region.
+   *
+   * @param use that of all the request's lines for this table, in any region
+   * @param id the same in every try; null before cluster version 5
+   * @param unanswered the first of this batch's tries that may have been stored, if any
+   */
+  record Batch(
+      Target target,
+      byte[] rows,
+      @Since(value = 3, hint = true) @Nullable ColumnUse use,
+      @Since(5) @Nullable ChangeId id,
+      @Since(5) @Nullable TryMark unanswered) {
     public Batch(Target target, byte[] rows) {
-      this(target, rows, null);
+      this(target, rows, null, null, null);
+    }
+  }
+
+  /** Orders the tries that a region is sent: by its epoch, and then by {@link Write#notAfter}. */
+  record TryMark(long epoch, long notAfter) {
+    public boolean isAfter(TryMark other) {
+      return epoch == other.epoch ? notAfter > other.notAfter : epoch > other.epoch;
     }
   }
 
@@ -152,7 +175,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * One outcome for each batch, in order.
    *
    * @param clock the node's monotonic time, by which the next write states its deadline
-   * @param bootId that of the node that answers
+   * @param bootId that of the node that answers, which gateways of 0.4.0 need
    */
   record Written(
       List<Outcome> outcomes,
@@ -162,10 +185,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
       this(outcomes, null, null);
     }
 
-    Written withRefusalsInDoubt() {
-      return new Written(
-          outcomes.stream().map(one -> one == Outcome.DONE ? one : Outcome.UNKNOWN).toList());
-    }
+    
   }
 
   /**

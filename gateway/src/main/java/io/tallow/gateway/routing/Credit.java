@@ -39,12 +39,25 @@ final class Credit {
       long bytes,
       Deadline patience,
       Supplier<CompletableFuture<R>> call) {
-    Window window =
-        byNode.computeIfAbsent(
-            node.name(), name -> new Window(loop, BYTES, name + " is behind with its work"));
-    Duration left = patience.remaining();
-    Duration longestWait =
-        left.minusNanos(Math.min(left.toNanos() / 2, Router.TIME_TO_FINISH.toNanos()));
-    return window.run(job, kind, Math.clamp(bytes, LEAST_BYTES, MOST_BYTES), longestWait, call);
+    return windowAt(node).run(job, kind, shareOf(bytes), longestWait(patience), call);
+  }
+
+  /** The same for a caller that releases the place itself. */
+  CompletableFuture<Window.Place> enter(NodeIdentity node, Job job, Kind kind, long bytes, Deadline patience) {
+    return windowAt(node).enter(job, kind, shareOf(bytes), longestWait(patience));
+  }
+
+  private Window windowAt(NodeIdentity node) {
+    return byNode.computeIfAbsent(
+        node.name(), name -> new Window(loop, BYTES, name + " is behind with its work"));
+  }
+
+  private static long shareOf(long bytes) {
+    return Math.clamp(bytes, LEAST_BYTES, MOST_BYTES);
+  }
+
+  private static Duration longestWait(Deadline patience) {
+    long left = patience.remaining().toNanos();
+    return Duration.ofNanos(left - Math.min(left / 2, Router.TIME_TO_FINISH.toNanos()));
   }
 }

@@ -13,27 +13,45 @@ final class OwnerClocks {
   /** Twice the most by which NTP slews a clock. */
   private static final int NANOS_PER_NANO_OF_DRIFT = 1000;
 
-  private record Reading(long bootId, long theirs, long arrivedAt, long roundTrip) {}
+  /** What any time translates to without a reading. The owner's refusal then brings one. */
+  static final long PAST = Long.MIN_VALUE;
 
-  private final Map<String, Reading> byNode = new HashMap<>();
+  /** The latest reading of one process's clock. */
+  static final class Clock {
+    private final long bootId;
+    private long theirs = PAST;
+    private long arrivedAt;
+    private long roundTrip;
 
-  void heard(NodeIdentity node, long theirs, long now, long roundTrip) {
-    byNode.put(node.name(), new Reading(node.bootId(), theirs, now, roundTrip));
-  }
-
-  /** How long the node's latest answer took, in nanoseconds. */
-  long roundTrip(NodeIdentity node) {
-    Reading reading = byNode.get(node.name());
-    return reading == null ? 0 : reading.roundTrip();
-  }
-
-  /** Without a reading it gives a time that has passed. The owner's refusal then brings one. */
-  long translate(NodeIdentity node, long nanoTime) {
-    Reading reading = byNode.get(node.name());
-    if (reading == null || reading.bootId() != node.bootId()) {
-      return Long.MIN_VALUE;
+    private Clock(long bootId) {
+      this.bootId = bootId;
     }
-    long span = nanoTime - reading.arrivedAt();
-    return reading.theirs() + span - span / NANOS_PER_NANO_OF_DRIFT;
+
+    void heard(long reading, long now, long nanosTaken) {
+      theirs = reading;
+      arrivedAt = now;
+      roundTrip = nanosTaken;
+    }
+
+    /** How long the node's latest answer took, in nanoseconds. */
+    long roundTrip() {
+      return roundTrip;
+    }
+
+    long translate(long nanoTime) {
+      long span = nanoTime - arrivedAt;
+      return theirs == PAST ? PAST : theirs + span - span / NANOS_PER_NANO_OF_DRIFT;
+    }
+  }
+
+  private final Map<String, Clock> byNode = new HashMap<>();
+
+  Clock of(NodeIdentity node) {
+    Clock clock = byNode.get(node.name());
+    if (clock == null || clock.bootId != node.bootId()) {
+      clock = new Clock(node.bootId());
+      byNode.put(node.name(), clock);
+    }
+    return clock;
   }
 }

@@ -1,12 +1,17 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.wire.ChangeId;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Route;
+import io.tallow.wire.fair.Window;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Steps;
 import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.Backoff;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
-import io.tallow.wire.Done;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
@@ -14,19 +19,22 @@ import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
-import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import io.tallow.wire.StorageRequest.TryMark;
 
 /**
- * Delivers row batches. One whose fate is unknown is never sent again, since it may be stored and
- * corrected already. The write then fails, but only once none of its tries can still land (S9).
+ * Takes row batches to the owners of their regions, with one call for each node, until every batch
+ * is stored or finally refused.
+ *
+ * <p>A batch that gets no answer is sent again under the same id, to the same owner or to the next
+ * one, and the region takes it once (S9). That is impossible before cluster version 5, and after the
+ * region has gone. The write then fails, but only when none of its tries can still land.
  */
-final class WriteDelivery extends Delivery<Delivered> {
+final class WriteDelivery extends Steps<Delivered> {
   /** An owner that has handed a region over usually still answers, which ends all doubt. */
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
@@ -34,186 +42,408 @@ final class WriteDelivery extends Delivery<Delivered> {
    * What a try may take to reach its owner, beyond two recent round trips. A later one is refused,
    * and sent again only if its client is still there.
    */
-  private static final Duration LEAST_TRANSIT = Duration.ofMillis(100);
+  private static final long LEAST_TRANSIT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final Backoff WHEN_REFUSED =
+      Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
 
   /** A region is mostly busy until its flush ends. */
   private static final Backoff WHEN_BUSY =
       Backoff.doubling(Duration.ofMillis(50), Duration.ofSeconds(1));
 
-  private final List<RegionBatch> batches;
-  private final List<Target> stored = new ArrayList<>();
-  private final List<RegionBatch> refused = new ArrayList<>();
-  private final BitSet awaitingLastWord = new BitSet(0);
-  private @Nullable TallowException doubt;
-  private long longestTry;
+  /** One batch, and what has become of its tries. */
+  private static final class Part {
+    final RegionBatch batch;
+    final @Nullable ChangeId id;
 
-  WriteDelivery(Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
-    super(links, job, partsOf(batches), deadline);
+    /** The call that may still settle it. A reply to any other call is ignored. */
+    @Nullable Call call;
 
-    this.batches = batches;
+    /** The first and the latest of its tries that may have been stored. */
+    @Nullable TryMark firstUnanswered;
+
+    @Nullable TryMark lastUnanswered;
+    long epoch;
+    int busyAnswers;
+    boolean settled;
+    boolean awaitsLastWord;
+
+    Part(RegionBatch batch, @Nullable ChangeId id) {
+      this.batch = batch;
+      this.id = id;
+    }
+
+    Target target() {
+      return new Target(batch.regionId(), epoch, batch.tableId(), batch.version());
+    }
   }
 
-  private static List<Part> partsOf(List<RegionBatch> batches) {
-    List<Part> parts = new ArrayList<>(batches.size());
-    for (RegionBatch batch : batches) {
-      parts.add(new Part(parts.size(), batch.regionId(), batch.tableId(), batch.version()));
+  private final WriteDeliveries all;
+  private final Links links;
+  private final Loop loop;
+  private final Job job;
+  private final Deadline deadline;
+  private final Part[] parts;
+  private final List<Target> stored;
+  private final List<RegionBatch> refused = new ArrayList<>(0);
+  private final Runnable onStop = this::dropIfClientHasGone;
+  private int unsettled;
+  private int pauses;
+  private boolean pausing;
+
+  /** Whether the pause is for an overloaded node, which a change to the catalog does not end. */
+  private boolean resting;
+
+  private long longestTry;
+  private String obstacle = "there was no time left to ask its owner";
+  private Loop.@Nullable Timer expiry;
+  private @Nullable TallowException doubt;
+
+  WriteDelivery(WriteDeliveries all, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
+    this.all = all;
+    this.links = links;
+    this.loop = deadline.loop();
+    this.job = job;
+    this.deadline = deadline;
+    unsettled = batches.size();
+    stored = new ArrayList<>(unsettled);
+    parts = new Part[unsettled];
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = new Part(batches.get(i), all.nextId());
     }
-    return parts;
+  }
+
+  void start() {
+    job.whenStopped(onStop);
+    advance();
   }
 
   /** A try that outlived its client could undo that client's next write (S9). */
-  @Override
-  void start() {
-    CompletableFuture<Done> wanted = job.failOnStop(new CompletableFuture<>());
-    wanted.whenComplete((_, failure) -> {
-      if (failure != null && job.isClosed()) {
-        result.completeExceptionally(failure);
-      }
-    });
-    result.whenComplete((_, _) -> wanted.complete(Done.DONE));
-    super.start();
-  }
-
-  @Override
-  void send(Call call) {
-    List<Batch> content = new ArrayList<>(call.parts.size());
-    long bytes = 0;
-    for (Part part : call.parts) {
-      RegionBatch batch = batches.get(part.position);
-      content.add(new Batch(part.target, batch.rows(), batch.use()));
-      bytes += content.getLast().rows().length;
+  private void dropIfClientHasGone() {
+    if (job.isClosed()) {
+      fail(requireNonNull(job.reason()));
     }
-    CompletableFuture<Written> reply =
-        links
-            .credit()
-            .call(
-                call.node,
-                job,
-                Kind.ofWrite(job),
-                bytes,
-                deadline,
-                () -> askIfWanted(call, content));
-    call.reply = reply;
-    reply.whenComplete((written, failure) -> answered(call, written, failure));
   }
 
-  /** The hang-up of a client may be unread, above all when this gateway has just stalled. */
-  private CompletableFuture<Written> askIfWanted(Call call, List<Batch> content) {
-    CompletableFuture<Written> reply = new CompletableFuture<>();
-    long wantedAt = deadline.loop().nanoTime();
-    deadline
-        .loop()
-        .afterPoll(() -> {
-          if (job.isClosed()) {
-            reply.cancel(false);
-          } else if (!reply.isDone()) {
-            ask(call, content, wantedAt, reply);
-          }
-        });
-    return reply;
-  }
-
-  private void ask(
-      Call call, List<Batch> content, long wantedAt, CompletableFuture<Written> reply) {
-    call.sent = true;
-    OwnerClocks clocks = links.clocks();
-    int millis = (int) deadline.remaining().toMillis();
-    long transit = LEAST_TRANSIT.toNanos() + 2 * Math.max(longestTry, clocks.roundTrip(call.node));
-    Write write =
-        new Write(
-            content,
-            new Caller(job.tenant(), job.id(), millis, millis),
-            clocks.translate(call.node, deadline.nanoTime()),
-            clocks.translate(call.node, wantedAt + transit),
-            call.node.bootId());
-    var sent = links.network().call(call.node.address(), write, deadline.remaining());
-    Network.passCancel(reply, sent);
-    sent.whenComplete((written, failure) -> {
-      if (written != null && written.clock() != null) {
-        long now = deadline.loop().nanoTime();
-        longestTry = Math.max(longestTry, now - wantedAt);
-        clocks.heard(call.node, written.clock(), now, now - wantedAt);
-      }
-      var _ = failure == null ? reply.complete(written) : reply.completeExceptionally(failure);
-    });
-  }
-
-  private void answered(Call call, @Nullable Written written, @Nullable Throwable failure) {
-    Throwable cause = failure == null ? null : TallowException.unwrap(failure);
-    if (cause instanceof TallowException error && !error.code().isTemporary()) {
-      result.completeExceptionally(error);
+  /** Does whatever the current routes allow. It runs again on each change to the catalog. */
+  void advance() {
+    if (hasEnded()) {
       return;
     }
-    boolean undelivered = cause instanceof CallFailure lost && !lost.mayBeDelivered();
-    Outcome withoutReply =
-        !call.sent ? Outcome.BUSY : undelivered ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
-    for (int i = 0; i < call.parts.size(); i++) {
-      Part part = call.parts.get(i);
-      if (call.equals(part.call) && !part.settled) {
-        take(part, written == null ? withoutReply : written.outcomes().get(i));
+    if (unsettled > 0 && deadline.hasPassed()) {
+      giveUp();
+      return;
+    }
+    for (Part part : parts) {
+      if (part.call != null && hasMoved(part)) {
+        leave(part.call, part);
       }
+    }
+    List<Call> calls = new ArrayList<>(1);
+    for (Part part : parts) {
+      if (!part.settled && part.call == null && (!resting || hasMoved(part))) {
+        assign(part, calls);
+      }
+    }
+    for (Call call : calls) {
+      call.awaitCredit();
     }
     finishIfSettled();
   }
 
-  private void take(Part part, Outcome outcome) {
-    switch (outcome) {
-      case DONE -> {
-        stored.add(part.target);
-        settle(part);
+  private boolean hasMoved(Part part) {
+    Route route = links.mirror().route(part.batch.regionId());
+    return route == null || route.epoch() > part.epoch;
+  }
+
+  /** Stops waiting for a call, because the part's region has gone or has a higher epoch. */
+  private void leave(Call call, Part part) {
+    if (call.reply == null) {
+      call.withdraw();
+    } else if (canBeResent(part) || links.network().isSilent(call.node.address())) {
+      call.stopAwaiting(part);
+    } else if (!part.awaitsLastWord) {
+      part.awaitsLastWord = true;
+      loop.schedule(LAST_WORD, () -> {
+        part.awaitsLastWord = false;
+        call.stopAwaiting(part);
+        advance();
+      });
+    }
+  }
+
+  private boolean canBeResent(Part part) {
+    return part.id != null && links.mirror().route(part.batch.regionId()) != null;
+  }
+
+  private void assign(Part part, List<Call> calls) {
+    Route route = links.mirror().route(part.batch.regionId());
+    if (part.firstUnanswered != null && !canBeResent(part)) {
+      failOnceFenced(part);
+    } else if (route == null) {
+      refused.add(part.batch);
+      settle(part);
+    } else if (route.owner() == null) {
+      job.waitedForOwner();
+      waitBecause("it is failing over");
+    } else {
+      if (part.epoch != 0 && route.epoch() > part.epoch) {
+        job.waitedForOwner();
       }
-      case STALE_SCHEMA -> settleAsStale(part);
-      case NOT_SERVING -> retry(part, "its owner is not serving it");
-      case BUSY -> {
-        backOff(WHEN_BUSY.after(++part.busyAnswers));
-        retry(part, "its owner is overloaded, or waits for a coordinator");
+      part.epoch = route.epoch();
+      part.call = callTo(route.owner(), calls);
+      part.call.carried.add(part);
+    }
+  }
+
+  /** The unanswered try may land until the epoch rises. */
+  private void failOnceFenced(Part part) {
+    if (hasMoved(part)) {
+      job.waitedForOwner();
+      doubt = unavailable(part, "it has left an owner that had not answered");
+      settle(part);
+    } else {
+      waitBecause("its owner has not answered");
+    }
+  }
+
+  private Call callTo(NodeIdentity owner, List<Call> calls) {
+    for (Call call : calls) {
+      if (call.node.bootId() == owner.bootId() && call.node.name().equals(owner.name())) {
+        return call;
       }
-      case UNKNOWN -> {} // It stays bound to this call, which may land until the epoch rises.
+    }
+    calls.add(new Call(owner));
+    return calls.getLast();
+  }
+
+  private void settle(Part part) {
+    part.settled = true;
+    unsettled--;
+  }
+
+  /** Sends the parts that have no call again after a pause, or sooner if the catalog changes. */
+  private void retryAfter(Duration pause, String reason) {
+    waitBecause(reason);
+    if (!pausing) {
+      pausing = true;
+      pauses++;
+      loop.schedule(pause, () -> {
+        pausing = false;
+        resting = false;
+        advance();
+      });
     }
   }
 
+  /** A call ends at the deadline by itself, so only a write that waits otherwise needs a timer. */
+  private void waitBecause(String reason) {
+    obstacle = reason;
+    if (expiry == null) {
+      expiry = loop.schedule(deadline.remaining(), this::giveUp);
+    }
+  }
+
+  private void finishIfSettled() {
+    if (unsettled > 0) {
+      return;
+    }
+    if (doubt == null) {
+      succeed(new Delivered(stored, refused));
+    } else {
+      fail(doubt);
+    }
+  }
+
+  private void giveUp() {
+    for (Part part : parts) {
+      if (!part.settled) {
+        fail(unavailable(part, part.call == null ? obstacle : part.call.describeWait()));
+        return;
+      }
+    }
+  }
+
+  private static TallowException unavailable(Part part, String cause) {
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "region " + part.batch.regionId() + " is unavailable: " + cause);
+  }
+
+  /** Tells the nodes that still work on the write to stop. */
   @Override
-  void settleAsStale(Part part) {
-    refused.add(batches.get(part.position));
-    super.settleAsStale(part);
-  }
-
-  @Override
-  void abandon(Call call, Part moved) {
-    if (!call.sent) {
-      cancel(call);
-    } else if (requireNonNull(call.reply).isDone()
-        || links.network().isSilent(call.node.address())) {
-      settleInDoubt(call, moved);
-    } else if (!awaitingLastWord.get(moved.position)) {
-      awaitingLastWord.set(moved.position);
-      deadline.loop().schedule(LAST_WORD, () -> endLastWord(call, moved));
+  protected void release() {
+    all.forget(this);
+    job.forgetWhenStopped(onStop);
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    for (Part part : parts) {
+      if (part.call != null) {
+        part.call.withdraw();
+      }
     }
   }
 
-  private void endLastWord(Call call, Part moved) {
-    awaitingLastWord.clear(moved.position);
-    if (call.equals(moved.call) && !moved.settled) {
-      settleInDoubt(call, moved);
-    }
-    advance();
-  }
+  /** One try at one node. */
+  private final class Call {
+    final NodeIdentity node;
+    final List<Part> carried = new ArrayList<>(parts.length == 1 ? 1 : 4);
 
-  private void settleInDoubt(Call call, Part part) {
-    settle(part);
-    job.waitedForOwner();
-    doubt = unavailable(part, "it has left " + call.node.name() + ", which had not answered");
-    // Frees the call's credit, unless it carries other regions' batches too.
-    if (call.parts.stream().allMatch(other -> other.settled)) {
-      cancel(call);
-    }
-  }
+    /** Null until the try has left. */
+    @Nullable CompletableFuture<Written> reply;
 
-  @Override
-  void finish() {
-    var _ =
-        doubt == null
-            ? result.complete(new Delivered(stored, refused))
-            : result.completeExceptionally(doubt);
+    private @Nullable CompletableFuture<Window.Place> credit;
+    private long notAfter;
+    private boolean withdrawn;
+
+    Call(NodeIdentity node) {
+      this.node = node;
+    }
+
+    void awaitCredit() {
+      if (withdrawn) {
+        return;
+      }
+      long bytes = 0;
+      for (Part part : carried) {
+        bytes += part.batch.rows().length;
+      }
+      credit = links.credit().enter(node, job, Kind.ofWrite(job), bytes, deadline);
+      after(credit, _ -> sendIfWanted(), this::failed);
+    }
+
+    /** The hang-up of a client may be unread, above all when this gateway has just stalled. */
+    private void sendIfWanted() {
+      long wantedAt = loop.nanoTime();
+      loop.afterPoll(() -> {
+        dropIfClientHasGone();
+        if (!withdrawn) {
+          run(() -> send(wantedAt));
+        }
+      });
+    }
+
+    private void send(long wantedAt) {
+      OwnerClocks.Clock clock = links.clocks().of(node);
+      notAfter = clock.translate(deadline.nanoTime());
+      List<Batch> content = new ArrayList<>(carried.size());
+      for (Part part : carried) {
+        RegionBatch batch = part.batch;
+        content.add(new Batch(part.target(), batch.rows(), batch.use(), part.id, part.firstUnanswered));
+        // The owner rules out a batch's earlier tries only until this try's deadline.
+        if (part.lastUnanswered != null && part.lastUnanswered.epoch() == part.epoch) {
+          notAfter = Math.max(notAfter, part.lastUnanswered.notAfter());
+        }
+      }
+      Duration left = deadline.remaining();
+      int millis = (int) left.toMillis();
+      long transit = LEAST_TRANSIT_NANOS + 2 * Math.max(longestTry, clock.roundTrip());
+      Caller caller = new Caller(job.tenant(), job.id(), millis, millis);
+      Write write = new Write(content, caller, notAfter, clock.translate(wantedAt + transit), null);
+      reply = links.network().call(node.address(), write, left);
+      after(reply, written -> answered(written, clock, wantedAt), this::failed);
+    }
+
+    private void answered(Written written, OwnerClocks.Clock clock, long wantedAt) {
+      if (written.clock() != null) {
+        long now = loop.nanoTime();
+        longestTry = Math.max(longestTry, now - wantedAt);
+        clock.heard(written.clock(), now, now - wantedAt);
+      }
+      returnCredit();
+      for (int i = 0; i < carried.size(); i++) {
+        take(carried.get(i), written.outcomes().get(i));
+      }
+      finishIfSettled();
+    }
+
+    private void failed(Throwable failure) {
+      if (withdrawn) {
+        return;
+      }
+      returnCredit();
+      Throwable cause = TallowException.unwrap(failure);
+      if (cause instanceof TallowException error && !error.code().isTemporary()) {
+        fail(error);
+        return;
+      }
+      // A try that left without a reading of the owner's clock is always refused.
+      boolean harmless =
+          notAfter == OwnerClocks.PAST || (cause instanceof CallFailure lost && !lost.mayBeDelivered());
+      Outcome outcome = reply == null ? Outcome.BUSY : harmless ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
+      carried.forEach(part -> take(part, outcome));
+    }
+
+    private void take(Part part, Outcome outcome) {
+      if (!equals(part.call)) {
+        return;
+      }
+      part.call = null;
+      switch (outcome) {
+        case DONE -> {
+          stored.add(part.target());
+          settle(part);
+        }
+        case STALE_SCHEMA -> {
+          refused.add(part.batch);
+          settle(part);
+        }
+        case NOT_SERVING -> retryAfter(WHEN_REFUSED.after(pauses + 1), "its owner is not serving it");
+        case BUSY -> {
+          resting = true;
+          retryAfter(WHEN_BUSY.after(++part.busyAnswers), "its owner is overloaded, or waits for a coordinator");
+        }
+        case UNKNOWN -> {
+          noteUnanswered(part);
+          retryAfter(WHEN_REFUSED.after(pauses + 1), describeWait());
+        }
+      }
+    }
+
+    private void noteUnanswered(Part part) {
+      part.lastUnanswered = new TryMark(part.epoch, notAfter);
+      if (part.firstUnanswered == null) {
+        part.firstUnanswered = part.lastUnanswered;
+      }
+    }
+
+    /** Frees the call's credit too, unless it carries other regions' batches. */
+    void stopAwaiting(Part part) {
+      if (equals(part.call)) {
+        part.call = null;
+        if (notAfter != OwnerClocks.PAST) {
+          noteUnanswered(part);
+        }
+        if (carried.stream().noneMatch(other -> equals(other.call))) {
+          withdraw();
+        }
+      }
+    }
+
+    void withdraw() {
+      withdrawn = true;
+      for (Part part : carried) {
+        part.call = equals(part.call) ? null : part.call;
+      }
+      if (reply != null) {
+        reply.cancel(false);
+      }
+      returnCredit();
+    }
+
+    private void returnCredit() {
+      if (credit == null) {
+        return;
+      }
+      if (!credit.isDone()) {
+        credit.cancel(false);
+      } else if (!credit.isCompletedExceptionally()) {
+        credit.join().release();
+      }
+    }
+
+    String describeWait() {
+      return node.name() + (reply == null ? " is behind with its work" : " has not answered");
+    }
   }
 }

@@ -33,7 +33,7 @@ final class Opening {
   /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
   void attempt() {
     if (region.state() == RegionState.OPENING) {
-      finish(region.spec(), Replay.whole(services, region.spec(), region.folder()));
+      finish(region.spec(), Replay.whole(services, region.spec(), region.folder(), region.recentBatches()));
     }
   }
 
@@ -54,7 +54,8 @@ final class Opening {
       region.tail().inherit();
     }
     region.folder().committed(spec.manifest());
-    region.opened(store);
+    region.recentBatches().opened(services.loop().nanoTime());
+ region.opened(store);
     logger.debug(
         "Region {} opened in {} ms",
         spec.regionId(),

@@ -16,6 +16,7 @@ public final class Region {
   private final RegionFolder folder;
   private final HotFields hotFields;
   private final LogTail tail = new LogTail();
+ private final RecentBatches recentBatches;
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -30,6 +31,7 @@ public final class Region {
     this.spec = spec;
     this.schema = spec.schema();
     this.folder = folder;
+ recentBatches = new RecentBatches(spec.regionId(), spec.epoch());
   }
 
   public RegionSpec spec() {
@@ -57,7 +59,9 @@ public final class Region {
     return tail;
   }
 
-  public RegionStore store() {
+  public RecentBatches recentBatches() { return recentBatches; }
+
+ public RegionStore store() {
     return Objects.requireNonNull(store);
   }
 
@@ -115,13 +119,15 @@ public final class Region {
     settle(RegionState.SERVING);
   }
 
-  public void writeBegan() {
+  public void writeBegan(Change change) {
+ recentBatches.began(change);
     writesInLog++;
   }
 
   /** Makes a durable write visible (S10). */
   public void writeLogged(LogPosition position, Change change) {
     writesInLog--;
+ recentBatches.logged(change);
     if (state != RegionState.CLOSED) {
       tail.add(position, change.body().length);
       writtenBytes += change.body().length;

@@ -3,6 +3,7 @@ package io.tallow.storage.region;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayDeque;
@@ -18,12 +19,14 @@ final class Replay {
   private final Services services;
   private final CompletableFuture<RegionStore> store;
   private final long regionId;
+ private final RecentBatches recent;
   private final Deque<LogSpan> spans;
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
 
   private Replay(
-      Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans) {
+      Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans, RecentBatches recent) {
+ this.recent = recent;
     this.services = services;
     this.store = store;
     this.regionId = regionId;
@@ -33,13 +36,15 @@ final class Replay {
 
   /** Opens the spec's manifest and replays its logs, reading the first page meanwhile. */
   static CompletableFuture<RegionStore> whole(
-      Services services, RegionSpec spec, RegionFolder folder) {
+      Services services, RegionSpec spec, RegionFolder folder, RecentBatches recent) {
     CompletableFuture<RegionStore> flushed =
-        services.loop().adopt(services.engine().open(spec.range(), spec.manifest(), folder));
+        services.loop().adopt(services.engine().open(spec.range(), spec.manifest(), folder)).thenApply(opened -> {
+ recent.load(opened.section(Section.RECENT_BATCHES));
+ return opened; });
     if (spec.replay().isEmpty()) {
       return flushed;
     }
-    Replay replay = new Replay(services, flushed, spec.regionId(), spec.replay());
+    Replay replay = new Replay(services, flushed, spec.regionId(), spec.replay(), recent);
     replay.takePage();
     return replay.replayed;
   }
@@ -53,7 +58,7 @@ final class Replay {
           if (page.rest() != null) {
             spans.push(page.rest());
           }
-          return store.thenCompose(opened -> apply(opened, page.payloads()));
+          return store.thenCompose(opened -> apply(opened, span.epoch(), page.payloads()));
         })
         .whenComplete((opened, failure) -> {
           if (failure != null) {
@@ -71,22 +76,24 @@ final class Replay {
   }
 
   /** Not on the workers, where it could wait behind long scans and compactions. */
-  private CompletableFuture<RegionStore> apply(RegionStore opened, List<byte[]> batches) {
+  private CompletableFuture<RegionStore> apply(RegionStore opened, long epoch, List<byte[]> batches) {
     if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
-      applyAll(opened, batches);
+      applyAll(opened, epoch, batches);
       return completedFuture(opened);
     }
     return services
         .loop()
         .offload(() -> {
-          applyAll(opened, batches);
+          applyAll(opened, epoch, batches);
           return opened;
         });
   }
 
-  private static void applyAll(RegionStore store, List<byte[]> payloads) {
+  private void applyAll(RegionStore opened, long epoch, List<byte[]> payloads) {
     for (byte[] payload : payloads) {
-      Change.fromPayload(payload).applyTo(store);
+      Change change = Change.fromPayload(payload);
+      change.applyTo(opened);
+      recent.replayed(change, epoch);
     }
   }
 }

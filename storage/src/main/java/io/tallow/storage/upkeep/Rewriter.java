@@ -80,7 +80,8 @@ public final class Rewriter {
       return CompletableFuture.completedFuture(true);
     }
     RegionStore.Rewrite flush = region.store().flush(keptSchema(), expiryClock(), storesMinutes());
-    region.tail().flushBegan(regions.logEnd().entry());
+    region.recentBatches().handTo(flush, services.loop().nanoTime());
+ region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
         .whenComplete(
             (committed, failure) -> region.tail().flushEnded(failure == null && committed));

@@ -42,7 +42,7 @@ public final class ChangeLog {
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
       records.add(new LogRecord(spec.regionId(), spec.epoch(), item.change().toPayload()));
-      item.region().writeBegan();
+      item.region().writeBegan(item.change());
     }
     return log.append(records)
         .handle((entry, failure) -> {

@@ -1,6 +1,12 @@
 package io.tallow.storage.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.jspecify.annotations.Nullable;
+import io.tallow.storage.region.RecentBatches;
+import io.tallow.wire.ChangeId;
+import io.tallow.wire.runtime.Steps;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
@@ -25,7 +31,6 @@ import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -48,7 +53,7 @@ public final class Writes {
   private final MemoryBudget memory;
   private final long bootId;
 
-  private record Admitted(int position, Region region, byte[] rows) {}
+  
 
   public Writes(
       Services services,
@@ -73,129 +78,193 @@ public final class Writes {
 
   /** Cancelling the future drops the write, unless it has reached the log. */
   public CompletableFuture<Written> write(Write request) {
-    Long arriveBy = request.arriveBy();
-    if (arriveBy != null && loop.nanoTime() > arriveBy) {
-      return completedFuture(refusal(request, Outcome.NOT_SERVING));
+    PendingWrite write = new PendingWrite(request);
+    write.start();
+    return write;
+  }
+
+  /**
+   * One request, which is also the future of its reply. Each step calls the next directly, unless
+   * there is something to wait for.
+   */
+  private final class PendingWrite extends Steps<Written> {
+    private final Write request;
+    private final List<Batch> batches;
+    private final Outcome[] outcomes;
+    private final Job job;
+    private long bytes;
+    private long displaced;
+    private Window.@Nullable Place place;
+
+    PendingWrite(Write request) {
+      this.request = request;
+      batches = request.batches();
+      outcomes = new Outcome[batches.size()];
+      job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
     }
-    List<Batch> batches = request.batches();
-    long bytes = 0;
-    long weight = 0;
-    List<StorageRequest.Target> targets = new ArrayList<>(batches.size());
-    for (Batch batch : batches) {
-      bytes += batch.rows().length;
-      weight += RowBatchReader.weightOf(batch.rows());
-      targets.add(batch.target());
-    }
-    Job job = new Job(loop, request.caller().tenant(), request.caller().id(), memory);
-    job.received(bytes);
-    // It is held as it came and in its log entry, and then swells in memtables that it may
-    // overfill.
-    long needed = bytes + weight;
-    // One that could never fit runs alone, and takes the rest from the caches.
-    long excess = Math.max(0, needed - memory.largest());
-    try {
-      job.memory().charge(needed - excess);
-    } catch (TallowException _) {
-      return completedFuture(refusal(request, Outcome.BUSY));
-    }
-    engine.displaceCaches(excess);
-    long share = Math.min(bytes, MOST_BYTES);
-    Duration longestWait = Duration.ofMillis(request.caller().millisLeft());
-    CompletableFuture<Written> reply = new CompletableFuture<>();
-    regions
-        .opened(targets)
-        // In a later task, since a cancellation that was held up with the write is read first.
-        .thenComposeAsync(_ -> window.enter(job, Kind.ofWrite(job), share, longestWait), loop)
-        .handle((place, _) ->
-            place == null
-                ? completedFuture(refusal(request, Outcome.BUSY))
-                : store(job, request, targets).whenComplete((_, _) -> place.release()))
-        .thenCompose(stored -> stored)
-        .whenComplete((written, failure) -> {
-          job.close();
-          engine.displaceCaches(-excess);
-          var _ = failure == null ? reply.complete(written) : reply.completeExceptionally(failure);
-        });
-    reply.whenComplete((_, _) -> job.stop(MemoryBudget.ended()));
-    return reply;
-  }
 
-  /** Its client may by now have written the same rows again, or corrected them (S9). */
-  private boolean isUnwanted(Job job, Write request) {
-    Long notAfter = request.notAfter();
-    long now = loop.nanoTime();
-    return job.isStopped()
-        || (notAfter != null && now > notAfter)
-        || Duration.ofNanos(now - job.arrival()).toMillis() > request.caller().millisLeft();
-  }
-
-  private Written refusal(Write request, Outcome outcome) {
-    return written(Collections.nCopies(request.batches().size(), outcome));
-  }
-
-  private Written written(List<Outcome> outcomes) {
-    return new Written(outcomes, loop.nanoTime(), bootId);
-  }
-
-  private CompletableFuture<Written> store(
-      Job job, Write request, List<StorageRequest.Target> targets) {
-    Outcome[] outcomes = new Outcome[targets.size()];
-    return checkVersions(request.batches(), targets, outcomes)
-        .thenCompose(_ ->
-            isUnwanted(job, request)
-                ? completedFuture(refusal(request, Outcome.NOT_SERVING))
-                : append(admit(request.batches(), outcomes), outcomes));
-  }
-
-  private CompletableFuture<?> checkVersions(
-      List<Batch> batches, List<StorageRequest.Target> targets, Outcome[] outcomes) {
-    CompletableFuture<?>[] checks = new CompletableFuture<?>[outcomes.length];
-    for (int i = 0; i < outcomes.length; i++) {
-      int position = i;
-      Region region = regions.serving(targets.get(i));
-      CompletableFuture<Outcome> check =
-          region == null
-              ? CompletableFuture.completedFuture(Outcome.NOT_SERVING)
-              : versions.forWrite(region, targets.get(i).version(), batches.get(i).use());
-      checks[i] = check.thenAccept(outcome -> outcomes[position] = outcome);
-    }
-    return CompletableFuture.allOf(checks);
-  }
-
-  /** Looks each region up again, since it may have been released during the checks (S8). */
-  private List<Admitted> admit(List<Batch> batches, Outcome[] outcomes) {
-    List<Admitted> admitted = new ArrayList<>(batches.size());
-    for (int i = 0; i < outcomes.length; i++) {
-      if (outcomes[i] != Outcome.DONE) {
-        continue;
+    void start() {
+      Long arriveBy = request.arriveBy();
+      if (arriveBy != null && job.arrival() > arriveBy) {
+        refuse(Outcome.NOT_SERVING);
+        return;
       }
-      Region region = regions.serving(batches.get(i).target());
-      if (region == null) {
-        outcomes[i] = Outcome.NOT_SERVING;
-      } else if (!housekeeper.hasRoomFor(region)) {
-        outcomes[i] = Outcome.BUSY;
+      long weight = 0;
+      List<StorageRequest.Target> unready = new ArrayList<>(0);
+      for (Batch batch : batches) {
+        bytes += batch.rows().length;
+        weight += RowBatchReader.weightOf(batch.rows());
+        if (regions.serving(batch.target()) == null) {
+          unready.add(batch.target());
+        }
+      }
+      job.received(bytes);
+      // It is held as it came and in its log entry, and then swells in memtables.
+      if (!reserve(bytes + weight)) {
+        refuse(Outcome.BUSY);
+      } else if (unready.isEmpty()) {
+        enterSoon();
       } else {
-        admitted.add(new Admitted(i, region, batches.get(i).rows()));
+        after(regions.opened(unready), _ -> enterSoon());
       }
     }
-    return admitted;
-  }
 
-  private CompletableFuture<Written> append(List<Admitted> admitted, Outcome[] outcomes) {
-    if (admitted.isEmpty()) {
-      return CompletableFuture.completedFuture(written(List.of(outcomes)));
+    /** A write that could never fit runs alone, and takes the rest from the caches. */
+    private boolean reserve(long needed) {
+      long excess = Math.max(0, needed - memory.largest());
+      try {
+        job.memory().charge(needed - excess);
+      } catch (TallowException _) {
+        return false;
+      }
+      if (excess > 0) {
+        displaced = excess;
+        engine.displaceCaches(excess);
+      }
+      return true;
     }
-    List<ChangeLog.Item> items = new ArrayList<>(admitted.size());
-    for (Admitted write : admitted) {
-      items.add(
-          new ChangeLog.Item(write.region(), new Change(Change.Kind.ROWS, null, 0, write.rows())));
+
+    /** In a later task, since a cancellation that was held up with the write is read first. */
+    private void enterSoon() {
+      loop.execute(() -> run(this::enter));
     }
-    return log.append(items)
-        .thenApply(stored -> {
-          if (!stored) {
-            admitted.forEach(write -> outcomes[write.position()] = Outcome.UNKNOWN);
+
+    private void enter() {
+      Duration longestWait = Duration.ofMillis(request.caller().millisLeft());
+      after(
+          window.enter(job, Kind.ofWrite(job), Math.min(bytes, MOST_BYTES), longestWait),
+          this::checkVersions,
+          _ -> refuse(Outcome.BUSY));
+    }
+
+    private void checkVersions(Window.Place entered) {
+      place = entered;
+      List<CompletableFuture<?>> asked = new ArrayList<>(0);
+      for (int i = 0; i < outcomes.length; i++) {
+        int position = i;
+        Batch batch = batches.get(i);
+        Region region = regions.serving(batch.target());
+        outcomes[i] = Outcome.NOT_SERVING;
+        if (region != null) {
+          var check = versions.forWrite(region, batch.target().version(), batch.use());
+          if (check.isDone()) {
+            outcomes[i] = check.join();
+          } else {
+            asked.add(check.thenAccept(outcome -> outcomes[position] = outcome));
           }
-          return written(List.of(outcomes));
-        });
+        }
+      }
+      if (asked.isEmpty()) {
+        append();
+      } else {
+        after(CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)), _ -> append());
+      }
+    }
+
+    private void append() {
+      long now = loop.nanoTime();
+      if (isUnwanted(now)) {
+        refuse(Outcome.NOT_SERVING);
+        return;
+      }
+      List<ChangeLog.Item> admitted = new ArrayList<>(outcomes.length);
+      for (int i = 0; i < outcomes.length; i++) {
+        outcomes[i] = admit(batches.get(i), outcomes[i], now, admitted);
+      }
+      if (admitted.isEmpty()) {
+        answer();
+      } else {
+        after(log.append(admitted), this::logged);
+      }
+    }
+
+    /** Its client may by now have written the same rows again, or corrected them (S9). */
+    private boolean isUnwanted(long now) {
+      Long notAfter = request.notAfter();
+      return job.isStopped()
+          || (notAfter != null && now > notAfter)
+          || TimeUnit.NANOSECONDS.toMillis(now - job.arrival()) > request.caller().millisLeft();
+    }
+
+    /** Looks the region up again, since it may have been released during the check (S8). */
+    private Outcome admit(Batch batch, Outcome ofVersion, long now, List<ChangeLog.Item> admitted) {
+      Region region = regions.serving(batch.target());
+      if (region == null) {
+        return Outcome.NOT_SERVING;
+      }
+      ChangeId id = batch.id();
+      RecentBatches recent = region.recentBatches();
+      recent.expire(now);
+      Outcome dictated = id == null ? null : recent.outcomeOfOtherTries(id, batch.unanswered());
+      if (dictated != null) {
+        return dictated;
+      }
+      boolean isTaken = ofVersion == Outcome.DONE;
+      if (isTaken && !housekeeper.hasRoomFor(region)) {
+        return Outcome.BUSY;
+      }
+      long notAfter = Objects.requireNonNullElse(request.notAfter(), now);
+      if (id != null && batch.unanswered() != null && (isTaken || ofVersion == Outcome.STALE_SCHEMA)) {
+        recent.overtake(id, notAfter);
+      }
+      if (isTaken) {
+        admitted.add(new ChangeLog.Item(region, new Change(Change.Kind.ROWS, id, notAfter, batch.rows())));
+      }
+      return ofVersion;
+    }
+
+    private void logged(boolean stored) {
+      for (int i = 0; !stored && i < outcomes.length; i++) {
+        outcomes[i] = outcomes[i] == Outcome.DONE ? Outcome.UNKNOWN : outcomes[i];
+      }
+      answer();
+    }
+
+    private void refuse(Outcome outcome) {
+      Arrays.fill(outcomes, outcome);
+      answer();
+    }
+
+    private void answer() {
+      succeed(new Written(Arrays.asList(outcomes), loop.nanoTime(), bootId));
+    }
+
+    /** The steps go on, since a write that has reached the log holds its memory until it is applied. */
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      job.stop(MemoryBudget.ended());
+      return super.cancel(mayInterruptIfRunning);
+    }
+
+    @Override
+    protected void release() {
+      job.close();
+      if (displaced > 0) {
+        engine.displaceCaches(-displaced);
+      }
+      if (place != null) {
+        place.release();
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.wire.fair;
 
+import java.util.Objects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -27,7 +28,7 @@ public final class Job {
   private final Reservation memory;
   private final AtomicLong usedNanos = new AtomicLong();
   private final AtomicReference<@Nullable TallowException> reason = new AtomicReference<>();
-  private final List<CompletableFuture<?>> pending = new ArrayList<>(0);
+  private final List<Runnable> pending = new ArrayList<>(0);
   private volatile boolean awaited;
   private long receivedBytes;
   private long heldUpNanos;
@@ -118,7 +119,7 @@ public final class Job {
     if (reason.compareAndSet(null, why)) {
       memory.stop(why);
       if (awaited) {
-        loop.execute(() -> List.copyOf(pending).forEach(step -> step.completeExceptionally(why)));
+        loop.execute(() -> List.copyOf(pending).forEach(Runnable::run));
       }
     }
   }
@@ -153,18 +154,24 @@ public final class Job {
   }
 
   /** Makes this very future fail if the request is stopped first. Call it on the loop. */
-  @SuppressWarnings("CollectionUndefinedEquality") // A step is known by its identity.
   public <T> CompletableFuture<T> failOnStop(CompletableFuture<T> step) {
-    pending.add(step);
-    awaited = true;
-    step.whenComplete((_, _) -> {
-      pending.remove(step);
-      awaited = !pending.isEmpty();
-    });
-    TallowException why = reason.get();
-    if (why != null) {
-      step.completeExceptionally(why);
-    }
+    Runnable fail = () -> step.completeExceptionally(Objects.requireNonNull(reason.get()));
+    whenStopped(fail);
+    step.whenComplete((_, _) -> forgetWhenStopped(fail));
     return step;
+  }
+
+  /** Runs a task on the loop, at least once, if the request is stopped. Call it on the loop. */
+  public void whenStopped(Runnable task) {
+    pending.add(task);
+    awaited = true;
+    if (isStopped()) {
+      task.run();
+    }
+  }
+
+  public void forgetWhenStopped(Runnable task) {
+    pending.remove(task);
+    awaited = !pending.isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import io.tallow.wire.StorageRequest;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -81,16 +82,6 @@ final class Peer {
     calls.add(call);
     call.send(timeout);
     return call.reply;
-  }
-
-  /** The serial number of the oldest write that is still awaited, or else {@code next}. */
-  long firstUnsettledWrite(long next) {
-    for (Call<?> call : calls) {
-      if (call.request instanceof PeerRequest.Numbered write) {
-        return write.serial();
-      }
-    }
-    return next;
   }
 
   @Nullable Address relay() {
@@ -216,7 +207,10 @@ final class Peer {
     relay = through;
     heard();
     for (Call<?> call : List.copyOf(calls)) {
-      if (call.endsAt - now > 0) {
+      if (!call.request.repeatable()) {
+        calls.remove(call);
+        call.reply.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
+      } else if (call.endsAt - now > 0) {
         call.send(Duration.ofNanos(call.endsAt - now));
       }
     }
@@ -240,7 +234,7 @@ final class Peer {
 
   /** Whether a sound node answers it at once, whatever it is about. */
   private static boolean isTimed(Request<?> request) {
-    return request instanceof PeerRequest.Numbered
+    return request instanceof StorageRequest.Write
         || request instanceof DiskRequest.AppendEntries
         || request instanceof Probe
         || request instanceof PeerRequest.Ping;
@@ -298,8 +292,7 @@ final class Peer {
         punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
       }
       if (cause == null) {
-        R answer = Objects.requireNonNull(value);
-        reply.complete(request.afterCopies(answer, tries));
+        reply.complete(Objects.requireNonNull(value));
       } else {
         reply.completeExceptionally(cause);
       }

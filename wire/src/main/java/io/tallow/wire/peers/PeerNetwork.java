@@ -1,10 +1,9 @@
 package io.tallow.wire.peers;
 
+import io.tallow.wire.runtime.Network.Handler;
 import io.tallow.wire.Address;
-import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
-import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -33,7 +32,7 @@ public final class PeerNetwork implements Network {
 
   private final Loop loop;
   private final Network direct;
-  private final long sender;
+  
   private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
   private List<Probe.Complaint> complaints = List.of();
@@ -44,14 +43,14 @@ public final class PeerNetwork implements Network {
   private @Nullable List<Address> possibleRelays;
   private volatile long nextProbeDue;
   private boolean shortOfCores;
-  private long writes;
+  
   private volatile long lastTick;
   private long manyLateUntil;
 
   public PeerNetwork(Loop loop, Network direct) {
     this.loop = loop;
     this.direct = direct;
-    sender = loop.random().nextLong();
+    
     manyLateUntil = loop.nanoTime();
   }
 
@@ -76,16 +75,8 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A numbered write has the same reply as the write.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    Peer peer = peer(to);
-    if (request instanceof StorageRequest.Write write) {
-      long serial = writes++;
-      var numbered =
-          new PeerRequest.Numbered(sender, serial, peer.firstUnsettledWrite(serial), write);
-      return (CompletableFuture<R>) peer.call(numbered, timeout);
-    }
-    return peer.call(request, timeout);
+    return peer(to).call(request, timeout);
   }
 
   @Override

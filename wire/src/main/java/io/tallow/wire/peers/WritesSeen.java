@@ -10,11 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Lets each write through once, however many copies of it arrive and however late (S9). A restart
- * forgets them all, and also ends every epoch that they could name. So the new process refuses a
- * copy of a write that may be stored: see {@link Numbered#afterCopies}.
- */
+/** Lets each write of a 0.4.0 gateway through once, however many copies of it arrive (S9). */
 final class WritesSeen {
   /** Never forgotten, since a copy may be on its way for any length of time. */
   private static final class Sender {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
-import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
@@ -25,8 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerNetworkTest {
   private static final Duration LIMIT = Duration.ofSeconds(3);
@@ -37,7 +34,7 @@ class PeerNetworkTest {
   private final Machine leader = world.machine("leader");
   private final Machine other = world.machine("other");
   private final List<Request<?>> handled = new ArrayList<>();
-  private StorageRequest.Written answer =
+  private final StorageRequest.Written answer =
       new StorageRequest.Written(List.of(StorageRequest.Outcome.DONE));
   private Duration writeTime = Duration.ZERO;
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
@@ -55,7 +52,7 @@ class PeerNetworkTest {
   void aWriteWhoseReplyIsCutOffIsAnsweredThroughARelayAndCarriedOutOnce() {
     world.links().cut(target.address(), caller.address());
 
-    assertThat(world.await(write(1)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
+    assertThat(world.await(numbered(1)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
     assertThat(handled).hasSize(1);
   }
 
@@ -63,8 +60,8 @@ class PeerNetworkTest {
   void aCopyThatArrivesLateCannotUndoALaterWrite() {
     world.links().impair(caller.address(), target.address(), Duration.ofSeconds(20), 0);
 
-    world.await(write(1));
-    world.await(write(2));
+    world.await(numbered(1));
+    world.await(numbered(2));
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(handled)
@@ -85,32 +82,21 @@ class PeerNetworkTest {
         .isTrue();
   }
 
-  /** Release 0.3.0 answers with no boot id. */
-  @ParameterizedTest
-  @CsvSource({
-    "true, 7, BUSY",
-    "true, 8, UNKNOWN",
-    "true, , UNKNOWN",
-    "false, 7, BUSY",
-    "false, 8, UNKNOWN",
-    "false, , BUSY"
-  })
-  void theRefusalOfACopyIsDefiniteOnlyFromTheOwnersProcess(
-      boolean cut, Long answeredBy, StorageRequest.Outcome outcome) {
-    answer = new StorageRequest.Written(List.of(StorageRequest.Outcome.BUSY), null, answeredBy);
-    if (cut) {
-      world.links().cut(target.address(), caller.address());
-    }
-    var write = new StorageRequest.Write(List.of(), Caller.NONE, null, null, 7L);
+  @Test
+  void aWriteIsNotCopiedOntoANewPath() {
+    world.links().cut(target.address(), caller.address());
+    var write = write(1);
+    world.runFor(Duration.ofSeconds(1));
 
-    assertThat(world.await(network.call(target.address(), write, LIMIT)).outcomes())
-        .containsExactly(outcome);
+    assertThat(((CallFailure) write.exceptionNow()).kind()).isEqualTo(CallFailure.Kind.LOST);
+    assertThat(handled).hasSize(1);
+    assertThat(world.await(write(2)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
   }
 
   @Test
   void aCutIsReportedUntilItHealsAlthoughNoRequestCrossesIt() {
     world.links().cutBothWays(caller.address(), target.address());
-    world.await(write(1));
+    world.await(numbered(1));
     world.runFor(Duration.ofMinutes(2));
     assertThat(complaints()).containsExactly(new Probe.Complaint(target.address(), true));
 
@@ -123,13 +109,13 @@ class PeerNetworkTest {
   void aRelayThatFallsSilentIsReplaced() {
     world.links().cutBothWays(caller.address(), target.address());
     other.pause();
-    world.await(write(1));
+    world.await(numbered(1));
     other.resume();
     world.await(network.call(other.address(), new PeerRequest.Ping(), LIMIT));
 
     leader.pause();
 
-    assertThat(world.await(write(2)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
+    assertThat(world.await(numbered(2)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
   }
 
   @Test
@@ -187,10 +173,9 @@ class PeerNetworkTest {
     List<Request<?>> answered = new ArrayList<>();
     world.links().observeWith((_, request, _, _) -> answered.add(request));
     for (int i = 0; i < 50; i++) {
-      world.await(write(i));
-    }
+      world.await(numbered(i)); }
 
-    assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
+ assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
     assertThat(answered).filteredOn(PeerRequest.Ping.class::isInstance).hasSizeLessThan(50);
   }
 
@@ -264,9 +249,17 @@ class PeerNetworkTest {
   }
 
   private CompletableFuture<StorageRequest.Written> write(int value) {
-    var batch =
-        new StorageRequest.Batch(new StorageRequest.Target(1, 1, 1, 1), new byte[] {(byte) value});
-    return network.call(target.address(), new StorageRequest.Write(List.of(batch)), LIMIT);
+    return network.call(target.address(), writeOf(value), LIMIT);
+  }
+
+  /** Sends a write as a gateway of 0.4.0 does. */
+  private CompletableFuture<StorageRequest.Written> numbered(int value) {
+    return network.call(target.address(), new PeerRequest.Numbered(7, value, value, writeOf(value)), LIMIT);
+  }
+
+  private static StorageRequest.Write writeOf(int value) {
+    var target = new StorageRequest.Target(1, 1, 1, 1);
+    return new StorageRequest.Write(List.of(new StorageRequest.Batch(target, new byte[] {(byte) value})));
   }
 
   private void callAllFor(Duration time) {

@@ -1,10 +1,10 @@
 package io.tallow.wire.simulated;
 
+import io.tallow.wire.runtime.Network.Handler;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Request;
-import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -244,7 +244,7 @@ final class SimulatedProcess implements Loop, Network {
         return;
       }
       // A real connection delivers a request once, so only repeatable ones are repeated.
-      if (arrived && request instanceof StorageRequest.Write) {
+      if (arrived && !request.repeatable()) {
         return;
       }
       SimulatedProcess server = target.process();

@@ -82,8 +82,9 @@ final class FatalRewrites {
     long now = workspace.term().nanoTime();
     Attempt last = attempts.get(work);
     if (last == null || (last.begun && workspace.state().leases().findLive(last.lease) != null)) {
-      // An owner that has outlived its attempt speaks for the work.
-      note(work, new Attempt(leaseId, true, 0, now));
+      // An owner that has outlived its attempt speaks for the work, unless a move cut that short.
+      int losses = last == null || last.lease == leaseId ? 0 : last.losses;
+      note(work, new Attempt(leaseId, true, losses, now));
       return true;
     }
     int losses = last.losses + (last.begun ? 1 : 0);

@@ -1,6 +1,5 @@
 package io.tallow.gateway;
 
-import io.tallow.model.version.VersionRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
@@ -39,16 +39,18 @@ public final class SimulatedGateway {
   public final Writer writer;
   private final Environment coordinatorSide = coordinatorMachine.boot();
 
-  public SimulatedGateway() { this(VersionRange.OF_THIS_BUILD.newest()); }
+  public SimulatedGateway() {
+    this(VersionRange.OF_THIS_BUILD.newest());
+  }
 
- public SimulatedGateway(int clusterVersion) {
+  public SimulatedGateway(int clusterVersion) {
     coordinator =
         new StandInCoordinator(
             coordinatorSide.loop(),
             coordinatorSide.network(),
             List.of(identity("owner", Role.STORAGE)));
     coordinator.clusterVersion = clusterVersion;
- coordinator.addDatabase("north", Database.Options.DEFAULT);
+    coordinator.addDatabase("north", Database.Options.DEFAULT);
     Environment own = gatewayMachine.boot();
     router =
         new Router(

@@ -48,9 +48,13 @@ final class BackupsTest {
     final TextClient client;
     final String folder;
 
-    Scene(long seed, Path folder) { this(new Stage(seed), folder); }
+    Scene(long seed, Path folder) {
+      this(new Stage(seed), folder);
+    }
 
-Scene(Stage stage, Path folder) { this.folder = folder.toString(); this.stage = stage;
+    Scene(Stage stage, Path folder) {
+      this.folder = folder.toString();
+      this.stage = stage;
       client = new TextClient(stage.world, stage.cluster);
       ask("CREATE DATABASE east WITH (regions = 2)");
       ask("CREATE DATABASE west WITH (regions = 2)");
@@ -473,7 +477,15 @@ Scene(Stage stage, Path folder) { this.folder = folder.toString(); this.stage = 
   @Test
   void aClusterThatCanStillGoBackRestoresNoNewerManifest() throws IOException {
     // From cluster version 5 on, every manifest holds the ids of recent batches.
-    Scene scene = new Scene(new Stage(12, null, cluster -> cluster.install(cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4))), folders);
+    Scene scene =
+        new Scene(
+            new Stage(
+                12,
+                null,
+                cluster ->
+                    cluster.install(
+                        cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4))),
+            folders);
     scene.write("east", "t", 0, 100);
     assertThat(scene.run(scene.add("east", 0))).isEmpty();
     Stage older =

@@ -9,18 +9,24 @@ import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * A storage node's network, on which a test can drop calls, and change what the node confirms of
- * its regions.
+ * A storage node's network, on which a test can drop or hold calls, and change what the node
+ * confirms of its regions.
  */
 record DistortingNetwork(
-    Network real, UnaryOperator<RegionStatus> distortion, Predicate<Request<?>> isDropped)
+    Network real,
+    UnaryOperator<RegionStatus> distortion,
+    Predicate<Request<?>> isHeld,
+    Supplier<CompletableFuture<?>> release)
     implements Network {
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    return isDropped.test(request) ? new CompletableFuture<>() : real.call(to, request, timeout);
+    return isHeld.test(request)
+        ? release.get().thenCompose(_ -> real.call(to, request, timeout))
+        : real.call(to, request, timeout);
   }
 
   @Override

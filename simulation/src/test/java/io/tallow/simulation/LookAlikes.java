@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -129,7 +130,8 @@ final class LookAlikes implements Links.Observer {
         new DistortingNetwork(
             new PeerNetwork(bare.loop(), bare.network()),
             UnaryOperator.identity(),
-            CoordinatorRequest.class::isInstance);
+            CoordinatorRequest.class::isInstance,
+            CompletableFuture::new);
     new DiskNode(
             new Environment(bare.loop(), network, new SimulatedVolume()),
             identity("stranger", Role.DISK, "elsewhere", machine.address()),

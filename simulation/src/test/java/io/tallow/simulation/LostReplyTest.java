@@ -1,7 +1,5 @@
 package io.tallow.simulation;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -12,12 +10,17 @@ import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A write that was stored, but whose reply never reached its gateway, succeeds and is not stored again (S9). */
+/**
+ * A write that was stored, but whose reply never reached its gateway, succeeds and is not stored
+ * again (S9).
+ */
 final class LostReplyTest {
   private static final String DATABASE = "south";
 
@@ -42,7 +45,8 @@ final class LostReplyTest {
       case "flush and kill" -> {
         Router router = stage.cluster.router(second);
         var table = router.mirror().current().table(DATABASE, "t");
-        assertThat(stage.await(router.flush(table.schema(), table.routes(), true, Router.PATIENCE))).isTrue();
+        assertThat(stage.await(router.flush(table.schema(), table.routes(), true, Router.PATIENCE)))
+            .isTrue();
         owner.kill();
       }
       case "stall" -> owner.pause();

@@ -6,10 +6,10 @@ import io.tallow.coordinator.state.Contents;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
-import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -65,16 +65,14 @@ final class SafetyRulesTest {
   @Test
   void aSplitWhoseObjectsGetOtherDisksMeanwhileRollsBack() {
     Contents before = region.contents();
-    Machine owner = stage.owner(region);
+    var links =
+        stage.cluster.holdStorageCalls((_, request) -> request instanceof DiskRequest.LinkObjects);
     stage.atCommit(
         () -> stage.isAt("split_region", "hand_down"),
-        () -> {
-          owner.pause();
-          stage.start(new Operation.Drain(before.disks().getFirst()));
-        });
+        () -> stage.start(new Operation.Drain(before.disks().getFirst())));
     stage.atCommit(
         () -> stage.now(region).contents().placementVersion() > before.placementVersion(),
-        owner::resume);
+        () -> links.complete(null));
 
     assertThat(stage.run(new Operation.SplitRegion(region.id())).failure().message())
         .contains("moved meanwhile");

@@ -46,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -80,6 +81,7 @@ final class SimulatedCluster {
   UnaryOperator<String> rackOfHost = _ -> null;
 
   private BiPredicate<Machine, Request<?>> droppedCalls = (_, _) -> false;
+  private CompletableFuture<Void> releaseOfCalls = new CompletableFuture<>();
 
   private record Node(String name, Role role, String host) {}
 
@@ -206,7 +208,14 @@ final class SimulatedCluster {
   }
 
   void dropStorageCalls(BiPredicate<Machine, Request<?>> isDropped) {
-    droppedCalls = isDropped;
+    holdStorageCalls(isDropped);
+  }
+
+  /** Holds storage nodes' calls until the returned future is completed. */
+  CompletableFuture<Void> holdStorageCalls(BiPredicate<Machine, Request<?>> isHeld) {
+    droppedCalls = isHeld;
+    releaseOfCalls = new CompletableFuture<>();
+    return releaseOfCalls;
   }
 
   ClusterState committedState() {
@@ -304,7 +313,8 @@ final class SimulatedCluster {
             : new DistortingNetwork(
                 environment.network(),
                 status -> distortion.apply(status),
-                request -> droppedCalls.test(machine, request));
+                request -> droppedCalls.test(machine, request),
+                () -> loop.adopt(releaseOfCalls));
     NodeIdentity identity =
         new NodeIdentity(
             node.name(),

@@ -24,9 +24,13 @@ public sealed interface PeerRequest<R> extends Request<R> {
 
     @Override
     public boolean cancellable() {
-      return request.cancellable(); }
+      return request.cancellable();
+    }
 
-@Override public boolean repeatable() { return request.repeatable(); }
+    @Override
+    public boolean repeatable() {
+      return request.repeatable();
+    }
   }
 
   /** The encoded reply, or else why the relay got none. */
@@ -44,6 +48,5 @@ public sealed interface PeerRequest<R> extends Request<R> {
     public boolean cancellable() {
       return write.cancellable();
     }
-
-    }
+  }
 }

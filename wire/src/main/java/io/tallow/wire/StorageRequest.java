@@ -184,8 +184,6 @@ public sealed interface StorageRequest<R> extends Request<R> {
     public Written(List<Outcome> outcomes) {
       this(outcomes, null, null);
     }
-
-    
   }
 
   /**

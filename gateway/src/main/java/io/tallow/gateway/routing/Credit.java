@@ -43,7 +43,8 @@ final class Credit {
   }
 
   /** The same for a caller that releases the place itself. */
-  CompletableFuture<Window.Place> enter(NodeIdentity node, Job job, Kind kind, long bytes, Deadline patience) {
+  CompletableFuture<Window.Place> enter(
+      NodeIdentity node, Job job, Kind kind, long bytes, Deadline patience) {
     return windowAt(node).enter(job, kind, shareOf(bytes), longestWait(patience));
   }
 

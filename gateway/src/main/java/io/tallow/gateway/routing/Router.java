@@ -64,7 +64,7 @@ public final class Router {
   private final CatalogMirror mirror;
 
   private final Links links;
- private final WriteDeliveries writes;
+  private final WriteDeliveries writes;
   private final Window listings;
   private final Presence presence;
   private final Fitness fitness;
@@ -81,7 +81,7 @@ public final class Router {
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
     links = new Links(mirror, network, new Credit(loop), new OwnerClocks());
- writes = new WriteDeliveries(links, coordinator, self.bootId());
+    writes = new WriteDeliveries(links, coordinator, self.bootId());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);
     namedGateways = new NamedGateways(loop, self.address(), this::greet);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /** The writes that one gateway has on their way to storage nodes, and the ids of their batches. */
 final class WriteDeliveries {
   private final Links links;

@@ -1,38 +1,39 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.wire.ChangeId;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Route;
-import io.tallow.wire.fair.Window;
-import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.runtime.Steps;
 import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Backoff;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
+import io.tallow.wire.ChangeId;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.StorageRequest.TryMark;
 import io.tallow.wire.StorageRequest.Write;
 import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import io.tallow.wire.StorageRequest.TryMark;
 
 /**
  * Takes row batches to the owners of their regions, with one call for each node, until every batch
  * is stored or finally refused.
  *
  * <p>A batch that gets no answer is sent again under the same id, to the same owner or to the next
- * one, and the region takes it once (S9). That is impossible before cluster version 5, and after the
- * region has gone. The write then fails, but only when none of its tries can still land.
+ * one, and the region takes it once (S9). That is impossible before cluster version 5, and after
+ * the region has gone. The write then fails, but only when none of its tries can still land.
  */
 final class WriteDelivery extends Steps<Delivered> {
   /** An owner that has handed a region over usually still answers, which ends all doubt. */
@@ -99,7 +100,8 @@ final class WriteDelivery extends Steps<Delivered> {
   private Loop.@Nullable Timer expiry;
   private @Nullable TallowException doubt;
 
-  WriteDelivery(WriteDeliveries all, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
+  WriteDelivery(
+      WriteDeliveries all, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
     this.all = all;
     this.links = links;
     this.loop = deadline.loop();
@@ -164,11 +166,13 @@ final class WriteDelivery extends Steps<Delivered> {
       call.stopAwaiting(part);
     } else if (!part.awaitsLastWord) {
       part.awaitsLastWord = true;
-      loop.schedule(LAST_WORD, () -> {
-        part.awaitsLastWord = false;
-        call.stopAwaiting(part);
-        advance();
-      });
+      loop.schedule(
+          LAST_WORD,
+          () -> {
+            part.awaitsLastWord = false;
+            call.stopAwaiting(part);
+            advance();
+          });
     }
   }
 
@@ -228,11 +232,13 @@ final class WriteDelivery extends Steps<Delivered> {
     if (!pausing) {
       pausing = true;
       pauses++;
-      loop.schedule(pause, () -> {
-        pausing = false;
-        resting = false;
-        advance();
-      });
+      loop.schedule(
+          pause,
+          () -> {
+            pausing = false;
+            resting = false;
+            advance();
+          });
     }
   }
 
@@ -329,7 +335,8 @@ final class WriteDelivery extends Steps<Delivered> {
       List<Batch> content = new ArrayList<>(carried.size());
       for (Part part : carried) {
         RegionBatch batch = part.batch;
-        content.add(new Batch(part.target(), batch.rows(), batch.use(), part.id, part.firstUnanswered));
+        content.add(
+            new Batch(part.target(), batch.rows(), batch.use(), part.id, part.firstUnanswered));
         // The owner rules out a batch's earlier tries only until this try's deadline.
         if (part.lastUnanswered != null && part.lastUnanswered.epoch() == part.epoch) {
           notAfter = Math.max(notAfter, part.lastUnanswered.notAfter());
@@ -369,8 +376,10 @@ final class WriteDelivery extends Steps<Delivered> {
       }
       // A try that left without a reading of the owner's clock is always refused.
       boolean harmless =
-          notAfter == OwnerClocks.PAST || (cause instanceof CallFailure lost && !lost.mayBeDelivered());
-      Outcome outcome = reply == null ? Outcome.BUSY : harmless ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
+          notAfter == OwnerClocks.PAST
+              || (cause instanceof CallFailure lost && !lost.mayBeDelivered());
+      Outcome outcome =
+          reply == null ? Outcome.BUSY : harmless ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
       carried.forEach(part -> take(part, outcome));
     }
 
@@ -388,10 +397,13 @@ final class WriteDelivery extends Steps<Delivered> {
           refused.add(part.batch);
           settle(part);
         }
-        case NOT_SERVING -> retryAfter(WHEN_REFUSED.after(pauses + 1), "its owner is not serving it");
+        case NOT_SERVING ->
+            retryAfter(WHEN_REFUSED.after(pauses + 1), "its owner is not serving it");
         case BUSY -> {
           resting = true;
-          retryAfter(WHEN_BUSY.after(++part.busyAnswers), "its owner is overloaded, or waits for a coordinator");
+          retryAfter(
+              WHEN_BUSY.after(++part.busyAnswers),
+              "its owner is overloaded, or waits for a coordinator");
         }
         case UNKNOWN -> {
           noteUnanswered(part);

@@ -1,6 +1,5 @@
 package io.tallow.gateway.ingest;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
@@ -10,6 +9,7 @@ import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -75,7 +75,7 @@ class LargeWriteTest {
   @Test
   void nothingFollowsAPartOfUnknownFate() {
     cluster.owner.answers.add(Outcome.DONE);
- cluster.owner.answers.addAll(Collections.nCopies(1000, Outcome.UNKNOWN));
+    cluster.owner.answers.addAll(Collections.nCopies(1000, Outcome.UNKNOWN));
 
     assertThat(cluster.failureOf(cluster.send("north", lines(1))).code())
         .isEqualTo(ErrorCode.UNAVAILABLE);

@@ -137,5 +137,4 @@ class BatchesWithoutIdsTest {
     assertThat(write.resultNow().regions()).extracting(Target::epoch).containsExactly(storedUnder);
     assertThat(cluster.spare.received).hasSize(word == Outcome.DONE ? 0 : 1);
   }
-
 }

@@ -118,7 +118,7 @@ class RouterTest {
     Job before = Job.unmetered(cluster.router.loop(), "north");
     cluster.world.await(cluster.send(before, "m v=1 1"));
     cluster.ownerMachine.pause();
- Job during = Job.unmetered(cluster.router.loop(), "north");
+    Job during = Job.unmetered(cluster.router.loop(), "north");
     var write = cluster.send(during, "m v=2 2");
     cluster.world.runFor(MOMENT);
     cluster.coordinator.assign(region, 2, cluster.spareNode);

@@ -33,7 +33,9 @@ final class Opening {
   /** Takes the newest spec, because repair may have moved the log or the objects meanwhile. */
   void attempt() {
     if (region.state() == RegionState.OPENING) {
-      finish(region.spec(), Replay.whole(services, region.spec(), region.folder(), region.recentBatches()));
+      finish(
+          region.spec(),
+          Replay.whole(services, region.spec(), region.folder(), region.recentBatches()));
     }
   }
 
@@ -55,7 +57,7 @@ final class Opening {
     }
     region.folder().committed(spec.manifest());
     region.recentBatches().opened(services.loop().nanoTime());
- region.opened(store);
+    region.opened(store);
     logger.debug(
         "Region {} opened in {} ms",
         spec.regionId(),

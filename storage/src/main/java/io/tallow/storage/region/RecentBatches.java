@@ -1,16 +1,16 @@
 package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
 import io.tallow.wire.ChangeId;
+import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.TryMark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.tallow.wire.StorageRequest.Outcome;
-import io.tallow.wire.StorageRequest.TryMark;
-import io.tallow.engine.object.Section;
 
 /**
  * The ids of the batches that a region has lately logged, by which it takes each batch once however
@@ -18,8 +18,8 @@ import io.tallow.engine.object.Section;
  *
  * <p>Ids reach the next owner in the log, and in the manifest once their rows are flushed. A batch
  * is remembered until its gateway has given up on it. Clocks decide only when to forget: the region
- * also keeps the latest {@link TryMark} that it has forgotten, and answers UNKNOWN to a resend whose
- * unanswered try is no later than that.
+ * also keeps the latest {@link TryMark} that it has forgotten, and answers UNKNOWN to a resend
+ * whose unanswered try is no later than that.
  *
  * <p>A first try costs one entry at the end of a queue. Only a resend searches that queue.
  */

@@ -16,7 +16,7 @@ public final class Region {
   private final RegionFolder folder;
   private final HotFields hotFields;
   private final LogTail tail = new LogTail();
- private final RecentBatches recentBatches;
+  private final RecentBatches recentBatches;
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -31,7 +31,7 @@ public final class Region {
     this.spec = spec;
     this.schema = spec.schema();
     this.folder = folder;
- recentBatches = new RecentBatches(spec.regionId(), spec.epoch());
+    recentBatches = new RecentBatches(spec.regionId(), spec.epoch());
   }
 
   public RegionSpec spec() {
@@ -59,9 +59,11 @@ public final class Region {
     return tail;
   }
 
-  public RecentBatches recentBatches() { return recentBatches; }
+  public RecentBatches recentBatches() {
+    return recentBatches;
+  }
 
- public RegionStore store() {
+  public RegionStore store() {
     return Objects.requireNonNull(store);
   }
 
@@ -120,14 +122,14 @@ public final class Region {
   }
 
   public void writeBegan(Change change) {
- recentBatches.began(change);
+    recentBatches.began(change);
     writesInLog++;
   }
 
   /** Makes a durable write visible (S10). */
   public void writeLogged(LogPosition position, Change change) {
     writesInLog--;
- recentBatches.logged(change);
+    recentBatches.logged(change);
     if (state != RegionState.CLOSED) {
       tail.add(position, change.body().length);
       writtenBytes += change.body().length;

@@ -19,14 +19,18 @@ final class Replay {
   private final Services services;
   private final CompletableFuture<RegionStore> store;
   private final long regionId;
- private final RecentBatches recent;
+  private final RecentBatches recent;
   private final Deque<LogSpan> spans;
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
 
   private Replay(
-      Services services, CompletableFuture<RegionStore> store, long regionId, List<LogSpan> spans, RecentBatches recent) {
- this.recent = recent;
+      Services services,
+      CompletableFuture<RegionStore> store,
+      long regionId,
+      List<LogSpan> spans,
+      RecentBatches recent) {
+    this.recent = recent;
     this.services = services;
     this.store = store;
     this.regionId = regionId;
@@ -38,9 +42,13 @@ final class Replay {
   static CompletableFuture<RegionStore> whole(
       Services services, RegionSpec spec, RegionFolder folder, RecentBatches recent) {
     CompletableFuture<RegionStore> flushed =
-        services.loop().adopt(services.engine().open(spec.range(), spec.manifest(), folder)).thenApply(opened -> {
- recent.load(opened.section(Section.RECENT_BATCHES));
- return opened; });
+        services
+            .loop()
+            .adopt(services.engine().open(spec.range(), spec.manifest(), folder))
+            .thenApply(opened -> {
+              recent.load(opened.section(Section.RECENT_BATCHES));
+              return opened;
+            });
     if (spec.replay().isEmpty()) {
       return flushed;
     }
@@ -76,7 +84,8 @@ final class Replay {
   }
 
   /** Not on the workers, where it could wait behind long scans and compactions. */
-  private CompletableFuture<RegionStore> apply(RegionStore opened, long epoch, List<byte[]> batches) {
+  private CompletableFuture<RegionStore> apply(
+      RegionStore opened, long epoch, List<byte[]> batches) {
     if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
       applyAll(opened, epoch, batches);
       return completedFuture(opened);

@@ -81,7 +81,7 @@ public final class Rewriter {
     }
     RegionStore.Rewrite flush = region.store().flush(keptSchema(), expiryClock(), storesMinutes());
     region.recentBatches().handTo(flush, services.loop().nanoTime());
- region.tail().flushBegan(regions.logEnd().entry());
+    region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
         .whenComplete(
             (committed, failure) -> region.tail().flushEnded(failure == null && committed));

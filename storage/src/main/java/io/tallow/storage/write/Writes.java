@@ -1,13 +1,5 @@
 package io.tallow.storage.write;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.storage.region.RecentBatches;
-import io.tallow.wire.ChangeId;
-import io.tallow.wire.runtime.Steps;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -15,11 +7,13 @@ import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.region.Change;
+import io.tallow.storage.region.RecentBatches;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.storage.upkeep.Housekeeper;
+import io.tallow.wire.ChangeId;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -29,10 +23,15 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a write through its checks, the log and the memtables. */
 public final class Writes {
@@ -52,8 +51,6 @@ public final class Writes {
   private final Window window;
   private final MemoryBudget memory;
   private final long bootId;
-
-  
 
   public Writes(
       Services services,
@@ -224,11 +221,14 @@ public final class Writes {
         return Outcome.BUSY;
       }
       long notAfter = Objects.requireNonNullElse(request.notAfter(), now);
-      if (id != null && batch.unanswered() != null && (isTaken || ofVersion == Outcome.STALE_SCHEMA)) {
+      if (id != null
+          && batch.unanswered() != null
+          && (isTaken || ofVersion == Outcome.STALE_SCHEMA)) {
         recent.overtake(id, notAfter);
       }
       if (isTaken) {
-        admitted.add(new ChangeLog.Item(region, new Change(Change.Kind.ROWS, id, notAfter, batch.rows())));
+        admitted.add(
+            new ChangeLog.Item(region, new Change(Change.Kind.ROWS, id, notAfter, batch.rows())));
       }
       return ofVersion;
     }
@@ -249,7 +249,9 @@ public final class Writes {
       succeed(new Written(Arrays.asList(outcomes), loop.nanoTime(), bootId));
     }
 
-    /** The steps go on, since a write that has reached the log holds its memory until it is applied. */
+    /**
+     * The steps go on, since a write that has reached the log holds its memory until it is applied.
+     */
     @Override
     public boolean cancel(boolean mayInterruptIfRunning) {
       job.stop(MemoryBudget.ended());

@@ -1,11 +1,12 @@
 package io.tallow.storage.region;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.wire.ChangeId;
 import io.tallow.wire.StorageRequest.Outcome;
+import io.tallow.wire.StorageRequest.TryMark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tallow.wire.StorageRequest.TryMark;
 
 class RecentBatchesTest {
   private static final long SECOND = 1_000_000_000;

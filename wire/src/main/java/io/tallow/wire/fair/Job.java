@@ -1,6 +1,5 @@
 package io.tallow.wire.fair;
 
-import java.util.Objects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
@@ -8,6 +7,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.wire.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;

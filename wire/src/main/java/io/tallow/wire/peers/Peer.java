@@ -1,6 +1,5 @@
 package io.tallow.wire.peers;
 
-import io.tallow.wire.StorageRequest;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -9,6 +8,7 @@ import io.tallow.wire.DiskRequest;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;

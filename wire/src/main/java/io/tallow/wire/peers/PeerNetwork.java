@@ -1,11 +1,11 @@
 package io.tallow.wire.peers;
 
-import io.tallow.wire.runtime.Network.Handler;
 import io.tallow.wire.Address;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,7 +32,7 @@ public final class PeerNetwork implements Network {
 
   private final Loop loop;
   private final Network direct;
-  
+
   private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
   private List<Probe.Complaint> complaints = List.of();
@@ -43,14 +43,14 @@ public final class PeerNetwork implements Network {
   private @Nullable List<Address> possibleRelays;
   private volatile long nextProbeDue;
   private boolean shortOfCores;
-  
+
   private volatile long lastTick;
   private long manyLateUntil;
 
   public PeerNetwork(Loop loop, Network direct) {
     this.loop = loop;
     this.direct = direct;
-    
+
     manyLateUntil = loop.nanoTime();
   }
 

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
  * Typed calls between nodes. Call it on the loop; handlers run and futures complete there too.
  *
  * <p>Calls to one address normally arrive in order, but any may be lost, late or overtaken, and
- * safety must not depend on it. A {@link Request#repeatable} one may also arrive twice. Neither side
- * may change an array in a message.
+ * safety must not depend on it. A {@link Request#repeatable} one may also arrive twice. Neither
+ * side may change an array in a message.
  */
 public interface Network {
   /** Answers requests. The future's value is the request's reply, and is never null. */

@@ -3,6 +3,7 @@ package io.tallow.wire.runtime;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A request that goes through several steps on one loop, and the future of its result.
  *
@@ -45,7 +46,8 @@ public abstract class Steps<R> extends CompletableFuture<R> {
   }
 
   /** Runs a step with a future's value, unless the request has ended by then. */
-  protected final <T extends @Nullable Object> void after(CompletableFuture<T> awaited, Consumer<T> step) {
+  protected final <T extends @Nullable Object> void after(
+      CompletableFuture<T> awaited, Consumer<T> step) {
     after(awaited, step, null);
   }
 

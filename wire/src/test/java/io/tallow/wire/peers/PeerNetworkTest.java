@@ -173,9 +173,10 @@ class PeerNetworkTest {
     List<Request<?>> answered = new ArrayList<>();
     world.links().observeWith((_, request, _, _) -> answered.add(request));
     for (int i = 0; i < 50; i++) {
-      world.await(numbered(i)); }
+      world.await(numbered(i));
+    }
 
- assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
+    assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
     assertThat(answered).filteredOn(PeerRequest.Ping.class::isInstance).hasSizeLessThan(50);
   }
 
@@ -254,12 +255,14 @@ class PeerNetworkTest {
 
   /** Sends a write as a gateway of 0.4.0 does. */
   private CompletableFuture<StorageRequest.Written> numbered(int value) {
-    return network.call(target.address(), new PeerRequest.Numbered(7, value, value, writeOf(value)), LIMIT);
+    return network.call(
+        target.address(), new PeerRequest.Numbered(7, value, value, writeOf(value)), LIMIT);
   }
 
   private static StorageRequest.Write writeOf(int value) {
     var target = new StorageRequest.Target(1, 1, 1, 1);
-    return new StorageRequest.Write(List.of(new StorageRequest.Batch(target, new byte[] {(byte) value})));
+    return new StorageRequest.Write(
+        List.of(new StorageRequest.Batch(target, new byte[] {(byte) value})));
   }
 
   private void callAllFor(Duration time) {

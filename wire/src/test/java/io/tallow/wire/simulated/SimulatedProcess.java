@@ -1,6 +1,5 @@
 package io.tallow.wire.simulated;
 
-import io.tallow.wire.runtime.Network.Handler;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -8,6 +7,7 @@ import io.tallow.wire.Request;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

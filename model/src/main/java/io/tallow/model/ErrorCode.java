@@ -50,6 +50,9 @@ public enum ErrorCode {
   /** Rows that the statement had read were changed meanwhile. It did nothing. */
   @Since(5)
   SERIALIZATION_FAILURE("40001", 503),
+  /** Something that a block relied on changed before its commit. It can be run again. */
+  @Since(5)
+  CONFLICT("40001", 409),
   TOO_LARGE("54000", 413),
   INTERNAL("XX000", 500),
   CORRUPT("XX001", 500),

@@ -2,6 +2,7 @@ package io.tallow.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.version.Since;
+import io.tallow.model.version.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ public sealed interface SchemaChange {
   /** Whether it can neither remove nor replace anything, whenever it runs. */
   default boolean onlyAdds() {
     return switch (this) {
-      case CreateDatabase _, CreateTable _, EnsureTable _, RefuseView _ -> true;
+      case CreateDatabase _, CreateTable _, EnsureTable _, Refusal _ -> true;
+      case Block block -> block.changes().stream().allMatch(SchemaChange::onlyAdds);
       case CreateView view -> !view.orReplace();
       case AlterTable alter ->
           alter.actions().stream().allMatch(AlterAction.AddColumn.class::isInstance);
@@ -122,10 +124,50 @@ public sealed interface SchemaChange {
     }
   }
 
-  /** Fails as a view's query failed to bind, unless its key already has another outcome. */
+  /** Fails as a request failed at its gateway, unless its key already has another outcome. */
   @Since(4)
-  record RefuseView(String database, String code, String message) implements SchemaChange {}
+  @Tag("RefuseView")
+  record Refusal(String database, String code, String message) implements SchemaChange {}
 
   record DropView(String database, String name, boolean ifExists, boolean cascade)
+      implements SchemaChange {}
+
+  /**
+   * Applies changes to tables, views and rows in order, and all at one instant (S19).
+   *
+   * @param seen what the client found under each name that the changes use
+   */
+  @Since(5)
+  record Block(String database, List<SchemaChange> changes, List<SeenTable> seen)
+      implements SchemaChange {
+    /** A single statement, which acts on whatever has its names when its turn comes. */
+    public static Block of(SchemaChange change) {
+      return change instanceof Block block
+          ? block
+          : new Block(change.database(), List.of(change), List.of());
+    }
+  }
+
+  /** In a block, merges rows into a table that existed before it. */
+  @Since(5)
+  record PutRows(String database, String table, List<String> columns, RowValues rows)
+      implements SchemaChange {}
+
+  /**
+   * Creates or redefines a staged table, which takes the rows for a table that an open block has
+   * made or emptied.
+   *
+   * @param regions 0 for the database's default
+   */
+  @Since(5)
+  record StageTable(String database, TableSchema definition, int regions) implements SchemaChange {}
+
+  /**
+   * In a block, gives a table that it has made or emptied the rows of a staged one.
+   *
+   * @param columns those under whose ids the rows were written
+   */
+  @Since(5)
+  record AttachRows(String database, String table, String staged, List<Column> columns)
       implements SchemaChange {}
 }

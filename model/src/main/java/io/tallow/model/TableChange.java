@@ -35,6 +35,8 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     LIMITS,
     /** A view that reads the table was replaced or dropped. */
     VIEWS,
+    /** A block stored rows as it committed. */
+    ROWS_ADDED,
     /** As by TRUNCATE, or by UNDROP into the table. */
     ROWS_REPLACED
   }

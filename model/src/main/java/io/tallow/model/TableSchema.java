@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,11 @@ public record TableSchema(
     return this;
   }
 
+  /** The names of the tables and views that a view reads directly. A table reads none. */
+  public List<String> sourceNames() {
+    return view == null ? List.of() : view.sources().stream().map(View.Source::table).toList();
+  }
+
   public boolean isView() {
     return view != null;
   }
@@ -186,17 +193,17 @@ public record TableSchema(
     return column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);
   }
 
-  /** Returns this version with other columns, as when only some of them are sent. */
-  public TableSchema withColumns(List<Column> others) {
+  /** Returns this version with another name and other columns, as a block's draft shows it. */
+  public TableSchema redefined(String newName, List<Column> newColumns, int newNextColumnId) {
     return new TableSchema(
         id,
         databaseId,
-        name,
+        newName,
         version,
         additiveSince,
-        others,
+        newColumns,
         firstTagId,
-        nextColumnId,
+        newNextColumnId,
         ttlNanos,
         expiredBefore,
         view,
@@ -204,6 +211,11 @@ public record TableSchema(
         alteredSince,
         changes,
         ttlCut);
+  }
+
+  /** Returns this version with other columns, as when only some of them are sent. */
+  public TableSchema withColumns(List<Column> others) {
+    return redefined(name, others, nextColumnId);
   }
 
   /**
@@ -341,5 +353,13 @@ public record TableSchema(
   /** Returns the earliest time that a row may have at this wall-clock time. */
   public long oldestLiveTime(long nowNanos) {
     return ttlNanos == 0 ? expiredBefore : Math.max(expiredBefore, nowNanos - ttlNanos);
+  }
+
+  /** Leaves out the views that read anything which is not in the list. */
+  public static List<TableSchema> selfContained(List<TableSchema> tables) {
+    Set<String> names = tables.stream().map(TableSchema::name).collect(Collectors.toSet());
+    List<TableSchema> kept =
+        tables.stream().filter(table -> names.containsAll(table.sourceNames())).toList();
+    return kept.size() == tables.size() ? kept : selfContained(kept);
   }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
-import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,11 +151,13 @@ public final class Inserts {
 
   private CompletableFuture<?> write(
       TableSchema table, InsertedRows rows, List<InsertValues> values) {
+    boolean isDeferred = session.defers(table);
     return session
         .backend()
         .write(table, rows)
         .whenComplete((_, failure) -> {
-          if ((failure == null || !Replanning.isStale(failure))
+          if (!isDeferred
+              && (failure == null || !Replanning.isStale(failure))
               && session.transaction().noteChanges(values.size(), failure)) {
             perhapsStored += values.size();
           }
@@ -197,8 +200,13 @@ public final class Inserts {
     }
 
     @Override
-    public long fill(int row, RowBuilder builder) {
-      return rows.get(row).source().fill(rows.get(row).index(), builder);
+    public List<Column> columnsOf(int row) {
+      return rows.get(row).source().columnsOf(rows.get(row).index());
+    }
+
+    @Override
+    public IntFunction<Expression.Constant> valuesOf(int row) {
+      return rows.get(row).source().valuesOf(rows.get(row).index());
     }
   }
 }

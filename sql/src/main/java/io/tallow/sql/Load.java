@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -58,6 +57,7 @@ public final class Load {
   private final Sources sources;
   private final StoredTimes storedTimes;
   private final boolean holdsAll;
+  private final boolean isDeferred;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
   private long heldBytes;
@@ -79,6 +79,8 @@ public final class Load {
     this.sources = new Sources(sources, targets);
     // A query of the target would otherwise come upon the rows that it inserts.
     this.holdsAll = sources.contains(targets.table());
+    this.isDeferred = session.defers(targets.table());
+    session.transaction().block().noteCopyOf(sources);
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
   }
@@ -126,7 +128,7 @@ public final class Load {
     return storeHeld()
         .thenApply(_ -> {
           memory.close();
-          session.transaction().noteChanges(stored > 0 ? 1 : 0, null);
+          session.transaction().noteChanges(stored > 0 && !isDeferred ? 1 : 0, null);
           return stored;
         });
   }
@@ -137,7 +139,7 @@ public final class Load {
     held.clear();
     TallowException error = TallowException.of(failure);
     boolean inDoubt = writing && Transaction.leavesDoubt(error);
-    if (stored == 0 && !inDoubt) {
+    if (isDeferred || (stored == 0 && !inDoubt)) {
       return error;
     }
     session.transaction().noteDoubt(1);
@@ -281,8 +283,13 @@ public final class Load {
     }
 
     @Override
-    public long fill(int position, RowBuilder builder) {
-      return targets.fill(rows.get(position).values(targets), builder);
+    public List<Column> columnsOf(int row) {
+      return targets.columns();
+    }
+
+    @Override
+    public IntFunction<Expression.Constant> valuesOf(int row) {
+      return rows.get(row).values(targets);
     }
   }
 }

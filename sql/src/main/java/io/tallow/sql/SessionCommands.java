@@ -22,7 +22,7 @@ final class SessionCommands {
     if (!session.isLasting() && !(command instanceof SessionCommand.ShowSetting)) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
-          "a request holds one statement, so settings, cursors and transaction blocks would have no effect;"
+          "a request is a whole session, so settings, cursors and transaction blocks would have no effect;"
               + " use a PostgreSQL connection");
     }
     Settings settings = session.settings();

@@ -10,6 +10,7 @@ import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
 import io.tallow.sql.bind.Targets;
@@ -57,7 +58,7 @@ public final class SqlEngine {
   }
 
   /**
-   * Runs one statement. The future completes once the first page is in hand.
+   * Runs one statement, or several as a block. The future completes once the first page is in hand.
    *
    * @param idempotencyKey makes a schema change or an INSERT take effect once
    */
@@ -71,7 +72,11 @@ public final class SqlEngine {
       Session session, String sql, List<Argument> arguments, @Nullable String idempotencyKey) {
     return parse(session, sql)
         .thenCompose(statements -> {
-          Statement statement = only(statements);
+          if (statements.size() > 1) {
+            return new RequestBlock(session, each -> run(session, each, List.of(), null))
+                .run(statements, idempotencyKey);
+          }
+          Statement statement = statements.getFirst();
           if (statement instanceof SessionCommand.Empty) {
             throw Errors.syntax("the statement is empty");
           }
@@ -233,9 +238,13 @@ public final class SqlEngine {
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
-      case Definition definition ->
-          define(session, definition, idempotencyKey)
-              .whenComplete((_, failure) -> session.transaction().noteChanges(1, failure));
+      case Definition definition -> define(session, definition, idempotencyKey);
+      case SessionCommand.Commit commit
+          when !commit.chain() || session.transaction().state() != Transaction.State.IDLE ->
+          session
+              .transaction()
+              .commitBlock(session.backend(), null)
+              .thenApply(_ -> SessionCommands.run(session, commit));
       case SessionCommand command ->
           CompletableFuture.completedFuture(SessionCommands.run(session, command));
     };
@@ -262,7 +271,8 @@ public final class SqlEngine {
         .handle((view, failure) ->
             failure == null
                 ? SchemaChanges.run(session, definition, view, idempotencyKey)
-                : SchemaChanges.refuse(session, create, failure, idempotencyKey))
+                : SchemaChanges.refuse(
+                    session, create.name(), SchemaChanges.command(create), failure, idempotencyKey))
         .thenCompose(result -> result);
   }
 

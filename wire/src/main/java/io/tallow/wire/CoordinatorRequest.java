@@ -146,8 +146,8 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record TableVersion(long tableId, long version) {}
 
   /**
-   * The ids of the tables that have not changed, and the others' schemas. Dropped ones are left
-   * out.
+   * The ids of the tables that have not changed, and the others' schemas. Dropped and held ones are
+   * left out.
    *
    * @param revised those that are one version further than the asker knew
    */
@@ -243,6 +243,10 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       StatementTry attempt,
       @Since(value = 4, hint = true) long databaseId)
       implements CoordinatorRequest<StatementTry> {}
+
+  /** Says that the block which fills a staged table is still open. */
+  @Since(5)
+  record KeepStaged(String table) implements CoordinatorRequest<Done> {}
 
   /** A catalog at {@code index} or later shows the change. */
   record Changed(long procedureId, long index) {}

@@ -78,8 +78,15 @@ public record RegionSpec(
       case ADDITIVE ->
           new TableChange(List.of(Kind.FIELDS_ADDED, Kind.TAGS_ADDED, Kind.VIEWS), pending);
       case LIMITS -> new TableChange(List.of(Kind.LIMITS), pending);
-      case FULL -> new TableChange(List.of(Kind.values()), pending);
+      case FULL, HELD -> new TableChange(List.of(Kind.values()), pending);
     };
+  }
+
+  /**
+   * What a block's own write gives as its version, to pass the hold on that version and no other.
+   */
+  public static long passFor(long heldVersion) {
+    return -heldVersion;
   }
 
   /** What the node should do with the region. */
@@ -97,6 +104,9 @@ public record RegionSpec(
     FULL,
     /** Only the database's limits change: writes ask unless they are spared, and queries do not. */
     @Since(4)
-    LIMITS
+    LIMITS,
+    /** A block has committed, and no request is served until its rows are stored (S19). */
+    @Since(5)
+    HELD
   }
 }

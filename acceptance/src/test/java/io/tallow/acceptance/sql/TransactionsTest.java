@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.core.BaseConnection;
 
-/** Statements take effect as they run, and no reply may suggest otherwise. */
+/** Telemetry is stored as each statement runs, and no reply may suggest otherwise. */
 @ExtendWith(SqlCluster.Provider.class)
 class TransactionsTest {
   private static final String GOOD_ROW = "INSERT INTO w VALUES (now(), 'marge', 1)";
@@ -128,7 +128,9 @@ class TransactionsTest {
 
     assertFails(GOOD_ROW + "; SELECT 1 / 0", "22012").hasMessageContaining(stays);
     assertFails(GOOD_ROW + "; ROLLBACK", "0A000").hasMessageContaining(stays);
-    assertFails("ALTER TABLE w ADD pitch FLOAT8; " + BAD_ROW, "22P02").hasMessageContaining(stays);
+    assertFails("ALTER TABLE w ADD pitch FLOAT8; " + BAD_ROW, "22P02")
+        .hasMessageNotContaining("effect");
+    assertFails("SELECT pitch FROM w", "42703");
 
     run("BEGIN", GOOD_ROW, "SAVEPOINT a");
     assertFails(BAD_ROW, "22P02");

@@ -40,6 +40,7 @@ public final class Leader {
   private final SegmentDisks segmentDisks;
   private final SchemaRequests schemas;
   private final StatementTries tries;
+  private final StagedTableKeeper staged;
   private final Reporter reporter;
   private final RebalanceBudget cures;
   private final Balancer balancer;
@@ -77,6 +78,7 @@ public final class Leader {
     segmentDisks = new SegmentDisks(term, workspace.context());
     schemas = new SchemaRequests(workspace);
     tries = new StatementTries(workspace);
+    staged = new StagedTableKeeper(workspace);
     reporter = new Reporter(workspace, consensus);
     cures =
         new RebalanceBudget(
@@ -123,6 +125,7 @@ public final class Leader {
     new PlacementKeeper(workspace).start();
     workspace.executor().start();
     tries.start();
+    staged.start();
     if (workspace.config().autoBalance()) {
       balancer.start();
     }
@@ -207,6 +210,8 @@ public final class Leader {
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
+      case CoordinatorRequest.KeepStaged r ->
+          CompletableFuture.completedFuture(staged.keep(r.table()));
       case CoordinatorRequest.TakeTicket _ ->
           CompletableFuture.completedFuture(schemas.issueTicket());
       case CoordinatorRequest.NoteTry r -> tries.note(r);

@@ -79,7 +79,7 @@ final class SchemaRequests {
     if (ticket == null) {
       return submit(change, key);
     }
-    List<Lock> locks = SchemaChanges.submission(change).locks();
+    List<Lock> locks = SchemaChanges.submission(change, workspace.state().version()).locks();
     var spent = SpentKeys.Key.of(change.database(), request.databaseId() + " " + key);
     if (!change.onlyAdds()) {
       workspace.state().spentKeys().requireUnused(spent);
@@ -95,7 +95,7 @@ final class SchemaRequests {
 
   private static boolean onlyCreates(SchemaChange change) {
     return change instanceof SchemaChange.CreateTable
-        || change instanceof SchemaChange.RefuseView
+        || change instanceof SchemaChange.Refusal
         || (change instanceof SchemaChange.CreateView view && !view.orReplace());
   }
 
@@ -138,7 +138,8 @@ final class SchemaRequests {
   }
 
   private long submit(SchemaChange change, @Nullable String key) {
-    Submission<Task> submission = SchemaChanges.submission(change).withKey(key);
+    Submission<Task> submission =
+        SchemaChanges.submission(change, workspace.state().version()).withKey(key);
     String tenant = change.database();
     if (isWithinDatabase(change)) {
       Tenancies.requireNoDrop(workspace.ledger(), tenant);
@@ -163,7 +164,9 @@ final class SchemaRequests {
     return change instanceof SchemaChange.DropDatabase
         || change instanceof SchemaChange.DropTable
         || change instanceof SchemaChange.DropView
-        || change instanceof SchemaChange.PurgeTable;
+        || change instanceof SchemaChange.PurgeTable
+        || (change instanceof SchemaChange.Block block
+            && block.changes().stream().allMatch(SchemaRequests::frees));
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> outcome(long id) {

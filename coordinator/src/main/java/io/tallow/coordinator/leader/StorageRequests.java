@@ -12,6 +12,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Segment;
 import io.tallow.wire.TableRevision;
 import java.util.ArrayList;
@@ -102,7 +103,8 @@ final class StorageRequests {
       List<TableRevision> revised = new ArrayList<>();
       for (CoordinatorRequest.TableVersion asked : known) {
         Table table = catalog.findTable(asked.tableId());
-        if (table == null || table.dropped() != null) {
+        // No version of a held table is current until its rows are stored (S19).
+        if (table == null || table.dropped() != null || table.mark() == RegionSpec.Mark.HELD) {
           continue;
         }
         TableRevision last =

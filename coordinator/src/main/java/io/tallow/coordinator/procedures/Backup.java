@@ -10,6 +10,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.StagedName;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Outcome;
@@ -198,7 +199,8 @@ public sealed interface Backup extends Task {
 
     Stream<Table> tables(Context context) {
       return databases(context).stream()
-          .flatMap(database -> context.catalog().tablesOf(database.id()).stream());
+          .flatMap(database -> context.catalog().tablesOf(database.id()).stream())
+          .filter(table -> !StagedName.is(table.schema().name()));
     }
 
     /** UNDROP brings back regions under their own ids, and ids rise. */
@@ -256,7 +258,8 @@ public sealed interface Backup extends Task {
               .collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
       for (Database database : databases) {
-        schemas.put(database, Views.selfContained(held.getOrDefault(database.id(), List.of())));
+        schemas.put(
+            database, TableSchema.selfContained(held.getOrDefault(database.id(), List.of())));
       }
       return schemas;
     }

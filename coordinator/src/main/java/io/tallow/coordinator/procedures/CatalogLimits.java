@@ -3,17 +3,13 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.Database;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
+import io.tallow.model.draft.Checks;
 import io.tallow.wire.Role;
 import java.util.LongSummaryStatistics;
 
 /** What the catalog refuses to hold. */
 public final class CatalogLimits {
-  public static final int NAME_LENGTH = 1024;
-  public static final int COLUMNS = TableSchema.MOST_COLUMNS;
-  public static final int VIEW_LENGTH = 65_536;
+  public static final int NAME_LENGTH = Checks.NAME_LENGTH;
   public static final int REGIONS = 4096;
   public static final int KEPT_REGIONS = 100_000;
   public static final int TABLES = 20_000;
@@ -25,17 +21,11 @@ public final class CatalogLimits {
   private CatalogLimits() {}
 
   public static void checkName(String kind, String name) {
-    if (name.isEmpty()) {
-      throw new TallowException(ErrorCode.INVALID_DEFINITION, "a " + kind + " needs a name");
-    }
-    checkCount("characters in a " + kind + " name", name.length(), NAME_LENGTH);
+    Checks.checkName(kind, name);
   }
 
   public static void checkCount(String what, long count, int limit) {
-    if (count > limit) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED, "too many " + what + ": " + count + ", limit " + limit);
-    }
+    Checks.checkCount(what, count, limit);
   }
 
   static void checkRoom(ClusterState state, int newRegions) {
@@ -64,18 +54,12 @@ public final class CatalogLimits {
     return nodes.getCount() == 0 ? Integer.MAX_VALUE : Math.clamp(room, 0, Integer.MAX_VALUE);
   }
 
-  static void checkNotNegative(String option, long value) {
-    if (value < 0) {
-      throw new TallowException(ErrorCode.INVALID_VALUE, option + " cannot be negative");
-    }
-  }
-
   static void check(Database.Options options) {
-    checkNotNegative("ttl", options.ttlNanos());
-    checkNotNegative("regions", options.regions());
+    Checks.checkNotNegative("ttl", options.ttlNanos());
+    Checks.checkNotNegative("regions", options.regions());
     checkCount("regions in a table", options.regions(), REGIONS);
-    checkNotNegative("a quota", options.maxSeries());
-    checkNotNegative("a quota", options.maxSamplesPerSecond());
-    checkNotNegative("a quota", options.maxConcurrentQueries());
+    Checks.checkNotNegative("a quota", options.maxSeries());
+    Checks.checkNotNegative("a quota", options.maxSamplesPerSecond());
+    Checks.checkNotNegative("a quota", options.maxConcurrentQueries());
   }
 }

@@ -1,32 +1,81 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
-import io.tallow.model.Database;
+import io.tallow.coordinator.state.Table;
 import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.draft.SchemaEditor;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.CatalogBytes;
-import io.tallow.wire.Role;
+import io.tallow.wire.Probe;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
-/** Creates a table: its regions open while it is hidden, and one entry then shows it. */
+/**
+ * Creates one table by itself: its regions open while it is hidden, and one entry then shows it.
+ */
 sealed interface CreateTable extends Task {
-  /** A larger table splits as it grows, or states its own count. */
-  int MOST_DEFAULT_REGIONS = 4;
+  /**
+   * Makes a staged table, or gives it the columns that its block has come to. Only that block uses
+   * it, and waits meanwhile, so it needs no mark.
+   */
+  @Since(5)
+  record Stage(SchemaChange.StageTable request) implements CreateTable, First {
+    @Override
+    public String name() {
+      return "plan";
+    }
 
-  record Plan(SchemaChange.CreateTable request) implements CreateTable, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      Database database = context.catalog().database(request.database());
-      if (context.catalog().findTable(database.id(), request.table()) == null) {
-        return prepare(context, database, request);
+      long databaseId = context.catalog().database(request.database()).id();
+      TableSchema wanted = request.definition();
+      Table present = context.catalog().findTable(databaseId, wanted.name());
+      if (present == null) {
+        return prepare(
+            context, SchemaEditor.transplant(wanted, context.state().nextId(), databaseId));
       }
-      if (request.ifNotExists()) {
-        return context.done();
+      TableSchema old = present.schema();
+      long now = context.expiryTime();
+      if (now == Probe.UNKNOWN_TIME && wanted.ttlNanos() != old.ttlNanos()) {
+        return context.waitForTime();
       }
-      throw SchemaChanges.duplicateTable(request.table());
+      TableSchema next =
+          SchemaEditor.successor(
+              old,
+              wanted.withExpiry(wanted.ttlNanos(), old.expiredBefore()),
+              Expiry.of(context, old, now)::withTtl,
+              Set.of());
+      context.room().require(databaseId, CatalogBytes.of(next) - CatalogBytes.of(old));
+      return next.version() == old.version()
+          ? context.done()
+          : context.next(
+              new ChangeTables.Publish(List.of(old.id())), new Change.TableAltered(next));
+    }
+
+    private Outcome<Task, Change> prepare(Context context, TableSchema table) {
+      long databaseId = table.databaseId();
+      CatalogLimits.checkCount(
+          "tables in a database",
+          context.catalog().countTablesOf(databaseId) + 1L,
+          CatalogLimits.TABLES);
+      List<KeyRange> ranges = NewRegions.rangesOfNewTable(context, databaseId, request.regions());
+      context
+          .room()
+          .require(databaseId, CatalogBytes.of(table) + (long) ranges.size() * CatalogBytes.REGION);
+      return NewRegions.prepare(
+          context,
+          table,
+          ranges,
+          table.id() + 1,
+          regions -> {
+            List<Change> changes = new ArrayList<>(List.of(new Change.TablePrepared(table)));
+            changes.addAll(regions);
+            return context.next(new AwaitRegions(table.id()), changes);
+          });
     }
   }
 
@@ -62,45 +111,10 @@ sealed interface CreateTable extends Task {
     }
   }
 
-  static Outcome<Task, Change> prepare(
-      Context context, Database database, SchemaChange.CreateTable request) {
-    int tables = context.catalog().countTablesOf(database.id());
-    CatalogLimits.checkCount("tables in a database", tables + 1L, CatalogLimits.TABLES);
-    CatalogLimits.checkNotNegative("regions", request.regions());
-    CatalogLimits.checkCount("regions in a table", request.regions(), CatalogLimits.REGIONS);
-    TableSchema schema = SchemaEditor.create(context.state().nextId(), database.id(), request);
-    int count = request.regions() > 0 ? request.regions() : defaultRegions(context, database);
-    context
-        .room()
-        .require(database.id(), CatalogBytes.of(schema) + (long) count * CatalogBytes.REGION);
-    return NewRegions.prepare(
-        context,
-        schema,
-        KeyRange.evenly(count),
-        schema.id() + 1,
-        regions -> {
-          List<Change> changes = new ArrayList<>(List.of(new Change.TablePrepared(schema)));
-          changes.addAll(regions);
-          return context.next(new AwaitRegions(schema.id()), changes);
-        });
-  }
-
   /** The changes that make a hidden table and its regions visible. */
   static List<Change> show(Context context, long tableId) {
     List<Change> changes = new ArrayList<>(List.of(new Change.TableShown(tableId)));
     context.regions().ofTable(tableId).forEach(r -> changes.add(new Change.RegionShown(r.id())));
     return changes;
-  }
-
-  private static int defaultRegions(Context context, Database database) {
-    if (database.options().regions() > 0) {
-      return database.options().regions();
-    }
-    if (context.config().defaultRegions() > 0) {
-      return context.config().defaultRegions();
-    }
-    // A power of two, so that the ranges of tables made at different cluster sizes still nest.
-    int nodes = context.state().nodes(Role.STORAGE).size();
-    return Integer.highestOneBit(Math.clamp(nodes, 1, MOST_DEFAULT_REGIONS));
   }
 }

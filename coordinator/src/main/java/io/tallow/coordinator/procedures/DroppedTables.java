@@ -9,6 +9,7 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.SchemaEditor;
 import io.tallow.wire.Probe;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,10 +68,13 @@ record DroppedTables(Context context, long databaseId) {
   /**
    * Takes a table's visible regions from it, to be kept or removed. They must be marked (S6). A
    * purge also frees what its truncations left, but spares an earlier table of its name.
+   *
+   * @param successorId the table that goes on without them after a truncation, or 0 after a drop
+   * @param keptId an unused id
    */
-  List<Change> takeRegions(TableSchema table, boolean truncated, boolean purge) {
+  List<Change> takeRegions(TableSchema table, long successorId, boolean purge, long keptId) {
     List<Change> changes = new ArrayList<>();
-    long keptId = context.state().nextId();
+
     if (keeps(purge)) {
       // If the hosts' time is not known yet, DroppedTableKeeper corrects this once it is.
       long now = context.liveness().time().latest();
@@ -78,8 +82,10 @@ record DroppedTables(Context context, long databaseId) {
       changes.add(
           new Change.TableKept(
               SchemaEditor.heirOf(table, keptId, table.name()),
-              new Dropped(now, truncated ? table.id() : 0, false, null)));
-      changes.addAll(truncated ? List.of() : follow(table.id(), keptId));
+              new Dropped(now, successorId, false, null)));
+      if (successorId != table.id()) {
+        changes.addAll(follow(table.id(), successorId == 0 ? keptId : successorId));
+      }
     }
     for (Table kept : all()) {
       if (purge && origin(kept) == table.id()) {

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Makes room for a write, by going on as {@link CreateTable} or as {@link AlterTable}. */
+/** Makes room for a write, by going on as a block that creates or alters its table. */
 public sealed interface EnsureTable extends Task {
   String TIME_COLUMN = "time";
 
@@ -32,7 +32,7 @@ public sealed interface EnsureTable extends Task {
       if (table == null) {
         requireTimely(context, database, null);
         requireAutoCreate(database, ErrorCode.UNKNOWN_TABLE, "table", request.table());
-        return CreateTable.prepare(context, database, definition(database));
+        return ChangeTables.plan(context, definition(database));
       }
       table.schema().requireTable();
       List<AlterAction> additions = new ArrayList<>();
@@ -42,7 +42,8 @@ public sealed interface EnsureTable extends Task {
         requireAutoCreate(database, ErrorCode.UNKNOWN_COLUMN, "column", column.name());
         additions.add(new AlterAction.AddColumn(column, true));
       }
-      return AlterTable.mark(context, table.schema(), additions);
+      return ChangeTables.plan(
+          context, new SchemaChange.AlterTable(database.name(), request.table(), additions, false));
     }
 
     /** A write that still waits takes this code as a reason to plan again. */

@@ -7,10 +7,12 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.Database;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +22,29 @@ import java.util.function.ToLongFunction;
 
 /** Places a table's new, hidden regions on storage nodes and disk nodes. */
 final class NewRegions {
+  /** A larger table splits as it grows, or states its own count. */
+  private static final int MOST_BY_DEFAULT = 4;
+
   private NewRegions() {}
+
+  /** The count is 0 for the database's default. */
+  static List<KeyRange> rangesOfNewTable(Context context, long databaseId, int count) {
+    CatalogLimits.checkCount("regions in a table", count, CatalogLimits.REGIONS);
+    return KeyRange.evenly(
+        count > 0 ? count : defaultCount(context, context.catalog().database(databaseId)));
+  }
+
+  private static int defaultCount(Context context, Database database) {
+    if (database.options().regions() > 0) {
+      return database.options().regions();
+    }
+    if (context.config().defaultRegions() > 0) {
+      return context.config().defaultRegions();
+    }
+    // A power of two, so that the ranges of tables made at different cluster sizes still nest.
+    int nodes = context.state().nodes(Role.STORAGE).size();
+    return Integer.highestOneBit(Math.clamp(nodes, 1, MOST_BY_DEFAULT));
+  }
 
   /**
    * Yields {@code then} with the changes that prepare one region for each range, numbered from

@@ -14,6 +14,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.SchemaEditor;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;

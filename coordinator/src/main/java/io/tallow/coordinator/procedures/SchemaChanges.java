@@ -2,16 +2,11 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallow.coordinator.state.Catalog;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
-import io.tallow.model.TallowException;
 import io.tallow.procedure.Submission;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Says which procedure carries out each schema change, and under which locks. */
 public final class SchemaChanges {
@@ -23,23 +18,17 @@ public final class SchemaChanges {
 
   private SchemaChanges() {}
 
-  public static Submission<Task> submission(SchemaChange change) {
+  public static Submission<Task> submission(SchemaChange change, int clusterVersion) {
     return switch (change) {
       case SchemaChange.CreateDatabase c ->
           onDatabase("create_database", c, new CreateDatabase.Plan(c));
       case SchemaChange.AlterDatabase c ->
           onDatabase("alter_database", c, new AlterDatabase.Plan(c));
       case SchemaChange.DropDatabase c -> onDatabase(DROP_DATABASE, c, new DropDatabase.Plan(c));
-      case SchemaChange.CreateTable c ->
-          onTables("create_table", c, List.of(c.table()), new CreateTable.Plan(c));
       case SchemaChange.EnsureTable c ->
           onTables("ensure_table", c, List.of(c.table()), new EnsureTable.Plan(c));
-      case SchemaChange.AlterTable c ->
-          onTables("alter_table", c, namesIn(c), new AlterTable.Plan(c));
-      case SchemaChange.TruncateTable c ->
-          onTables("truncate_table", c, List.of(c.table()), new TruncateTable.Plan(c));
-      case SchemaChange.DropTable c ->
-          onTables("drop_table", c, List.of(c.table()), new DropTable.Plan(c));
+      case SchemaChange.StageTable c ->
+          onTables("stage_table", c, List.of(c.definition().name()), new CreateTable.Stage(c));
       case SchemaChange.UndropTable c ->
           onTables(
               "undrop_table",
@@ -48,47 +37,52 @@ public final class SchemaChanges {
               new UndropTable.Plan(c));
       case SchemaChange.PurgeTable c ->
           onTables("purge_table", c, List.of(c.table()), new PurgeTable(c));
-      case SchemaChange.CreateView c -> onDatabase("create_view", c, new ChangeView.Plan(c));
-      case SchemaChange.RefuseView c ->
-          new Submission<>(
-              "create_view",
-              c.database(),
-              c.database(),
-              null,
-              Locks.tables(c.database(), List.of()),
-              new ChangeView.Plan(c));
-      case SchemaChange.DropView c -> onDatabase("drop_view", c, new ChangeView.Plan(c));
+      default -> ofBlock(SchemaChange.Block.of(change), clusterVersion);
     };
   }
 
-  /** Finds a table, or throws the error that a user should see unless it may be missing. */
-  static @Nullable Table find(Catalog catalog, String database, String name, boolean ifExists) {
-    Table table = catalog.findTable(catalog.database(database).id(), name);
-    if (table == null && !ifExists) {
-      throw unknownTable(name);
-    }
-    if (table != null) {
-      table.schema().requireTable();
-    }
-    return table;
+  /** A view can depend on any table, so a block that changes one locks the whole database. */
+  private static Submission<Task> ofBlock(SchemaChange.Block block, int clusterVersion) {
+    List<SchemaChange> changes = block.changes();
+    var plan = new ChangeTables.Plan(block);
+    Task first = clusterVersion < ChangeTables.SINCE ? Version4Steps.of(plan) : plan;
+    String type = typeOf(changes.size() == 1 ? changes.getFirst() : block);
+    return changes.stream().anyMatch(SchemaChanges::changesView)
+        ? onDatabase(type, block, first)
+        : onTables(type, block, changes.stream().flatMap(SchemaChanges::namesIn).toList(), first);
   }
 
-  static TallowException unknownTable(String name) {
-    return new TallowException(ErrorCode.UNKNOWN_TABLE, "table \"" + name + "\" does not exist");
+  private static boolean changesView(SchemaChange change) {
+    return change instanceof SchemaChange.CreateView || change instanceof SchemaChange.DropView;
   }
 
-  static TallowException duplicateTable(String name) {
-    return new TallowException(ErrorCode.DUPLICATE_TABLE, "table \"" + name + "\" already exists");
+  private static String typeOf(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.CreateTable _ -> "create_table";
+      case SchemaChange.AlterTable _ -> "alter_table";
+      case SchemaChange.TruncateTable _ -> "truncate_table";
+      case SchemaChange.DropTable _ -> "drop_table";
+      case SchemaChange.CreateView _ -> "create_view";
+      case SchemaChange.DropView _ -> "drop_view";
+      default -> "block";
+    };
   }
 
-  private static List<String> namesIn(SchemaChange.AlterTable alter) {
-    List<String> names = new ArrayList<>(List.of(alter.table()));
-    for (AlterAction action : alter.actions()) {
-      if (action instanceof AlterAction.RenameTable(String newName)) {
-        names.add(newName);
-      }
-    }
-    return names;
+  private static Stream<String> namesIn(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.CreateTable c -> Stream.of(c.table());
+      case SchemaChange.TruncateTable c -> Stream.of(c.table());
+      case SchemaChange.DropTable c -> Stream.of(c.table());
+      case SchemaChange.PutRows c -> Stream.of(c.table());
+      case SchemaChange.AttachRows c -> Stream.of(c.table(), c.staged());
+      case SchemaChange.AlterTable c ->
+          Stream.concat(
+              Stream.of(c.table()),
+              c.actions().stream()
+                  .filter(AlterAction.RenameTable.class::isInstance)
+                  .map(action -> ((AlterAction.RenameTable) action).newName()));
+      default -> Stream.empty();
+    };
   }
 
   private static Submission<Task> onDatabase(String type, SchemaChange change, Task first) {
@@ -99,7 +93,7 @@ public final class SchemaChanges {
   private static Submission<Task> onTables(
       String type, SchemaChange change, List<String> tables, Task first) {
     String database = change.database();
-    String subject = database + "." + tables.getFirst();
+    String subject = tables.isEmpty() ? database : database + "." + tables.getFirst();
     return new Submission<>(type, subject, database, null, Locks.tables(database, tables), first);
   }
 }

@@ -13,6 +13,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Probe;
@@ -221,7 +222,7 @@ sealed interface UndropTable extends Task {
     }
     changes.add(new Change.TableRemoved(job.keptId()));
     context.cuts().noteUndrop(job.keptId());
-    return context.next(new AlterTable.Publish(tableId), changes);
+    return ChangeTables.next(context, new ChangeTables.Publish(List.of(tableId)), changes);
   }
 
   /** Parking releases a kept table's regions, but not while one of them cannot open. */

@@ -3,6 +3,7 @@ package io.tallow.coordinator.state;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.StagedName;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.TableRevision;
@@ -14,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Databases, tables and tokens. */
@@ -30,6 +33,7 @@ public final class Catalog {
   private final Map<TableName, Table> tablesByName = new HashMap<>();
   private final IdIndex<Long> tablesByDatabase = new IdIndex<>();
   private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
+  private final Set<Long> staged = new TreeSet<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
   private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
@@ -78,6 +82,11 @@ public final class Catalog {
     return tablesByDatabase.get(databaseId).stream().map(this::table).toList();
   }
 
+  /** The tables that hold the rows of open blocks. */
+  public List<Table> stagedTables() {
+    return staged.stream().map(this::table).toList();
+  }
+
   public int countTablesOf(long databaseId) {
     return tablesByDatabase.count(databaseId);
   }
@@ -88,8 +97,7 @@ public final class Catalog {
 
   /** Finds visible tables only. */
   public @Nullable Table findTable(long databaseId, String name) {
-    Table table = tablesByName.get(new TableName(databaseId, name));
-    return table != null && table.visible() ? table : null;
+    return tablesByName.get(new TableName(databaseId, name));
   }
 
   public Table table(long id) {
@@ -130,10 +138,22 @@ public final class Catalog {
       return;
     }
     if (old != null) {
-      tablesByName.remove(TableName.of(old));
+      unname(old);
     }
-    tablesByName.put(TableName.of(table), table);
+    if (table.visible()) {
+      tablesByName.put(TableName.of(table), table);
+      if (StagedName.is(table.schema().name())) {
+        staged.add(table.id());
+      }
+    }
     tablesByDatabase.add(table.schema().databaseId(), table.id());
+  }
+
+  /** Within the entry of a block, another table may already have taken the name. */
+  private void unname(Table table) {
+    tablesByName.computeIfPresent(
+        TableName.of(table), (_, holder) -> holder.id() == table.id() ? null : holder);
+    staged.remove(table.id());
   }
 
   void put(Token token) {
@@ -155,7 +175,7 @@ public final class Catalog {
       droppedByDatabase.remove(table.schema().databaseId(), table.id());
       return;
     }
-    tablesByName.remove(TableName.of(table));
+    unname(table);
     tablesByDatabase.remove(table.schema().databaseId(), table.id());
   }
 

@@ -10,11 +10,13 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.SchemaEditor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,8 +42,16 @@ class SchemaEditorTest {
     return new ColumnDefinition(name, ColumnType.DOUBLE, ColumnRole.FIELD);
   }
 
+  private static TableSchema alter(TableSchema old, List<AlterAction> actions, long now) {
+    return SchemaEditor.successor(
+        old,
+        SchemaEditor.edit(old, actions),
+        new Expiry(now, Duration.ZERO, true)::withTtl,
+        Set.of());
+  }
+
   private static TableSchema alter(AlterAction... actions) {
-    return SchemaEditor.alter(TABLE, List.of(actions), new Expiry(1000, Duration.ZERO, true));
+    return alter(TABLE, List.of(actions), 1000);
   }
 
   @Test
@@ -68,7 +78,7 @@ class SchemaEditorTest {
     assertThatThrownBy(() -> alter(new AlterAction.AddColumn(secondTime, false)))
         .hasMessageContaining("only one timestamp");
     AlterAction[] tooMany =
-        IntStream.range(0, CatalogLimits.COLUMNS)
+        IntStream.range(0, TableSchema.MOST_COLUMNS)
             .mapToObj(i -> new AlterAction.AddColumn(field("f" + i), false))
             .toArray(AlterAction[]::new);
     assertThatThrownBy(() -> alter(tooMany)).hasMessageContaining("too many columns");
@@ -110,12 +120,10 @@ class SchemaEditorTest {
       }
       TableSchema old = table;
       if (!valid) {
-        assertThatThrownBy(
-                () -> SchemaEditor.alter(old, actions, new Expiry(0, Duration.ZERO, true)))
-            .isInstanceOf(TallowException.class);
+        assertThatThrownBy(() -> alter(old, actions, 0)).isInstanceOf(TallowException.class);
         continue;
       }
-      table = SchemaEditor.alter(old, actions, new Expiry(0, Duration.ZERO, true));
+      table = alter(old, actions, 0);
       assertThat(idsOf(table)).isEqualTo(model);
       assertThat(table.version()).isEqualTo(old.version() + (model.equals(idsOf(old)) ? 0 : 1));
       if (table.additiveSince() == old.additiveSince()) {

@@ -16,6 +16,7 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.draft.StagedName;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.runtime.Loop;
@@ -144,6 +145,7 @@ public final class ConsoleEndpoints {
     return new Listing(
         readable,
         catalog.database(chosen).tables().values().stream()
+            .filter(table -> !StagedName.is(table.schema().name()))
             .map(ConsoleEndpoints::listed)
             .sorted(Comparator.comparing(ListedTable::name))
             .toList(),

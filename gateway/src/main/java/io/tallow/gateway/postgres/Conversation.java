@@ -16,6 +16,7 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.syntax.CopyFormat;
+import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
@@ -67,6 +68,9 @@ final class Conversation implements Stage, Seniority.Sender {
 
   /** The answer to the next message, after the batch has given way. */
   private @Nullable TallowException displaced;
+
+  /** The text under which operators see an implicit block's commit. */
+  private String lastDefinition = "";
 
   private boolean skippingToSync;
   private boolean busy;
@@ -251,6 +255,7 @@ final class Conversation implements Stage, Seniority.Sender {
   private void letGo() {
     registry.closePortals();
     endBatch();
+    transaction.abandon();
     memory.leave();
   }
 
@@ -277,9 +282,13 @@ final class Conversation implements Stage, Seniority.Sender {
         String text = message.text();
         return storeBatch()
             .thenCompose(_ -> engine.parse(session, text))
-            .thenCompose(all -> runAll(all, text));
+            .thenCompose(all -> runAll(all, text))
+            .thenCompose(_ -> commitImplicitBlock());
       }
-      case 'S', 'H' -> {
+      case 'S' -> {
+        return storeBatch().thenCompose(_ -> commitImplicitBlock());
+      }
+      case 'H' -> {
         return storeBatch();
       }
       case 'P' -> {
@@ -301,10 +310,27 @@ final class Conversation implements Stage, Seniority.Sender {
     return completedFuture(this);
   }
 
+  /** As in PostgreSQL, the statements of one text, or those up to a Sync, commit together. */
+  private CompletableFuture<?> commitImplicitBlock() {
+    if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
+      return completedFuture(this);
+    }
+    if (disconnected) {
+      throw Session.cancelled();
+    }
+    var commit = new Prepared(new SessionCommand.Commit(false), lastDefinition, List.of(), 0);
+    lastDefinition = "";
+    return use(new Portal(cursors, session, replies, commit, List.of(), List.of()))
+        .ahead((own, _) -> transaction.commitBlock(own.backend(), null));
+  }
+
   private CompletableFuture<?> runAll(List<Statement> statements, String text) {
     registry.closePortal("");
     if (statements.size() > 1) {
       transaction.beginImplicitBlock();
+    }
+    if (statements.stream().anyMatch(Definition.InBlock.class::isInstance)) {
+      transaction.expectDefinition();
     }
     return runEach(statements.iterator(), text);
   }
@@ -480,6 +506,11 @@ final class Conversation implements Stage, Seniority.Sender {
     }
     if (portal.statement() instanceof Statement.CopyIn statement) {
       return copyIn(statement, portal.text());
+    }
+    if (portal.statement() instanceof Definition.InBlock
+        && transaction.state() == Transaction.State.IDLE) {
+      transaction.expectDefinition();
+      lastDefinition = portal.text();
     }
     return use(portal)
         .execute(mostRows > 0 ? mostRows : Long.MAX_VALUE)

@@ -156,7 +156,7 @@ final class InsertBatch {
     if (reread.isEmpty()) {
       return completedFuture(this);
     }
-    var rows = new WaitingRows(reread, connection.backend().reserve(connection.database()));
+    WaitingRows rows = connection.newTrial(reread);
     return inTurn(
             (own, part) -> {
               own.setWaitingRows(rows);

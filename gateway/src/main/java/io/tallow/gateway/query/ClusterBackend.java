@@ -18,12 +18,14 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.StagedName;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
+import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.fair.Job;
@@ -89,6 +91,13 @@ final class ClusterBackend implements Backend {
     return view == null ? null : view.database();
   }
 
+  /** A token that may only write does not find its database among the readable ones. */
+  @Override
+  public @Nullable Database database(long id) {
+    String name = catalog().databaseNames().get(id);
+    return name == null ? null : database(name);
+  }
+
   @Override
   public Collection<Database> databases() {
     return catalog().databases().values().stream()
@@ -108,6 +117,7 @@ final class ClusterBackend implements Backend {
   public Collection<TableSchema> tables(Database database) {
     return tablesOf(database).values().stream()
         .map(TableView::schema)
+        .filter(table -> !StagedName.is(table.name()))
         .sorted(Comparator.comparing(TableSchema::name))
         .toList();
   }
@@ -193,7 +203,9 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
-    return write(new InsertEncoder(table, rows, false));
+    CompletableFuture<?> written = write(new InsertEncoder(table, rows, false));
+    // The commit that follows a long load within one request needs time of its own.
+    return StagedName.is(table.name()) ? written.thenRun(statement()::renewPatience) : written;
   }
 
   @Override
@@ -226,13 +238,18 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
-    if (change instanceof SchemaChange.RefuseView && !router.isVersionOn(4)) {
+    if (change instanceof SchemaChange.Refusal && !router.isVersionOn(4)) {
       return failedFuture(
           new TallowException(ErrorCode.NOT_SUPPORTED, "this needs cluster version 4"));
     }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
     var delivery = new ChangeDelivery(router, statement().patience(), job::check);
     return job.failOnStop(delivery.run(change, idempotencyKey, principal.token().databaseId()));
+  }
+
+  @Override
+  public StagingLease leaseStagedName(String database) {
+    return new RenewedStagingLease(router, database);
   }
 
   @Override

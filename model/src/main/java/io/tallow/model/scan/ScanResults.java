@@ -9,6 +9,11 @@ import java.util.List;
 public final class ScanResults {
   private ScanResults() {}
 
+  /** The answer of a table without rows. */
+  public static ScanResult ofNoRows(ScanPlan plan) {
+    return merge(plan, List.of());
+  }
+
   /** Returns one answer that can be merged again. */
   public static ScanResult merge(ScanPlan plan, List<? extends ScanResult> results) {
     return merge(plan.output(), plan.table().timeColumnId(), results);

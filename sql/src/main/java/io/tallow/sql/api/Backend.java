@@ -39,6 +39,10 @@ public interface Backend {
   /** The database with exactly this name in the gateway's copy of the catalog. */
   @Nullable Database database(String name);
 
+  default @Nullable Database database(long id) {
+    return databases().stream().filter(each -> each.id() == id).findAny().orElse(null);
+  }
+
   /** The databases that the client may read. */
   Collection<Database> databases();
 
@@ -55,13 +59,9 @@ public interface Backend {
 
   /** Null if the table was dropped or renamed. */
   default @Nullable TableSchema presentVersionOf(TableSchema old) {
-    for (Database database : databases()) {
-      TableSchema now = database.id() == old.databaseId() ? table(database, old.name()) : null;
-      if (now != null && now.id() == old.id()) {
-        return now;
-      }
-    }
-    return null;
+    Database database = database(old.databaseId());
+    TableSchema now = database == null ? null : table(database, old.name());
+    return now != null && now.id() == old.id() ? now : null;
   }
 
   int regionCount(TableSchema table);
@@ -101,6 +101,11 @@ public interface Backend {
 
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
+
+  /** A new name for a staged table. A table of that name is kept until the lease is closed. */
+  default StagingLease leaseStagedName(String database) {
+    throw new UnsupportedOperationException("this cluster takes no blocks");
+  }
 
   /** The record of one try at a statement that writes rows. */
   KeyedTry newTry(String database, String idempotencyKey);

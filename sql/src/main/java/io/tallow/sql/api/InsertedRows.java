@@ -2,7 +2,11 @@ package io.tallow.sql.api;
 
 import io.tallow.model.Column;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.draft.CarriedRows;
+import io.tallow.model.expression.Expression;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The rows of an INSERT. */
 public interface InsertedRows {
@@ -22,5 +26,13 @@ public interface InsertedRows {
   }
 
   /** Clears the builder, fills it with one row's tags and fields, and returns that row's time. */
-  long fill(int row, RowBuilder builder);
+  default long fill(int row, RowBuilder builder) {
+    return CarriedRows.fill(columnsOf(row), valuesOf(row), builder);
+  }
+
+  /** The columns that a row has values for. */
+  List<Column> columnsOf(int row);
+
+  /** A row's values, by their position among those columns. */
+  IntFunction<Expression.Constant> valuesOf(int row);
 }

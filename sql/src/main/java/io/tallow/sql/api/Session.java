@@ -6,12 +6,14 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection or request: its backend, its database and its settings. */
 public final class Session {
   private final Backend backend;
+  private @Nullable BlockBackend inBlock;
   private final @Nullable String database;
   private final Transaction transaction;
   private final boolean lasting;
@@ -25,7 +27,7 @@ public final class Session {
 
   /** The database need not exist until a table name is resolved. */
   public Session(Backend backend, @Nullable String database) {
-    this(backend, database, new Transaction(), true);
+    this(backend, database, new Transaction(backend), true);
   }
 
   private Session(
@@ -38,7 +40,7 @@ public final class Session {
 
   /** A session that ends with its only statement, so that nothing can be set in it. */
   public static Session ofOneRequest(Backend backend, @Nullable String database) {
-    return new Session(backend, database, new Transaction(), false);
+    return new Session(backend, database, new Transaction(backend), false);
   }
 
   /** This session as one statement sees it. Closing its backend frees what that statement holds. */
@@ -113,8 +115,49 @@ public final class Session {
     return new TallowException(ErrorCode.CANCELLED, "canceling statement due to user request");
   }
 
+  /** The cluster, with the changes of the session's block if it may have one. */
   public Backend backend() {
-    return backend;
+    // A statement may be closed after its transaction has ended, and must then free its overlay.
+    return transaction.defersDefinitions() || (inBlock != null && inBlock.hasOverlay())
+        ? inBlock()
+        : backend;
+  }
+
+  private BlockBackend inBlock() {
+    if (inBlock == null) {
+      inBlock = new BlockBackend(backend, transaction);
+    }
+    return inBlock;
+  }
+
+  /** Whether rows for this table wait for the commit, and so can be taken back. */
+  public boolean defers(TableSchema table) {
+    return transaction.defersDefinitions() && inBlock().defers(table);
+  }
+
+  /** The rows that a query sees in a table besides the stored ones, if there may be any. */
+  public @Nullable WaitingRows overlayOf(TableSchema table) {
+    WaitingRows rows =
+        waitingRows != null || transaction.block().isEmpty()
+            ? waitingRows
+            : inBlock().overlayOf(table);
+    if (rows != null) {
+      rows.open(table);
+    }
+    return rows;
+  }
+
+  /**
+   * Begins a batch's trial, whose queries read the tables with these ids after it has written to
+   * them.
+   */
+  public WaitingRows newTrial(Set<Long> reread) {
+    return new WaitingRows(reread, inBlock()::carriedRows, backend.reserve(database));
+  }
+
+  /** Frees what one of a request's several statements has held. */
+  public void endStatement() {
+    inBlock().closeOverlay();
   }
 
   public @Nullable String database() {

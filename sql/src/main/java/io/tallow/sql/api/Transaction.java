@@ -1,6 +1,9 @@
 package io.tallow.sql.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
@@ -9,13 +12,15 @@ import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A session's transaction: a block from BEGIN, or else the statements that arrived together. It
- * follows PostgreSQL's states, but changes take effect as they run. So it counts them, and whatever
- * PostgreSQL would undo is named in an error instead.
+ * follows PostgreSQL's states. Schema changes and the rows of small tables wait in its {@link
+ * Block}. Other rows are stored as they come, so it counts them, and an error names what it cannot
+ * undo.
  */
 public final class Transaction {
   private static final int MOST_SAVEPOINTS = 1000;
@@ -45,14 +50,79 @@ public final class Transaction {
   }
 
   private record Savepoint(
-      String name, Changes changes, Settings.Values settings, long bytesSoFar) {}
+      String name,
+      Changes changes,
+      Block.Position block,
+      Settings.Values settings,
+      long bytesSoFar) {}
 
   private final Settings settings = new Settings();
+  private final Block block;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Changes changes = Changes.NONE;
   private boolean implicitBlock;
   private boolean queried;
+
+  /** Whether the statements that arrived together include a schema change. */
+  private boolean defines;
+
+  private boolean allOrNothing;
+  private boolean committing;
+
+  Transaction(Backend connection) {
+    block = new Block(connection);
+  }
+
+  public Block block() {
+    return block;
+  }
+
+  /** Whether a change to a table or a view waits for the commit. */
+  public boolean defersDefinitions() {
+    return state != State.IDLE || defines;
+  }
+
+  /** Says that a schema change is among the statements which arrive together. */
+  public void expectDefinition() {
+    defines = true;
+  }
+
+  /** Says that nothing may take effect before the commit. */
+  public void beginAllOrNothing() {
+    defines = true;
+    implicitBlock = true;
+    allOrNothing = true;
+  }
+
+  void requireMayWriteAtOnce(TableSchema table) {
+    if (allOrNothing) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "rows for \"%s\" cannot commit together with other statements, since it has a time column and they have not made, emptied or altered it; send this INSERT by itself"
+              .formatted(table.name()));
+    }
+  }
+
+  /** Refuses a statement that takes effect at once, if its client may expect it to be undone. */
+  public void requireNoBlock(String command) {
+    if (state != State.IDLE) {
+      throw new TallowException(
+          ErrorCode.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+
+  /** Applies the changes that wait. If that fails, {@link #fail} ends the transaction. */
+  public CompletableFuture<?> commitBlock(Backend statement, @Nullable String idempotencyKey) {
+    if (block.isEmpty() || state == State.FAILED) {
+      return completedFuture(this);
+    }
+    committing = true;
+    return block
+        .commit(statement, idempotencyKey, state == State.IN_BLOCK)
+        .whenComplete((_, failure) -> noteChanges(1, failure))
+        .thenRun(() -> committing = false);
+  }
 
   Settings settings() {
     return settings;
@@ -128,6 +198,7 @@ public final class Transaction {
   /** Says that the statements which arrived together have all run. */
   public void endUnlessInBlock() {
     implicitBlock = false;
+    defines = false;
     if (state == State.IDLE) {
       end(true, false);
     }
@@ -136,12 +207,17 @@ public final class Transaction {
   /** Notes an error, and returns what its message must add about the changes that stay. */
   public String fail() {
     String lasting = changes.since(Changes.NONE);
-    if (state == State.IDLE) {
+    if (state == State.IDLE || committing) {
       end(false, false);
     } else {
       state = State.FAILED;
     }
     return lasting;
+  }
+
+  /** Drops the changes that wait, since the client has gone. */
+  public void abandon() {
+    block.clear();
   }
 
   public int savepointCount() {
@@ -228,6 +304,9 @@ public final class Transaction {
     Map<String, String> modes = chain ? settings.modes() : Map.of();
     settings.endTransaction(keepSettings);
     savepoints.clear();
+    block.clear();
+    defines &= implicitBlock;
+    committing = false;
     changes = Changes.NONE;
     queried = false;
     state = State.IDLE;
@@ -244,7 +323,12 @@ public final class Transaction {
               .formatted(MOST_SAVEPOINTS, LONGEST_NAME));
     }
     savepoints.add(
-        new Savepoint(name, changes, settings.values(), savepointBytes() + bytesOfNextSavepoint()));
+        new Savepoint(
+            name,
+            changes,
+            block.position(),
+            settings.values(),
+            savepointBytes() + bytesOfNextSavepoint()));
   }
 
   public void release(String name) {
@@ -256,7 +340,7 @@ public final class Transaction {
     requireBlock("ROLLBACK TO SAVEPOINT");
     int position = positionOf(name);
     Savepoint savepoint = savepoints.get(position);
-    if (!changes.equals(savepoint.changes())) {
+    if (!changes.equals(savepoint.changes()) || !block.rollBackTo(savepoint.block())) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED, "ROLLBACK cannot undo the changes since the savepoint");
     }

@@ -3,6 +3,7 @@ package io.tallow.sql.api;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
+import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.Arrays;
@@ -12,10 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that a batch's trial has given so far, merged as they would be once stored. */
+/**
+ * The rows that wait in a block, or that a batch's trial has given so far, merged as they would be
+ * once stored.
+ */
 public final class WaitingRows implements AutoCloseable {
   private static final int BYTES_PER_ROW = 160;
   private static final int BYTES_PER_VALUE = 56;
@@ -72,12 +77,28 @@ public final class WaitingRows implements AutoCloseable {
   }
 
   private final Map<Long, Map<Map<Integer, Constant>, Row>> byTable = new HashMap<>();
+  private final Set<Long> readLater;
+  private final Function<TableSchema, List<CarriedRows>> ofBlock;
   private final Reservation memory;
 
-  /** It keeps only the rows of the tables with these ids. */
-  public WaitingRows(Set<Long> tableIds, Reservation memory) {
-    tableIds.forEach(id -> byTable.put(id, new LinkedHashMap<>()));
+  /**
+   * It keeps only the rows of tables that are read.
+   *
+   * @param readLater the ids of the tables whose added rows will be read
+   * @param ofBlock gives the rows that were waiting for a table before any was added
+   */
+  WaitingRows(
+      Set<Long> readLater, Function<TableSchema, List<CarriedRows>> ofBlock, Reservation memory) {
+    this.readLater = readLater;
+    this.ofBlock = ofBlock;
     this.memory = memory;
+  }
+
+  /** Call it on the session's thread before the table's rows are read. */
+  void open(TableSchema table) {
+    if (byTable.putIfAbsent(table.id(), new LinkedHashMap<>()) == null) {
+      ofBlock.apply(table).forEach(rows -> rows.forEach(row -> add(table, rows.columns(), row)));
+    }
   }
 
   public Collection<Row> of(TableSchema table) {
@@ -86,6 +107,9 @@ public final class WaitingRows implements AutoCloseable {
 
   /** Takes a written row, whose values win over earlier ones. */
   public void add(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
+    if (readLater.contains(table.id())) {
+      open(table);
+    }
     var rows = byTable.get(table.id());
     if (rows != null) {
       Row row =

@@ -2,7 +2,6 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.InsertedRows;
@@ -13,6 +12,7 @@ import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The rows of an INSERT, checked against one version of its table. */
 public final class InsertValues implements InsertedRows {
@@ -68,7 +68,12 @@ public final class InsertValues implements InsertedRows {
   }
 
   @Override
-  public long fill(int row, RowBuilder builder) {
-    return targets.fill(rows.get(row)::get, builder);
+  public List<Column> columnsOf(int row) {
+    return targets.columns();
+  }
+
+  @Override
+  public IntFunction<Expression.Constant> valuesOf(int row) {
+    return rows.get(row)::get;
   }
 }

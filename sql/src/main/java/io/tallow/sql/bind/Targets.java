@@ -8,7 +8,6 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
@@ -22,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -142,32 +140,6 @@ public final class Targets {
                 .formatted(columns.get(position).name(), table.name()));
       }
     }
-  }
-
-  /** Does what {@link InsertedRows#fill} does, with the values by position. */
-  public long fill(IntFunction<Expression.Constant> values, RowBuilder builder) {
-    builder.clear();
-    long time = 0;
-    for (int i = 0; i < columns.size(); i++) {
-      Column column = columns.get(i);
-      Expression.Constant value = values.apply(i);
-      if (!value.hasValue()) {
-        continue;
-      }
-      switch (column.role()) {
-        case TIME -> time = value.asLong();
-        case TAG -> builder.tag(column.id(), value.asText());
-        case FIELD -> {
-          switch (column.type()) {
-            case DOUBLE -> builder.doubleField(column.id(), value.asDouble());
-            case TEXT -> builder.textField(column.id(), value.asText());
-            case BIGINT, UNSIGNED, BOOLEAN, TIMESTAMP ->
-                builder.integerField(column.id(), value.asLong());
-          }
-        }
-      }
-    }
-    return time;
   }
 
   /** Binds a value for a column, converted as INSERT does. */

@@ -6,6 +6,7 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.StagedName;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.pgcatalog.CatalogTable;
@@ -86,7 +87,7 @@ public final class Catalog {
 
   public @Nullable TableSchema find(String databaseName, Name table) {
     Database database = backend.database(databaseName);
-    if (database == null) {
+    if (database == null || StagedName.is(table.text())) {
       return null;
     }
     TableSchema exact = backend.table(database, table.text());

@@ -1,6 +1,7 @@
 package io.tallow.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
@@ -11,6 +12,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
@@ -52,39 +54,64 @@ public final class SchemaChanges {
     return backend
         .refreshCatalog()
         .thenApply(_ -> changes.bind(definition))
-        .thenCompose(exact -> backend.changeSchema(exact, idempotencyKey))
+        .thenCompose(exact -> apply(session, definition, exact, idempotencyKey))
         .thenApply(_ -> Result.done(command(definition)))
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 destroys(definition) ? withAdviceOnCase(failure) : failure));
   }
 
+  private static CompletableFuture<?> apply(
+      Session session,
+      Definition definition,
+      SchemaChange change,
+      @Nullable String idempotencyKey) {
+    Transaction transaction = session.transaction();
+    Backend backend = session.backend();
+    if (backend.isVersionOn(Block.SINCE) && transaction.defersDefinitions()) {
+      if (definition instanceof Definition.InBlock) {
+        transaction.block().add(new Catalog(session).database(change.database()), change);
+        return completedFuture(change);
+      }
+      transaction.requireNoBlock(command(definition));
+    }
+    // It may depend on the statements that were sent before it, as an UNDROP does on a DROP.
+    return transaction
+        .commitBlock(backend, null)
+        .thenCompose(_ -> backend.changeSchema(change, idempotencyKey))
+        .whenComplete((_, failure) -> transaction.noteChanges(1, failure));
+  }
+
   /**
-   * Ends a CREATE VIEW whose query did not bind. An earlier try under its key may have had another
-   * outcome, and a later one must have this one.
+   * Ends a request that failed before it reached the coordinator. An earlier try under its key may
+   * have had another outcome, and a later one must have this one.
    */
   public static CompletableFuture<Result> refuse(
       Session session,
-      Definition.CreateView create,
+      TableName table,
+      String command,
       Throwable failure,
       @Nullable String idempotencyKey) {
     TallowException error = TallowException.of(failure);
-    if (idempotencyKey == null || Transaction.leavesDoubt(error)) {
+    if (idempotencyKey == null
+        || error.code().httpStatus() >= 500
+        || error.code() == ErrorCode.CANCELLED
+        || error.code() == ErrorCode.FORBIDDEN) {
       return CompletableFuture.failedFuture(failure);
     }
-    String database = new SchemaChanges(session, null).administered(create.name());
-    var refusal = new SchemaChange.RefuseView(database, error.code().name(), error.getMessage());
+    String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
+    var refusal = new SchemaChange.Refusal(database, error.code().name(), error.getMessage());
     return session
         .backend()
         .changeSchema(refusal, idempotencyKey)
-        .thenApply(_ -> Result.done(command(create)))
+        .thenApply(_ -> Result.done(command))
         // A cluster that is too old to take the refusal says so.
         .exceptionallyCompose(outcome ->
             CompletableFuture.failedFuture(
                 TallowException.of(outcome).code() == ErrorCode.NOT_SUPPORTED ? failure : outcome));
   }
 
-  private static String command(Definition definition) {
+  public static String command(Definition definition) {
     return switch (definition) {
       case Definition.CreateDatabase _ -> "CREATE DATABASE";
       case Definition.AlterDatabase _ -> "ALTER DATABASE";

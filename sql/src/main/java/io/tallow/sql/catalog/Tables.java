@@ -215,9 +215,16 @@ public final class Tables {
     return List.copyOf(named.values());
   }
 
-  /** Whether the statement reads only stored tables, and each by itself rather than in a view. */
+  /**
+   * Whether the statement reads only stored tables, each by itself rather than in a view, and as
+   * every client sees them. A drafted table shares its id and version with the committed one, so no
+   * plan for it may be shared.
+   */
   public boolean areAllStored() {
-    return viewUses == 0 && listed.isEmpty() && snapshot == null;
+    return viewUses == 0
+        && listed.isEmpty()
+        && snapshot == null
+        && session.transaction().block().isEmpty();
   }
 
   public boolean areOneStored() {

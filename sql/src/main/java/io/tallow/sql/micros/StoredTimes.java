@@ -4,10 +4,11 @@ import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.InsertedRows;
@@ -122,8 +123,18 @@ public final class StoredTimes {
     }
 
     @Override
-    public long fill(int row, RowBuilder builder) {
-      return times.getOrDefault(keys.apply(row), rows.fill(row, builder));
+    public List<Column> columnsOf(int row) {
+      return rows.columnsOf(row);
+    }
+
+    @Override
+    public IntFunction<Expression.Constant> valuesOf(int row) {
+      Long time = times.get(keys.apply(row));
+      IntFunction<Expression.Constant> given = rows.valuesOf(row);
+      return position ->
+          time != null && columnsOf(row).get(position).role() == ColumnRole.TIME
+              ? Expression.Constant.of(ValueType.TIMESTAMP, time)
+              : given.apply(position);
     }
   }
 }

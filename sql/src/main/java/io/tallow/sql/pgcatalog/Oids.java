@@ -21,6 +21,7 @@ public final class Oids {
    * For a database, a table or a view. The two after a table's are its key's index and constraint.
    */
   public static long of(long id) {
-    return FIRST_OF_USERS + 3 * id;
+    // A table that an open block has made has a negative id.
+    return (id < 0 ? Integer.MAX_VALUE : FIRST_OF_USERS) + 3 * id;
   }
 }

@@ -123,7 +123,7 @@ public final class Execution {
   }
 
   Pages pagesOf(Plan.Scan scan) {
-    WaitingRows waiting = session.waitingRows();
+    WaitingRows waiting = session.overlayOf(scan.table());
     return waiting == null ? new ScanPages(this, scan) : new OverlaidScan(this, waiting, scan);
   }
 

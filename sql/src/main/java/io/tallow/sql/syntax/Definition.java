@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. Options are kept as text, by their lower-case names. */
 public sealed interface Definition extends Statement {
+  /** A change to one table or view, which can wait for the commit of a block. */
+  sealed interface InBlock extends Definition {
+    TableName name();
+  }
+
   record CreateDatabase(Name name, Map<String, String> options, boolean ifNotExists)
       implements Definition {}
 
@@ -19,24 +24,24 @@ public sealed interface Definition extends Statement {
       List<Name> key,
       Map<String, String> options,
       boolean ifNotExists)
-      implements Definition {}
+      implements InBlock {}
 
-  record AlterTable(TableName name, List<Action> actions, boolean ifExists) implements Definition {}
+  record AlterTable(TableName name, List<Action> actions, boolean ifExists) implements InBlock {}
 
-  record TruncateTable(TableName name, boolean purge) implements Definition {}
+  record TruncateTable(TableName name, boolean purge) implements InBlock {}
 
   record UndropTable(TableName name, @Nullable Name newName) implements Definition {}
 
   record PurgeTable(TableName name) implements Definition {}
 
   record DropTable(TableName name, boolean ifExists, boolean cascade, boolean purge)
-      implements Definition {}
+      implements InBlock {}
 
   /** The text is that of the query. */
   record CreateView(TableName name, List<Name> columns, Query query, String text, boolean orReplace)
-      implements Definition {}
+      implements InBlock {}
 
-  record DropView(TableName name, boolean ifExists, boolean cascade) implements Definition {}
+  record DropView(TableName name, boolean ifExists, boolean cascade) implements InBlock {}
 
   record NewColumn(Name name, TypeName type, boolean isTag, boolean notNull) {}
 

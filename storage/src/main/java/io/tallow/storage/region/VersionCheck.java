@@ -10,6 +10,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
 import io.tallow.wire.CoordinatorRequest.Versions;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.TableRevision;
@@ -30,6 +31,8 @@ public final class VersionCheck {
       CompletableFuture.completedFuture(Outcome.DONE);
   private static final CompletableFuture<Outcome> STALE =
       CompletableFuture.completedFuture(Outcome.STALE_SCHEMA);
+  private static final CompletableFuture<Outcome> HELD =
+      CompletableFuture.completedFuture(Outcome.NOT_SERVING);
 
   private final CoordinatorClient coordinator;
   private Map<Long, TableSchema> nextTables = new TreeMap<>();
@@ -67,6 +70,9 @@ public final class VersionCheck {
 
   private CompletableFuture<Outcome> check(
       Region region, long version, Reliance reliance, @Nullable ColumnUse use, boolean marked) {
+    if (region.spec().mark() == Mark.HELD) {
+      return version == RegionSpec.passFor(region.spec().schema().version()) ? CURRENT : HELD;
+    }
     if (!region.schema().holds(version, reliance, use)) {
       return STALE;
     }

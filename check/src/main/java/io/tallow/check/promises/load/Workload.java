@@ -22,6 +22,9 @@ public final class Workload {
   private static final double ROUNDS_OF_THE_PAIR = 2;
   private static final double QUERIES_OF_THE_PAIR = 6;
 
+  private static final double BLOCKS = 1;
+  private static final double QUERIES_OF_BLOCKS = 8;
+
   private static final double REPEATED_INSERTS = 4;
   private static final double TURNS_OF_CORRECTIONS = 10;
 
@@ -33,6 +36,7 @@ public final class Workload {
   private final List<ChangingTable> changingTables = new ArrayList<>();
   private final Races races;
   private final TablePair pair;
+  private final Blocks blocks;
   private final RepeatedInserts repeated;
   private final Pacer pacer;
 
@@ -43,6 +47,7 @@ public final class Workload {
     upkeep = new Upkeep(gateways, recorder, ledger, database);
     races = new Races(gateways, recorder, database);
     pair = new TablePair(gateways, recorder, database + STRICT_SUFFIX);
+    blocks = new Blocks(gateways, recorder, database + "_blocks");
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
@@ -133,6 +138,7 @@ public final class Workload {
           null, "CREATE DATABASE " + database + STRICT_SUFFIX + " WITH (auto_create = false)");
       races.createDatabases();
       pair.createTables();
+      blocks.createTables();
     }
     for (ChangingTable table : changingTables) {
       table.change(new SplittableRandom(seed));
@@ -156,6 +162,8 @@ public final class Workload {
       pacer.repeatOneAtATime(RACES_PER_SECOND, (gateway, _) -> races.runOne(gateway));
       pacer.repeatOneAtATime(ROUNDS_OF_THE_PAIR, (gateway, _) -> pair.nextRound(gateway));
       pacer.repeat(QUERIES_OF_THE_PAIR, pair::read);
+      pacer.repeatOneAtATime(BLOCKS, (_, _) -> blocks.commitNext());
+      pacer.repeat(QUERIES_OF_BLOCKS, (gateway, _) -> blocks.read(gateway));
     }
     for (ChangingTable table : changingTables) {
       pacer.repeatOneAtATime(

@@ -1,10 +1,7 @@
-package io.tallow.coordinator.procedures;
+package io.tallow.model.draft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.coordinator.state.Catalog;
-import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnType;
@@ -20,51 +17,50 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** What the views of one database depend on. */
-record Views(Catalog catalog, long databaseId) {
+/** What the views of a draft depend on. */
+record Views(CatalogDraft draft) {
   /** The views that read a table or view directly. */
   List<TableSchema> reading(String name) {
     return where(view -> view.reads(name));
   }
 
   /** Drops these tables or views, and every view that is built on them. */
-  List<Change> removalOf(List<TableSchema> roots) {
+  void dropWithDependents(List<TableSchema> roots) {
     Map<String, List<TableSchema>> readers = new HashMap<>();
-    for (TableSchema view : where(_ -> true)) {
-      sourcesOf(view)
-          .forEach(
-              source -> readers.computeIfAbsent(source.name(), _ -> new ArrayList<>()).add(view));
+    for (TableSchema view : draft.views()) {
+      view.sourceNames()
+          .forEach(source -> readers.computeIfAbsent(source, _ -> new ArrayList<>()).add(view));
     }
-    return reach(roots, table -> readers.getOrDefault(table.name(), List.of())).stream()
-        .<Change>map(table -> new Change.TableRemoved(table.id()))
-        .toList();
+    reach(roots, table -> readers.getOrDefault(table.name(), List.of())).forEach(draft::remove);
   }
 
   /** These tables or views, and all that a query of them reads. */
   Collection<TableSchema> below(List<TableSchema> roots) {
-    return reach(roots, this::sourcesOf);
+    return reach(
+        roots,
+        table ->
+            table.sourceNames().stream().map(name -> requireNonNull(draft.find(name))).toList());
   }
 
-  /** What must happen to views in the entry that commits a table's next version. */
-  List<Change> follow(TableSchema old, TableSchema altered) {
-    List<Change> changes = new ArrayList<>();
-    if (!altered.name().equals(old.name())) {
-      for (TableSchema reader : reading(old.name())) {
-        View renamed = requireNonNull(reader.view()).afterRename(old.name(), altered.name());
-        changes.add(new Change.TableAltered(replaced(reader, renamed)));
-      }
-    }
+  /** Lets views follow a table's new name, and drops those that use a column which it has lost. */
+  void follow(TableSchema old, TableSchema altered) {
     List<TableSchema> broken =
         lost(old, altered).stream().flatMap(column -> using(old, column).stream()).toList();
     if (!broken.isEmpty()) {
-      changes.addAll(removalOf(broken));
+      dropWithDependents(broken);
     }
-    return changes;
+    if (!altered.name().equals(old.name())) {
+      for (TableSchema reader : reading(old.name())) {
+        draft.redefine(
+            reader,
+            replaced(
+                reader, requireNonNull(reader.view()).afterRename(old.name(), altered.name())));
+      }
+    }
   }
 
   /** Refuses to take a column from under a view, unless the statement says CASCADE for it. */
@@ -92,15 +88,7 @@ record Views(Catalog catalog, long databaseId) {
   }
 
   static TableSchema replaced(TableSchema old, View view) {
-    return TableSchema.ofView(old.id(), old.databaseId(), old.name(), old.version() + 1, view);
-  }
-
-  /** Leaves out the views that read anything which is not in the list. */
-  static List<TableSchema> selfContained(List<TableSchema> tables) {
-    Set<String> names = tables.stream().map(TableSchema::name).collect(Collectors.toSet());
-    List<TableSchema> kept =
-        tables.stream().filter(table -> names.containsAll(sourceNames(table))).toList();
-    return kept.size() == tables.size() ? kept : selfContained(kept);
+    return TableSchema.ofView(old.id(), old.databaseId(), old.name(), old.version(), view);
   }
 
   /** The columns that are gone, or have another type. */
@@ -117,21 +105,9 @@ record Views(Catalog catalog, long databaseId) {
   }
 
   private List<TableSchema> where(Predicate<View> wanted) {
-    return catalog.tablesOf(databaseId).stream()
-        .map(Table::schema)
-        .filter(table -> table.view() != null && wanted.test(table.view()))
+    return draft.views().stream()
+        .filter(table -> wanted.test(requireNonNull(table.view())))
         .toList();
-  }
-
-  private List<TableSchema> sourcesOf(TableSchema table) {
-    return sourceNames(table).stream()
-        .map(name -> requireNonNull(catalog.findTable(databaseId, name)).schema())
-        .toList();
-  }
-
-  private static List<String> sourceNames(TableSchema table) {
-    View view = table.view();
-    return view == null ? List.of() : view.sources().stream().map(View.Source::table).toList();
   }
 
   private static Collection<TableSchema> reach(

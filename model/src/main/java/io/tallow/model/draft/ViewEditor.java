@@ -1,51 +1,43 @@
-package io.tallow.coordinator.procedures;
+package io.tallow.model.draft;
 
-import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Table;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
-import io.tallow.wire.CatalogBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out the changes that make or drop a view, or throws the error that a user should see. */
-record ViewEditor(Views views) {
-  List<Change> create(SchemaChange.CreateView request, long newId, CatalogRoom room) {
+/** Makes or drops a view in a draft, or throws the error that a user should see. */
+record ViewEditor(CatalogDraft draft, Views views) {
+  private static final int LONGEST_QUERY = 65_536;
+
+  void create(SchemaChange.CreateView request) {
     String name = request.name();
     View view = request.view();
-    CatalogLimits.checkName("view", name);
-    CatalogLimits.checkCount(
-        "characters in a view", view.query().length(), CatalogLimits.VIEW_LENGTH);
-    CatalogLimits.checkCount("columns in a view", view.outputs().size(), CatalogLimits.COLUMNS);
-    view.outputs().forEach(output -> CatalogLimits.checkName("column", output.name()));
-    CatalogLimits.checkCount(
+    Checks.checkName("view", name);
+    Checks.checkCount("characters in a view", view.query().length(), LONGEST_QUERY);
+    Checks.checkCount("columns in a view", view.outputs().size(), TableSchema.MOST_COLUMNS);
+    view.outputs().forEach(output -> Checks.checkName("column", output.name()));
+    Checks.checkCount(
         "columns in the tables that a view reads",
         view.sources().stream().mapToLong(source -> source.columns().size()).sum(),
-        4 * CatalogLimits.COLUMNS);
-    TableSchema old = find(name);
+        4 * TableSchema.MOST_COLUMNS);
+    TableSchema old = draft.rely(name);
     if (old != null && !request.orReplace()) {
-      throw SchemaChanges.duplicateTable(name);
+      throw Checks.duplicateTable(name);
     }
     List<Long> ids = request.sourceIds();
     List<TableSchema> sources =
         IntStream.range(0, view.sources().size())
             .mapToObj(i -> unchanged(view.sources().get(i), ids == null ? null : ids.get(i)))
             .toList();
-    TableSchema made = TableSchema.ofView(newId, views.databaseId(), name, 1, view);
-    room.require(
-        views.databaseId(), CatalogBytes.of(made) - (old == null ? 0 : CatalogBytes.of(old)));
     if (old == null) {
-      CatalogLimits.checkCount(
-          "tables in a database",
-          views.catalog().countTablesOf(views.databaseId()) + 1L,
-          CatalogLimits.TABLES);
-      return List.of(new Change.TablePrepared(made), new Change.TableShown(newId));
+      draft.add(TableSchema.ofView(draft.newId(), draft.databaseId(), name, 1, view), 0);
+      return;
     }
     List<View.Output> kept = definitionOf(old).outputs();
     if (view.outputs().size() < kept.size()
@@ -56,15 +48,16 @@ record ViewEditor(Views views) {
     if (views.below(sources).contains(old)) {
       throw invalid("view \"" + name + "\" would read itself");
     }
-    return List.of(new Change.TableAltered(Views.replaced(old, view)));
+    draft.redefine(old, Views.replaced(old, view));
+    draft.touch(old).needsWitness = true;
   }
 
-  List<Change> drop(SchemaChange.DropView request) {
+  void drop(SchemaChange.DropView request) {
     String name = request.name();
-    TableSchema old = find(name);
+    TableSchema old = draft.rely(name);
     if (old == null) {
       if (request.ifExists()) {
-        return List.of();
+        return;
       }
       throw new TallowException(ErrorCode.UNKNOWN_TABLE, "view \"" + name + "\" does not exist");
     }
@@ -72,7 +65,8 @@ record ViewEditor(Views views) {
     if (!request.cascade()) {
       Views.requireNone(views.reading(name), "view \"" + name + "\"");
     }
-    return views.removalOf(List.of(old));
+    draft.touch(old).needsWitness = true;
+    views.dropWithDependents(List.of(old));
   }
 
   /**
@@ -80,9 +74,9 @@ record ViewEditor(Views views) {
    * type.
    */
   private TableSchema unchanged(View.Source source, @Nullable Long boundId) {
-    TableSchema table = find(source.table());
+    TableSchema table = draft.rely(source.table());
     if (table == null) {
-      throw SchemaChanges.unknownTable(source.table());
+      throw Checks.unknownTable(source.table());
     }
     Set<View.Input> present = new HashSet<>(View.inputsOf(table, _ -> true));
     if ((boundId != null && boundId != table.id())
@@ -93,11 +87,6 @@ record ViewEditor(Views views) {
               + "\" changed while the view was being made; run the statement again");
     }
     return table;
-  }
-
-  private @Nullable TableSchema find(String name) {
-    Table table = views.catalog().findTable(views.databaseId(), name);
-    return table == null ? null : table.schema();
   }
 
   private static View definitionOf(TableSchema table) {

@@ -1,4 +1,4 @@
-package io.tallow.coordinator.procedures;
+package io.tallow.model.draft;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
-final class SchemaEditor {
+public final class SchemaEditor {
   private final List<Column> columns;
   private final Set<String> names = new HashSet<>();
   private String name;
@@ -33,9 +33,9 @@ final class SchemaEditor {
     this.ttlNanos = ttlNanos;
   }
 
-  static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
-    CatalogLimits.checkName("table", request.table());
-    CatalogLimits.checkNotNegative("ttl", request.ttlNanos());
+  public static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
+    Checks.checkName("table", request.table());
+    Checks.checkNotNegative("ttl", request.ttlNanos());
     SchemaEditor editor = new SchemaEditor(request.table(), List.of(), 0, request.ttlNanos());
     if (request.columns().stream().noneMatch(column -> column.role() == ColumnRole.TIME)) {
       if (request.firstTag() == null) {
@@ -71,21 +71,50 @@ final class SchemaEditor {
         Long.MIN_VALUE);
   }
 
-  /** Returns {@code old} itself if the actions change nothing. */
-  static TableSchema alter(TableSchema old, List<AlterAction> actions, Expiry expiry) {
+  /** Returns the table as the actions leave it, still under its old version and limit of expiry. */
+  public static TableSchema edit(TableSchema old, List<AlterAction> actions) {
     SchemaEditor editor =
         new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
     actions.forEach(action -> editor.apply(action, old));
-    boolean same =
-        editor.name.equals(old.name())
-            && editor.columns.equals(old.columns())
-            && editor.ttlNanos == old.ttlNanos()
-            && !editor.forgetsExpired;
-    return same ? old : editor.successorOf(old, expiry);
+    return old.redefined(editor.name, editor.columns, editor.nextColumnId)
+        .withExpiry(
+            editor.ttlNanos,
+            editor.forgetsExpired ? Long.MIN_VALUE : old.expiredBefore(),
+            old.ttlCut());
+  }
+
+  /** Decides which hidden rows stay gone when a table gets another TTL. */
+  public interface TtlRule {
+    TableSchema withTtl(TableSchema table, long ttlNanos);
+  }
+
+  /**
+   * Returns the version after {@code old} that has an edited definition, or {@code old} itself if
+   * nothing changes.
+   *
+   * @param besides what changes without showing in the definition
+   */
+  public static TableSchema successor(
+      TableSchema old, TableSchema edited, TtlRule rule, Set<TableChange.Kind> besides) {
+    boolean keepsTtl = edited.ttlNanos() == old.ttlNanos();
+    if (besides.isEmpty()
+        && keepsTtl
+        && edited.expiredBefore() == old.expiredBefore()
+        && edited.name().equals(old.name())
+        && edited.columns().equals(old.columns())) {
+      return old;
+    }
+    TableSchema expiring =
+        keepsTtl
+            ? old.withExpiry(old.ttlNanos(), edited.expiredBefore(), old.ttlCut())
+            : rule.withTtl(old, edited.ttlNanos());
+    return expiring
+        .redefined(edited.name(), edited.columns(), edited.nextColumnId())
+        .succeeding(old, besides.toArray(TableChange.Kind[]::new));
   }
 
   /** The same columns under the same ids, for a table that is restored from a backup. */
-  static TableSchema transplant(TableSchema source, long id, long databaseId) {
+  public static TableSchema transplant(TableSchema source, long id, long databaseId) {
     return new TableSchema(
         id,
         databaseId,
@@ -105,8 +134,8 @@ final class SchemaEditor {
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
-  static TableSchema heirOf(TableSchema old, long id, String name) {
-    CatalogLimits.checkName("table", name);
+  public static TableSchema heirOf(TableSchema old, long id, String name) {
+    Checks.checkName("table", name);
     long version = old.version() + 1;
     return new TableSchema(
             id,
@@ -120,28 +149,6 @@ final class SchemaEditor {
             old.ttlNanos(),
             old.expiredBefore())
         .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut());
-  }
-
-  private TableSchema successorOf(TableSchema old, Expiry expiry) {
-    TableSchema expiring =
-        ttlNanos != old.ttlNanos()
-            ? expiry.withTtl(old, ttlNanos)
-            : forgetsExpired ? old.withExpiry(ttlNanos, Long.MIN_VALUE, old.ttlCut()) : old;
-    long version = old.version() + 1;
-    var next =
-        new TableSchema(
-                old.id(),
-                old.databaseId(),
-                name,
-                version,
-                version,
-                columns,
-                old.firstTagId(),
-                nextColumnId,
-                ttlNanos,
-                expiring.expiredBefore())
-            .withExpiry(ttlNanos, expiring.expiredBefore(), expiring.ttlCut());
-    return forgetsExpired ? next.succeeding(old, TableChange.Kind.EXPIRY) : next.succeeding(old);
   }
 
   private void apply(AlterAction action, TableSchema table) {
@@ -172,14 +179,14 @@ final class SchemaEditor {
         columns.set(index, new Column(old.id(), newName, old.type(), old.role()));
       }
       case AlterAction.RenameTable(String newName) -> {
-        CatalogLimits.checkName("table", newName);
+        Checks.checkName("table", newName);
         if (newName.equals(name)) {
-          throw SchemaChanges.duplicateTable(newName);
+          throw Checks.duplicateTable(newName);
         }
         name = newName;
       }
       case AlterAction.SetTtl(long newTtlNanos) -> {
-        CatalogLimits.checkNotNegative("ttl", newTtlNanos);
+        Checks.checkNotNegative("ttl", newTtlNanos);
         ttlNanos = newTtlNanos;
         checkTtl();
       }
@@ -188,7 +195,7 @@ final class SchemaEditor {
 
   private void add(ColumnDefinition column) {
     claim(column.name());
-    CatalogLimits.checkCount("columns in a table", columns.size() + 1L, CatalogLimits.COLUMNS);
+    Checks.checkCount("columns in a table", columns.size() + 1L, TableSchema.MOST_COLUMNS);
     boolean isTime = column.role() == ColumnRole.TIME;
     if (isTime != (column.type() == ColumnType.TIMESTAMP) || (isTime && hasTimeColumn())) {
       throw invalid(
@@ -229,7 +236,7 @@ final class SchemaEditor {
   }
 
   private void claim(String column) {
-    CatalogLimits.checkName("column", column);
+    Checks.checkName("column", column);
     if (!names.add(column)) {
       throw new TallowException(ErrorCode.DUPLICATE_COLUMN, describe(column) + " already exists");
     }

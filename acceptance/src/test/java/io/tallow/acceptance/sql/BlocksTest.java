@@ -1,0 +1,208 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.client.Pause;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a transaction's own connection and the others see of its changes. */
+class BlocksTest extends InDatabase {
+  private static final String TABLES =
+      "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1";
+
+  private Connection other;
+
+  @BeforeEach
+  void createTables() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMP, turbine TEXT, power FLOAT8, PRIMARY KEY (turbine, time))");
+    run("INSERT INTO t VALUES (to_timestamp(1), 't1', 5)");
+    run("CREATE TABLE assets (turbine TEXT PRIMARY KEY, rated FLOAT8, node TEXT)");
+    run("INSERT INTO assets VALUES ('t1', 2050, 'n1')");
+    other = cluster.connect(database);
+  }
+
+  @AfterEach
+  void disconnectOther() throws SQLException {
+    other.close();
+  }
+
+  @Test
+  void onlyItsOwnConnectionSeesABlockBeforeItCommits() throws SQLException {
+    run(
+        "BEGIN; ALTER TABLE t RENAME power TO kw; ALTER TABLE t ADD mw FLOAT8; ALTER TABLE t RENAME TO fleet");
+    run("INSERT INTO fleet (time, turbine, mw) SELECT time, turbine, kw / 1000 FROM fleet");
+    run("INSERT INTO assets (turbine, rated) VALUES ('t1', 2100), ('t2', 3000)");
+    run(
+        "CREATE TABLE t (k TEXT PRIMARY KEY); CREATE VIEW v AS SELECT kw, mw, rated, node FROM fleet JOIN assets USING (turbine)");
+
+    expect("SELECT * FROM v", "[[5.0, 0.005, 2100.0, n1]]");
+    expect("SELECT count(*), max(k) FROM t", "[[0, null]]");
+    expect(TABLES, "[[assets], [fleet], [t], [v]]");
+    othersSee(TABLES, "[[assets], [t]]");
+    othersSee("SELECT power, rated FROM t, assets", "[[5.0, 2050.0]]");
+    run("COMMIT");
+    othersSee("SELECT * FROM v", "[[5.0, 0.005, 2100.0, n1]]");
+    othersSee("SELECT k FROM t", "[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "error", "hang-up"})
+  void aBlockThatDoesNotCommitLeavesNoTrace(String end) throws Exception {
+    run("BEGIN; ALTER TABLE t DROP power; TRUNCATE assets; INSERT INTO assets VALUES ('t9', 1)");
+    run("CREATE TABLE made (k TEXT PRIMARY KEY); INSERT INTO made VALUES ('a')");
+    switch (end) {
+      case "hang-up" -> connection.close();
+      case "error" -> {
+        refuse("SELECT 1 / 0", "22012", "zero");
+        run("COMMIT");
+      }
+      default -> run(end);
+    }
+
+    othersSee(TABLES, "[[assets], [t]]");
+    othersSee("SELECT power, rated FROM t, assets", "[[5.0, 2050.0]]");
+    String withRegions =
+        "SELECT DISTINCT table_name FROM system.regions WHERE database = current_database()";
+    Pause.until(
+        "the staged regions to go",
+        Duration.ofSeconds(30),
+        () -> cluster.http().execute(database, withRegions).size() == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void statementsThatAreSentTogetherAreABlock(String protocol) throws Exception {
+    connection.close();
+    connection = cluster.connect(database + "?preferQueryMode=" + protocol);
+
+    refuse(
+        "DROP TABLE t; INSERT INTO assets VALUES ('t2'); DROP TABLE missing", "42P01", "missing");
+    expect("SELECT count(*) FROM t, assets", "[[1]]");
+    run("DROP TABLE t; INSERT INTO assets VALUES ('t2')");
+    othersSee(TABLES, "[[assets]]");
+    othersSee("SELECT count(*) FROM assets", "[[2]]");
+  }
+
+  @Test
+  void aNewTableTakesAnyNumberOfRowsAndCanChangeBetweenThem() throws SQLException {
+    run("BEGIN; CREATE TABLE big (time TIMESTAMP PRIMARY KEY, note TEXT)");
+    run(
+        "INSERT INTO big SELECT to_timestamp(g), repeat('x', 100) FROM generate_series(1, 60000) g");
+    run("ALTER TABLE big ADD n BIGINT; ALTER TABLE big RENAME TO bigger");
+    run("INSERT INTO bigger (time, n) VALUES (to_timestamp(1), 7); COMMIT");
+
+    othersSee("SELECT count(note), sum(n) FROM bigger", "[[60000, 7]]");
+  }
+
+  @Test
+  void aReloadCanBeUndone() throws SQLException {
+    run("CREATE VIEW v AS SELECT turbine FROM assets");
+    run("BEGIN; TRUNCATE assets; INSERT INTO assets VALUES ('t2'); COMMIT");
+    run("UNDROP TABLE assets AS before");
+
+    expect("SELECT v.turbine, before.turbine FROM v, before", "[[t2, t1]]");
+  }
+
+  @Test
+  void aColumnThatACollectorAddsIsNoConflict() throws Exception {
+    run("BEGIN; ALTER TABLE t ADD note TEXT");
+    run("INSERT INTO t (time, turbine, note) VALUES (to_timestamp(1), 't1', 'mine')");
+    cluster.http().store(database, "t,turbine=t1 wind=9 1000000000");
+
+    expect("SELECT note, wind FROM t", "[[mine, 9.0]]");
+    run("COMMIT");
+    othersSee("SELECT power, note, wind FROM t", "[[5.0, mine, 9.0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE t",
+        "ALTER TABLE t RENAME power TO kw",
+        "CREATE TABLE u (k TEXT PRIMARY KEY)",
+        "DROP TABLE assets"
+      })
+  void anotherClientsChangeIsAConflict(String change) throws SQLException {
+    run("BEGIN; ALTER TABLE t RENAME TO u; INSERT INTO assets VALUES ('t2')");
+    Jdbc.execute(other, change);
+
+    refuse("COMMIT", "40001", "another client");
+    expect("SELECT count(*) >= 0 FROM t", "[[true]]");
+  }
+
+  @Test
+  void twoBlocksCanInsertIntoOneTable() throws SQLException {
+    run("BEGIN; INSERT INTO assets VALUES ('t2')");
+    Jdbc.execute(other, "BEGIN; INSERT INTO assets VALUES ('t3'); COMMIT");
+    run("COMMIT");
+
+    othersSee("SELECT count(*) FROM assets", "[[3]]");
+  }
+
+  @Test
+  void aSavepointTakesBackWhatFollowedIt() throws SQLException {
+    run(
+        "BEGIN; INSERT INTO assets VALUES ('t2'); SAVEPOINT a; INSERT INTO assets VALUES ('t3'); DROP TABLE t");
+    run(
+        "CREATE TABLE made (k TEXT PRIMARY KEY); INSERT INTO made VALUES ('a'); ROLLBACK TO a; COMMIT");
+
+    othersSee(TABLES, "[[assets], [t]]");
+    othersSee("SELECT turbine FROM assets ORDER BY 1", "[[t1], [t2]]");
+  }
+
+  @Test
+  void noPlanIsSharedBetweenADraftAndOthers() throws SQLException {
+    String query = "SELECT power FROM t WHERE turbine = 't1'";
+    run("BEGIN; ALTER TABLE t RENAME power TO old; ALTER TABLE t ADD power FLOAT8");
+    for (int i = 0; i < 4; i++) {
+      expect(query, "[[null]]");
+      othersSee(query, "[[5.0]]");
+    }
+  }
+
+  @Test
+  void whatCannotBeHonouredIsRefusedBeforeItTakesEffect() throws Exception {
+    String elsewhere = cluster.newDatabase();
+    refuseInBlock("DROP DATABASE " + database, "25001", "transaction block");
+    refuseInBlock(
+        "DROP TABLE t; CREATE TABLE " + elsewhere + ".t (k TEXT PRIMARY KEY)",
+        "0A000",
+        "two databases");
+    refuseInBlock(
+        "INSERT INTO assets SELECT g::text, 1, repeat('x', 1000) FROM generate_series(1, 5000) g",
+        "54000",
+        "bytes of rows");
+    refuseInBlock(
+        "TRUNCATE assets; INSERT INTO assets VALUES ('a'); SAVEPOINT a; INSERT INTO assets VALUES ('b'); ROLLBACK TO a",
+        "0A000",
+        "savepoint");
+    refuseInBlock(
+        "ALTER TABLE t ADD kw FLOAT8; INSERT INTO t (time, turbine, kw) SELECT time, turbine, power FROM t; ALTER TABLE t DROP power",
+        "0A000",
+        "may have written");
+    assertThat(
+            cluster
+                .http()
+                .sql(database, "DROP TABLE assets; INSERT INTO t VALUES (now(), 't2', 1)")
+                .error())
+        .contains("by itself");
+
+    expect("SELECT power, rated FROM t, assets", "[[5.0, 2050.0]]");
+  }
+
+  private void refuseInBlock(String statements, String state, String message) throws SQLException {
+    refuse("BEGIN; " + statements, state, message);
+    run("ROLLBACK");
+  }
+
+  private void othersSee(String sql, String rows) throws SQLException {
+    assertThat(Jdbc.query(other, sql)).as(sql).hasToString(rows);
+  }
+}

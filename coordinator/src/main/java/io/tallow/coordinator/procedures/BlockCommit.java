@@ -1,0 +1,101 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.procedures.ChangeTables.Prepared;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.TableSchema;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.SchemaEditor;
+import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The changes of the one entry that commits a block. */
+final class BlockCommit {
+  private final Context context;
+  private final BlockPlan plan;
+  private final DroppedTables dropped;
+  private final List<Change> changes = new ArrayList<>();
+  private long nextId;
+
+  BlockCommit(Context context, BlockPlan plan, List<Prepared> prepared) {
+    this.context = context;
+    this.plan = plan;
+    dropped = new DroppedTables(context, plan.draft().databaseId());
+    nextId = context.state().nextId();
+    plan.ended().forEach(this::end);
+    prepared.forEach(this::show);
+    plan.nextVersions().forEach(next -> changes.add(new Change.TableAltered(next)));
+    plan.tablesWithRows()
+        .forEach(id -> changes.add(new Change.TableMarked(id, RegionSpec.Mark.HELD)));
+    plan.draft().touched().stream()
+        .filter(table -> table.schema().isView())
+        .forEach(this::commitView);
+    plan.draft().purgedNames().stream()
+        .flatMap(name -> dropped.purgeDropped(name).stream())
+        .distinct()
+        .forEach(changes::add);
+  }
+
+  List<Change> changes() {
+    return changes;
+  }
+
+  private void end(DraftTable table) {
+    TableSchema staged = plan.stagedFor(table);
+    takeRegions(table, staged == null ? 0 : staged.id());
+    changes.add(new Change.TableRemoved(table.schema().id()));
+  }
+
+  /** The rows are kept under the name by which the block last knew them. */
+  private void takeRegions(DraftTable table, long successorId) {
+    TableSchema origin = requireNonNull(table.origin());
+    TableSchema named =
+        origin.redefined(table.schema().name(), origin.columns(), origin.nextColumnId());
+    changes.addAll(dropped.takeRegions(named, successorId, table.isPurged(), nextId++));
+  }
+
+  /** A truncation swaps in new regions, so that no replay of the old ones' log brings rows back. */
+  private void show(Prepared prepared) {
+    long tableId = prepared.tableId();
+    if (prepared.isOfNewTable()) {
+      changes.addAll(CreateTable.show(context, tableId));
+      return;
+    }
+    takeRegions(requireNonNull(plan.draft().touched(tableId)), tableId);
+    for (Region region : context.regions().ofTable(tableId)) {
+      if (region.hidden() && region.lack() != Region.Lack.TABLE) {
+        changes.add(
+            prepared.has(region)
+                ? new Change.RegionShown(region.id())
+                : new Change.RegionRemoved(region.id()));
+      }
+    }
+    changes.add(new Change.TableTruncated(tableId));
+  }
+
+  private void commitView(DraftTable table) {
+    TableSchema origin = table.origin();
+    TableSchema view = table.schema();
+    if (origin == null) {
+      if (!table.isDropped()) {
+        long id = nextId++;
+        changes.add(new Change.TablePrepared(SchemaEditor.transplant(view, id, view.databaseId())));
+        changes.add(new Change.TableShown(id));
+      }
+    } else if (table.isDropped()) {
+      changes.add(new Change.TableRemoved(view.id()));
+    } else {
+      changes.add(
+          new Change.TableAltered(
+              TableSchema.ofView(
+                  view.id(),
+                  view.databaseId(),
+                  view.name(),
+                  origin.version() + 1,
+                  requireNonNull(view.view()))));
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.tallow.coordinator.procedures;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.Reliance;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableChange.Kind;
+import io.tallow.model.TableSchema;
+import io.tallow.model.draft.CatalogDraft;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.SchemaEditor;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionSpec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a block would make of the present catalog. However many statements touch a table, it gets
+ * just one new version, since a region follows only one step at a time (S5).
+ */
+final class BlockPlan {
+  /** A table that keeps its regions, or gets new ones, and needs a new version. */
+  private record Revision(TableSchema old, TableSchema definition, Set<Kind> besides) {
+    TableSchema next(Context context, long nowNanos) {
+      return SchemaEditor.successor(
+          old, definition, Expiry.of(context, old, nowNanos)::withTtl, besides);
+    }
+  }
+
+  private record Committed(Catalog catalog, long databaseId) implements CatalogDraft.Base {
+    @Override
+    public @Nullable TableSchema table(String name) {
+      Table table = catalog.findTable(databaseId, name);
+      return table == null ? null : table.schema();
+    }
+
+    @Override
+    public Collection<TableSchema> tables() {
+      return catalog.tablesOf(databaseId).stream()
+          .filter(Table::visible)
+          .map(Table::schema)
+          .toList();
+    }
+  }
+
+  private final Committed committed;
+  private final CatalogDraft draft;
+  private final Map<Long, Revision> revisions = new LinkedHashMap<>();
+  private final List<TableSchema> nextVersions = new ArrayList<>();
+
+  BlockPlan(Context context, SchemaChange.Block block) {
+    committed = new Committed(context.catalog(), context.catalog().database(block.database()).id());
+    draft = CatalogDraft.of(committed.databaseId(), committed, block);
+    draft.touched().stream()
+        .filter(table -> !table.isDropped() && !table.schema().isView())
+        .forEach(this::revise);
+    draft.touched().forEach(this::addWitness);
+    // The commit waits for the hosts' time if it matters. The marks do not depend on it.
+    long now =
+        context.expiryTime() == Probe.UNKNOWN_TIME ? context.wallNanos() : context.expiryTime();
+    for (Revision revision : revisions.values()) {
+      TableSchema next = revision.next(context, now);
+      if (next.version() != revision.old().version()) {
+        nextVersions.add(next.storableAt(context.state().version()));
+      }
+    }
+  }
+
+  private void revise(DraftTable table) {
+    TableSchema staged = stagedFor(table);
+    TableSchema old = staged != null ? staged : table.origin();
+    if (old == null) {
+      return;
+    }
+    Set<Kind> besides = EnumSet.noneOf(Kind.class);
+    if (table.isTruncated() && staged == null) {
+      besides.add(Kind.ROWS_REPLACED);
+    }
+    if (!table.rows().isEmpty()) {
+      besides.add(Kind.ROWS_ADDED);
+    }
+    TableSchema definition = table.schema();
+    if (staged != null) {
+      definition = definition.withExpiry(definition.ttlNanos(), staged.expiredBefore());
+    }
+    revisions.put(old.id(), new Revision(old, definition, besides));
+  }
+
+  /**
+   * A view has no region that could refuse a plan made from its old definition. So a table that the
+   * old definition reads gets a new version in its place.
+   */
+  private void addWitness(DraftTable view) {
+    TableSchema origin = view.origin();
+    if (origin != null && view.needsWitness()) {
+      draft
+          .witnessOf(origin)
+          .ifPresent(table ->
+              revisions
+                  .computeIfAbsent(
+                      table.id(), _ -> new Revision(table, table, EnumSet.noneOf(Kind.class)))
+                  .besides()
+                  .add(Kind.VIEWS));
+      ended().forEach(table -> revisions.remove(table.schema().id()));
+    }
+  }
+
+  CatalogDraft draft() {
+    return draft;
+  }
+
+  /** The staged table that takes this one's place, if there is one. */
+  @Nullable TableSchema stagedFor(DraftTable table) {
+    String name = table.staged();
+    TableSchema staged = name == null ? null : committed.table(name);
+    if (name != null && staged == null) {
+      throw SeenTable.conflict(
+          "the rows for \""
+              + table.schema().name()
+              + "\" were discarded while their gateway was out of reach");
+    }
+    return staged;
+  }
+
+  /** The committed tables that are dropped, or that give their place to a staged one. */
+  List<DraftTable> ended() {
+    return draft.touched().stream()
+        .filter(table -> table.origin() != null && !table.schema().isView())
+        .filter(table -> table.isDropped() || table.staged() != null)
+        .toList();
+  }
+
+  List<TableSchema> nextVersions() {
+    return nextVersions;
+  }
+
+  List<Long> alteredTables() {
+    return nextVersions.stream().map(TableSchema::id).toList();
+  }
+
+  boolean changesTtl() {
+    return revisions.values().stream()
+        .anyMatch(each -> each.old().ttlNanos() != each.definition().ttlNanos());
+  }
+
+  List<Change.TableMarked> marks() {
+    List<Change.TableMarked> marks = new ArrayList<>();
+    for (TableSchema next : nextVersions) {
+      Revision revision = requireNonNull(revisions.get(next.id()));
+      // A write must ask too if rows are added, or it could be seen without them and then be
+      // undone.
+      boolean sparesWrites =
+          next.holds(revision.old(), Reliance.WRITE, null)
+              && !revision.besides().contains(Kind.ROWS_ADDED);
+      marks.add(
+          new Change.TableMarked(
+              next.id(),
+              sparesWrites ? RegionSpec.Mark.ADDITIVE : RegionSpec.Mark.FULL,
+              requireNonNull(next.changes()).getFirst().scope()));
+    }
+    ended()
+        .forEach(
+            table -> marks.add(new Change.TableMarked(table.schema().id(), RegionSpec.Mark.FULL)));
+    return marks;
+  }
+
+  List<Long> tablesWithRows() {
+    return withRows().map(table -> table.schema().id()).toList();
+  }
+
+  List<TableRows> rows() {
+    return withRows().map(TableRows::of).toList();
+  }
+
+  private Stream<DraftTable> withRows() {
+    return draft.touched().stream().filter(table -> !table.rows().isEmpty());
+  }
+}

@@ -1,0 +1,238 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.version.Since;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Applies a block of changes to one database's tables and views. A single statement is a block of
+ * one.
+ *
+ * <p>It opens new regions while they are hidden, marks every table that will change, commits all of
+ * it in one entry, and publishes the new versions (S6). The locks keep the tables still from the
+ * first step to the last, so each step can work the block out again. Regions keep serving, and may
+ * fail over or move. Only a table that gets rows is held, from the commit until they are stored
+ * (S19).
+ */
+sealed interface ChangeTables extends Task {
+  int SINCE = 5;
+
+  /** How long the requests that waited for a failover get, before their table changes. */
+  Duration AFTER_FAILOVER = Duration.ofMillis(500);
+
+  /** A block, the ids of the tables that it has marked, and the regions that it has prepared. */
+  @Since(SINCE)
+  record Job(SchemaChange.Block block, List<Long> marked, List<Prepared> prepared) {
+    List<Region> regions(Context context) {
+      return regionsOf(
+          context,
+          Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId))
+              .distinct()
+              .toList());
+    }
+  }
+
+  /**
+   * The hidden regions of a new or a truncated table.
+   *
+   * @param draftId the table's id in the draft. It differs from {@code tableId} for a new table.
+   */
+  @Since(SINCE)
+  record Prepared(long draftId, long tableId, long firstRegionId, int count) {
+    boolean isOfNewTable() {
+      return draftId != tableId;
+    }
+
+    boolean has(Region region) {
+      return firstRegionId <= region.id() && region.id() < firstRegionId + count;
+    }
+  }
+
+  @Since(SINCE)
+  record Plan(SchemaChange.Block block) implements ChangeTables, First {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return plan(context, block);
+    }
+  }
+
+  /** Once this has passed, no region serves an old version without asking the coordinator. */
+  @Since(SINCE)
+  record AwaitMarks(Job job) implements ChangeTables, Reversible {
+    @Override
+    public String name() {
+      return job.marked().isEmpty() ? "await_regions" : "await_marks";
+    }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Region> regions = job.regions(context);
+      boolean isMarked =
+          job.marked().stream()
+              .allMatch(id -> context.catalog().table(id).mark() != RegionSpec.Mark.NONE);
+      if (isMarked
+          && onlyAlters()
+          && regions.stream().anyMatch(region -> failsOver(context, region))) {
+        // Marks make requests wait for the coordinator, just when it has most to do.
+        return next(context, this, unmarkings(job.marked()));
+      }
+      return context.whenInformed(
+          regions,
+          () ->
+              context.whenConfirmed(
+                  regionsOf(
+                      context,
+                      job.prepared().stream()
+                          .filter(Prepared::isOfNewTable)
+                          .map(Prepared::tableId)
+                          .toList()),
+                  () -> isMarked ? next(context, new Commit(job), List.of()) : markAgain(context)));
+    }
+
+    private boolean onlyAlters() {
+      return job.block().changes().stream().allMatch(SchemaChange.AlterTable.class::isInstance);
+    }
+
+    private static boolean failsOver(Context context, Region region) {
+      return context.state().isFailingOver(region) && !context.stalledOpenings().isStalled(region);
+    }
+
+    private Outcome<Task, Change> markAgain(Context context) {
+      return context.call(
+          "the requests that waited for a failover",
+          io -> io.loop().sleep(AFTER_FAILOVER).thenApply(_ -> job),
+          _ -> next(context, this, List.copyOf(new BlockPlan(context, job.block()).marks())));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(job.marked(), job.prepared());
+    }
+  }
+
+  /** The commit point: one entry makes all the new versions the only current ones. */
+  @Since(SINCE)
+  record Commit(Job job) implements ChangeTables, Reversible {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Long> reshaped =
+          job.marked().stream()
+              .filter(id -> context.catalog().table(id).mark() != RegionSpec.Mark.ADDITIVE)
+              .toList();
+      return context.cuts().beforeChanging(reshaped, () -> commit(context));
+    }
+
+    private Outcome<Task, Change> commit(Context context) {
+      var plan = new BlockPlan(context, job.block());
+      if (plan.changesTtl() && context.expiryTime() == Probe.UNKNOWN_TIME) {
+        return context.waitForTime();
+      }
+      // A table is not held for rows that one of its regions is known to be unable to take.
+      return context.whenConfirmed(
+          regionsOf(context, plan.tablesWithRows()),
+          () -> {
+            List<Change> changes = new BlockCommit(context, plan, job.prepared()).changes();
+            List<Long> altered = plan.alteredTables();
+            if (!plan.tablesWithRows().isEmpty()) {
+              return context.next(new StoreRows(plan.rows(), altered), changes);
+            }
+            // A dropped table needs no news: its marked regions ask until they are closed.
+            return altered.isEmpty()
+                ? context.done(changes)
+                : next(context, new Publish(altered), changes);
+          });
+    }
+
+    @Override
+    public Task rollback() {
+      return new Rollback(job.marked(), job.prepared());
+    }
+  }
+
+  /** Stores the block's rows in the held tables, and then lets requests in again. */
+  @Since(SINCE)
+  record StoreRows(List<TableRows> rows, List<Long> altered) implements ChangeTables, Final {
+    @Override
+    public boolean interruptsService() {
+      return true;
+    }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Long> held = rows.stream().map(TableRows::tableId).toList();
+      return context.whenConfirmed(
+          regionsOf(context, held),
+          () ->
+              TableRows.store(
+                  context, rows, () -> context.next(new Publish(altered), unmarkings(held))));
+    }
+  }
+
+  /** The client is answered once every region has the new version. */
+  @Since(SINCE)
+  record Publish(List<Long> tableIds) implements ChangeTables, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return context.whenInformed(regionsOf(context, tableIds), context::done);
+    }
+  }
+
+  /** A region that has not yet heard that its mark is gone merely goes on asking. */
+  @Since(SINCE)
+  record Rollback(List<Long> marked, List<Prepared> prepared) implements ChangeTables, Final {
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Change> changes = new ArrayList<>();
+      for (Prepared each : prepared) {
+        if (each.isOfNewTable()) {
+          changes.add(new Change.TableRemoved(each.tableId()));
+        } else {
+          context.regions().ofTable(each.tableId()).stream()
+              .filter(each::has)
+              .forEach(region -> changes.add(new Change.RegionRemoved(region.id())));
+        }
+      }
+      changes.addAll(unmarkings(marked));
+      return context.done(changes);
+    }
+  }
+
+  /** Checks the whole block, prepares its regions and marks its tables. */
+  static Outcome<Task, Change> plan(Context context, SchemaChange request) {
+    SchemaChange.Block block = SchemaChange.Block.of(request);
+    var plan = new BlockPlan(context, block);
+    List<Change.TableMarked> marks = plan.marks();
+    return new BlockRegions(context, plan.draft())
+        .prepare((prepared, changes) -> {
+          if (marks.isEmpty() && prepared.isEmpty()) {
+            return context.done(new BlockCommit(context, plan, prepared).changes());
+          }
+          changes.addAll(marks);
+          List<Long> marked = marks.stream().map(Change.TableMarked::id).toList();
+          return next(context, new AwaitMarks(new Job(block, marked, prepared)), changes);
+        });
+  }
+
+  /** Goes on at a step, in the form that every coordinator of the cluster can read. */
+  static Outcome<Task, Change> next(Context context, ChangeTables step, List<Change> changes) {
+    return context.next(context.state().version() < SINCE ? Version4Steps.of(step) : step, changes);
+  }
+
+  private static List<Change> unmarkings(List<Long> tableIds) {
+    return tableIds.stream()
+        .<Change>map(id -> new Change.TableMarked(id, RegionSpec.Mark.NONE))
+        .toList();
+  }
+
+  private static List<Region> regionsOf(Context context, List<Long> tableIds) {
+    return tableIds.stream().flatMap(id -> context.regions().ofTable(id).stream()).toList();
+  }
+}

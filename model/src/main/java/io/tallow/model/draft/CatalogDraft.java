@@ -1,0 +1,264 @@
+package io.tallow.model.draft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.Column;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database's tables and views as a block's changes leave them.
+ *
+ * <p>A draft is a function of the committed catalog and the list of changes. A gateway builds one
+ * to bind the block's later statements. The coordinator builds its own from the same list when the
+ * block commits, so it trusts nothing that the gateway worked out. A change that throws leaves the
+ * draft unusable.
+ */
+public final class CatalogDraft {
+  /** The committed tables and views of the database. */
+  public interface Base {
+    @Nullable TableSchema table(String name);
+
+    Collection<TableSchema> tables();
+  }
+
+  private final long databaseId;
+  private final Base base;
+  private final Map<Long, DraftTable> touched = new LinkedHashMap<>();
+  private final Map<String, DraftTable> byName = new LinkedHashMap<>();
+  private final Map<String, SeenTable> seen = new LinkedHashMap<>();
+  private final Set<String> purgedNames = new LinkedHashSet<>();
+  private long lastNewId;
+
+  public CatalogDraft(long databaseId, Base base) {
+    this.databaseId = databaseId;
+    this.base = base;
+  }
+
+  /** Applies a block again. If its client has seen the changes succeed, a failure is a conflict. */
+  public static CatalogDraft of(long databaseId, Base base, SchemaChange.Block block) {
+    block.seen().forEach(table -> table.requireStill(base.table(table.name())));
+    var draft = new CatalogDraft(databaseId, base);
+    try {
+      block.changes().forEach(draft::apply);
+    } catch (TallowException failure) {
+      throw block.seen().isEmpty() ? failure : SeenTable.conflict(failure.getMessage());
+    }
+    return draft;
+  }
+
+  /** Applies one change, or throws the error that a user should see. */
+  public void apply(SchemaChange change) {
+    switch (change) {
+      case SchemaChange.CreateTable create -> create(create);
+      case SchemaChange.AlterTable alter -> alter(alter);
+      case SchemaChange.DropTable drop -> drop(drop);
+      case SchemaChange.TruncateTable truncate -> {
+        DraftTable table = touch(require(truncate.table()));
+        table.truncated = true;
+        table.forgetRows(truncate.purge());
+      }
+      case SchemaChange.CreateView create -> new ViewEditor(this, new Views(this)).create(create);
+      case SchemaChange.DropView drop -> new ViewEditor(this, new Views(this)).drop(drop);
+      case SchemaChange.PutRows put -> put(put);
+      case SchemaChange.AttachRows attach -> attach(attach);
+      case SchemaChange.Refusal(_, String code, String message) ->
+          throw new TallowException(ErrorCode.valueOf(code), message);
+      default -> throw new IllegalArgumentException("no part of a block: " + change);
+    }
+  }
+
+  public long databaseId() {
+    return databaseId;
+  }
+
+  /** The table or view with exactly this name. */
+  public @Nullable TableSchema find(String name) {
+    DraftTable own = byName.get(name);
+    if (own != null) {
+      return own.schema;
+    }
+    TableSchema committed = base.table(name);
+    return committed == null || touched.containsKey(committed.id()) ? null : committed;
+  }
+
+  public List<TableSchema> tables() {
+    return all().sorted(Comparator.comparing(TableSchema::name)).toList();
+  }
+
+  /** In the order in which the block first touched them, dropped ones included. */
+  public Collection<DraftTable> touched() {
+    return touched.values();
+  }
+
+  public @Nullable DraftTable touched(long id) {
+    return touched.get(id);
+  }
+
+  /** What the committed catalog has under each name that the changes use. */
+  public List<SeenTable> seen() {
+    return List.copyOf(seen.values());
+  }
+
+  /** Whether the committed catalog still has the very versions that this draft was built on. */
+  public boolean isCurrent() {
+    return seen.values().stream()
+        .allMatch(table -> table.equals(SeenTable.of(table.name(), base.table(table.name()))));
+  }
+
+  /** The names under which nothing that was dropped earlier is to be kept. */
+  public Set<String> purgedNames() {
+    return purgedNames;
+  }
+
+  /** A table that the committed definition of a view reads, if it reads any. */
+  public Optional<TableSchema> witnessOf(TableSchema committedView) {
+    return new Views(new CatalogDraft(databaseId, base))
+        .below(List.of(committedView)).stream().filter(table -> !table.isView()).findFirst();
+  }
+
+  private void create(SchemaChange.CreateTable request) {
+    if (rely(request.table()) == null) {
+      Checks.checkNotNegative("regions", request.regions());
+      add(SchemaEditor.create(newId(), databaseId, request), request.regions());
+    } else if (!request.ifNotExists()) {
+      throw Checks.duplicateTable(request.table());
+    }
+  }
+
+  private void alter(SchemaChange.AlterTable request) {
+    if (request.ifExists() && rely(request.table()) == null) {
+      return;
+    }
+    TableSchema old = require(request.table());
+    TableSchema altered = SchemaEditor.edit(old, request.actions());
+    if (altered.equals(old)) {
+      return;
+    }
+    if (!altered.name().equals(old.name()) && rely(altered.name()) != null) {
+      throw Checks.duplicateTable(altered.name());
+    }
+    var views = new Views(this);
+    views.check(old, altered, request.actions());
+    views.follow(old, altered);
+    redefine(old, altered);
+  }
+
+  private void drop(SchemaChange.DropTable request) {
+    String name = request.table();
+    if (request.ifExists() && rely(name) == null) {
+      if (request.purge()) {
+        purgedNames.add(name);
+        touched().stream()
+            .filter(table -> table.dropped && table.schema.name().equals(name))
+            .forEach(table -> table.purged = true);
+      }
+      return;
+    }
+    TableSchema table = require(name);
+    var views = new Views(this);
+    if (!request.cascade()) {
+      Views.requireNone(views.reading(name), "table \"" + name + "\"");
+    }
+    touch(table).forgetRows(request.purge());
+    views.dropWithDependents(List.of(table));
+  }
+
+  private void put(SchemaChange.PutRows request) {
+    TableSchema table = require(request.table());
+    Map<String, Column> named = new HashMap<>();
+    table.columns().forEach(column -> named.put(column.name(), column));
+    List<Column> columns =
+        request.columns().stream().map(name -> requireNonNull(named.get(name))).toList();
+    touch(table).rows.add(new CarriedRows(columns, request.rows()));
+  }
+
+  /** A column that another client has added may have taken the id under which rows were staged. */
+  private void attach(SchemaChange.AttachRows request) {
+    TableSchema table = require(request.table());
+    if (!Set.copyOf(table.columns()).containsAll(request.columns())) {
+      throw Checks.invalid("another client added a column to \"" + table.name() + "\"");
+    }
+    touch(table).staged = request.staged();
+  }
+
+  private TableSchema require(String name) {
+    TableSchema table = rely(name);
+    if (table == null) {
+      throw Checks.unknownTable(name);
+    }
+    return table.requireTable();
+  }
+
+  private Stream<TableSchema> all() {
+    return Stream.concat(
+        base.tables().stream().filter(table -> !touched.containsKey(table.id())),
+        byName.values().stream().map(DraftTable::schema));
+  }
+
+  List<TableSchema> views() {
+    return all().filter(TableSchema::isView).toList();
+  }
+
+  /** As {@link #find}, for a name on whose meaning the block depends. */
+  @Nullable TableSchema rely(String name) {
+    seen.computeIfAbsent(name, _ -> SeenTable.of(name, base.table(name)));
+    return find(name);
+  }
+
+  long newId() {
+    return --lastNewId;
+  }
+
+  void add(TableSchema made, int regions) {
+    var table = new DraftTable(null, made);
+    table.regions = regions;
+    touched.put(made.id(), table);
+    name(table);
+  }
+
+  DraftTable touch(TableSchema present) {
+    DraftTable table = touched.get(present.id());
+    if (table == null) {
+      seen.putIfAbsent(present.name(), SeenTable.of(present.name(), present));
+      table = new DraftTable(present, present);
+      touched.put(present.id(), table);
+      byName.put(present.name(), table);
+    }
+    return table;
+  }
+
+  void redefine(TableSchema present, TableSchema next) {
+    DraftTable table = touch(present);
+    byName.remove(present.name());
+    table.schema = next;
+    name(table);
+  }
+
+  void remove(TableSchema present) {
+    touch(present).dropped = true;
+    byName.remove(present.name());
+  }
+
+  private void name(DraftTable table) {
+    String name = table.schema.name();
+    if (StagedName.is(name)) {
+      throw Checks.invalid("the name \"" + name + "\" is reserved");
+    }
+    byName.put(name, table);
+  }
+}

@@ -1,0 +1,272 @@
+package io.tallow.sql.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.AlterAction;
+import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.RowValues;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.draft.CatalogDraft;
+import io.tallow.model.draft.Checks;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.sql.syntax.Errors;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of a transaction that wait for its commit (S19).
+ *
+ * <p>The block is a list of changes. Its session sees the {@link CatalogDraft} that they make of
+ * the gateway's catalog, and nobody else sees anything. It takes no lock: the commit sends the list
+ * to the coordinator, which fails it if a table that it used has changed meanwhile.
+ *
+ * <p>Rows for an existing table are part of the list, and so are bounded. Rows for a table that the
+ * block has made or emptied go to a staged table, and can be any number.
+ */
+public final class Block {
+  /** The cluster version from which changes wait for a commit. */
+  public static final int SINCE = 5;
+
+  private static final int MOST_DEFINITIONS = 1000;
+  private static final long MOST_ROW_BYTES = 4 << 20;
+  private static final int BYTES_PER_CHANGE = 256;
+  private static final int BYTES_PER_NAME = 8;
+
+  /** How far the block had got at a savepoint. */
+  record Position(int changes, long stagedWrites) {}
+
+  /** A change, with what it and all before it count against the limits. */
+  private record Entry(SchemaChange change, int definitions, long rowBytes, long memory) {}
+
+  private record Mirrored(Backend backend, Database database) implements CatalogDraft.Base {
+    @Override
+    public @Nullable TableSchema table(String name) {
+      return backend.table(database, name);
+    }
+
+    @Override
+    public Collection<TableSchema> tables() {
+      return backend.tables(database);
+    }
+  }
+
+  private final Backend connection;
+  private final List<Entry> entries = new ArrayList<>();
+  private final StagedTables staged = new StagedTables();
+
+  /** The tables whose rows were copied after the block had altered them. */
+  private final Set<Long> copied = new HashSet<>();
+
+  private List<SeenTable> seen = List.of();
+  private @Nullable Database database;
+  private @Nullable CatalogDraft draft;
+  private @Nullable Reservation memory;
+
+  Block(Backend connection) {
+    this.connection = connection;
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** The draft of a database, or null if the block has not changed it. */
+  @Nullable CatalogDraft draftOf(long databaseId) {
+    return isEmpty() || requireNonNull(database).id() != databaseId ? null : draft();
+  }
+
+  @Nullable DraftTable touched(TableSchema table) {
+    CatalogDraft own = draftOf(table.databaseId());
+    return own == null ? null : own.touched(table.id());
+  }
+
+  Database database() {
+    return requireNonNull(database);
+  }
+
+  StagedTables staged() {
+    return staged;
+  }
+
+  /** It is built again when the catalog has moved, as when a collector has added a column. */
+  private CatalogDraft draft() {
+    if (draft == null || !draft.isCurrent()) {
+      var base = new Mirrored(connection, database());
+      draft =
+          CatalogDraft.of(
+              database().id(), base, new SchemaChange.Block(database().name(), changes(), seen));
+    }
+    return draft;
+  }
+
+  private List<SchemaChange> changes() {
+    return entries.stream().map(Entry::change).toList();
+  }
+
+  /** Adds a change, or throws the error that it would have got by itself. */
+  public void add(Database of, SchemaChange change) {
+    if (isEmpty()) {
+      database = of;
+      draft = null;
+      seen = List.of();
+    } else if (database().id() != of.id()) {
+      throw of.name().equals(database().name())
+          ? SeenTable.conflict("the database was dropped by another client")
+          : Errors.unsupported("changing two databases in one transaction");
+    }
+    requireKeepsCopiedRows(change);
+    Entry entry = entryFor(change);
+    CatalogDraft changed = draft();
+    draft = null;
+    changed.apply(change);
+    memory = memory == null ? connection.reserve(of.name()) : memory;
+    memory.charge(Math.max(0, entry.memory() - memory.held()));
+    entries.add(entry);
+    seen = changed.seen();
+    draft = changed;
+  }
+
+  private Entry entryFor(SchemaChange change) {
+    Entry last = isEmpty() ? new Entry(change, 0, 0, 0) : entries.getLast();
+    if (!(change instanceof SchemaChange.PutRows put)) {
+      Checks.checkCount(
+          "schema changes in a transaction", last.definitions() + 1L, MOST_DEFINITIONS);
+      long bytes = BYTES_PER_CHANGE + 4L * change.toString().length();
+      return new Entry(change, last.definitions() + 1, last.rowBytes(), last.memory() + bytes);
+    }
+    long names = put.columns().stream().mapToLong(name -> BYTES_PER_NAME + name.length()).sum();
+    long bytes = put.rows().bytes().length;
+    long rowBytes =
+        last.rowBytes()
+            + bytes
+            + (continues(last.change(), put) ? 0 : names + put.table().length());
+    if (rowBytes > MOST_ROW_BYTES) {
+      throw Errors.pastLimit(
+          "a transaction can hold %d bytes of rows for tables that it has altered or that have no time column; commit sooner, load \"%s\" outside a transaction, or truncate it first"
+              .formatted(MOST_ROW_BYTES, put.table()));
+    }
+    return new Entry(
+        change, last.definitions(), rowBytes, last.memory() + BYTES_PER_CHANGE + names + 3 * bytes);
+  }
+
+  private static boolean continues(SchemaChange earlier, SchemaChange later) {
+    return earlier instanceof SchemaChange.PutRows first
+        && later instanceof SchemaChange.PutRows next
+        && first.table().equals(next.table())
+        && first.columns().equals(next.columns());
+  }
+
+  /** Notes that a statement stores rows which it reads from these tables. */
+  public void noteCopyOf(List<TableSchema> sources) {
+    for (TableSchema source : sources) {
+      DraftTable table = touched(source);
+      if (table != null && !table.startsEmpty() && !table.schema().equals(table.origin())) {
+        copied.add(source.id());
+      }
+    }
+  }
+
+  /**
+   * PostgreSQL locks a table from its alteration on, so a migration may copy rows and drop their
+   * source. Here writes go on meanwhile, and would be lost.
+   */
+  private void requireKeepsCopiedRows(SchemaChange change) {
+    String name =
+        switch (change) {
+          case SchemaChange.DropTable drop -> drop.table();
+          case SchemaChange.TruncateTable truncate -> truncate.table();
+          case SchemaChange.AlterTable alter
+              when alter.actions().stream().anyMatch(AlterAction.DropColumn.class::isInstance) ->
+              alter.table();
+          default -> null;
+        };
+    TableSchema table = name == null ? null : draft().find(name);
+    if (table != null && copied.contains(table.id())) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "this transaction has altered \"%s\" and copied from it, and other clients may have written to it since; commit, copy those rows too, and then drop what is no longer needed"
+              .formatted(name));
+    }
+  }
+
+  /**
+   * Sends the block as one procedure, and leaves this one empty whatever the outcome.
+   *
+   * @param clientHasSeen false if the client has had no chance to act on what it saw
+   */
+  CompletableFuture<?> commit(Backend statement, @Nullable String key, boolean clientHasSeen) {
+    SchemaChange whole =
+        !clientHasSeen && entries.size() == 1 && entries.getFirst().definitions() == 1
+            ? entries.getFirst().change()
+            : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
+    Runnable release = staged.handOver();
+    clear();
+    return completedFuture(whole)
+        .thenCompose(change -> statement.changeSchema(change, key))
+        .whenComplete((_, _) -> release.run());
+  }
+
+  /** Drivers send a statement for each row, and each would repeat the names of its columns. */
+  private List<SchemaChange> withRowsJoined() {
+    List<SchemaChange> all = changes();
+    List<SchemaChange> joined = new ArrayList<>();
+    int next = 0;
+    while (next < all.size()) {
+      if (!(all.get(next) instanceof SchemaChange.PutRows first)) {
+        joined.add(all.get(next++));
+        continue;
+      }
+      var bytes = new ByteArrayOutputStream();
+      int count = 0;
+      while (next < all.size() && continues(first, all.get(next))) {
+        RowValues rows = ((SchemaChange.PutRows) all.get(next++)).rows();
+        bytes.writeBytes(rows.bytes());
+        count += rows.count();
+      }
+      joined.add(
+          new SchemaChange.PutRows(
+              first.database(),
+              first.table(),
+              first.columns(),
+              new RowValues(count, bytes.toByteArray())));
+    }
+    return joined;
+  }
+
+  Position position() {
+    return new Position(entries.size(), staged.writes());
+  }
+
+  /** Returns false, and changes nothing, if rows were staged since for a table that stays. */
+  boolean rollBackTo(Position position) {
+    if (!staged.rollBackTo(position.stagedWrites())) {
+      return false;
+    }
+    entries.subList(position.changes(), entries.size()).clear();
+    draft = null;
+    return true;
+  }
+
+  void clear() {
+    staged.handOver().run();
+    entries.clear();
+    copied.clear();
+    draft = null;
+    if (memory != null) {
+      memory.close();
+      memory = null;
+    }
+  }
+}

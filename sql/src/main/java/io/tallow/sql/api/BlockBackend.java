@@ -1,0 +1,219 @@
+package io.tallow.sql.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnUse;
+import io.tallow.model.Database;
+import io.tallow.model.RowValues;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableSchema;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.draft.CarriedRows;
+import io.tallow.model.draft.CatalogDraft;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as a statement within a block sees it: with the block's tables and rows. */
+final class BlockBackend extends ForwardingBackend {
+  private final Transaction transaction;
+  private final Block block;
+  private @Nullable WaitingRows overlay;
+
+  BlockBackend(Backend cluster, Transaction transaction) {
+    super(cluster);
+    this.transaction = transaction;
+    this.block = transaction.block();
+  }
+
+  @Override
+  public @Nullable TableSchema table(Database database, String name) {
+    CatalogDraft draft = block.draftOf(database.id());
+    return draft == null ? cluster.table(database, name) : draft.find(name);
+  }
+
+  @Override
+  public Collection<TableSchema> tables(Database database) {
+    CatalogDraft draft = block.draftOf(database.id());
+    return draft == null ? cluster.tables(database) : draft.tables();
+  }
+
+  @Override
+  public int regionCount(TableSchema table) {
+    DraftTable drafted = block.touched(table);
+    TableSchema stored = drafted == null ? table : storedAs(drafted);
+    return stored == null ? 1 : cluster.regionCount(stored);
+  }
+
+  /** The real table that has a drafted one's rows, or null while it has none. */
+  private @Nullable TableSchema storedAs(DraftTable table) {
+    String name = table.staged();
+    if (name == null) {
+      return table.startsEmpty() ? null : table.origin();
+    }
+    TableSchema staged = cluster.table(block.database(), name);
+    if (staged == null) {
+      throw SeenTable.conflict("the rows for \"" + table.schema().name() + "\" were discarded");
+    }
+    return staged;
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(TableSchema table, ScanPlan plan) {
+    return scan(table, plan, null);
+  }
+
+  @Override
+  public CompletableFuture<List<ScanResult>> scan(
+      TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
+    DraftTable drafted = block.touched(table);
+    if (drafted == null) {
+      return cluster.scan(table, plan, use);
+    }
+    TableSchema stored = storedAs(drafted);
+    if (stored == null) {
+      return completedFuture(List.of(ScanResults.ofNoRows(plan)));
+    }
+    // Regions read a column that they do not know as empty.
+    return cluster
+        .scan(drafted.startsEmpty() ? stored : table, plan, null)
+        .thenApply(results -> {
+          requireSameIds(table);
+          return results;
+        });
+  }
+
+  /** A column that a collector has added meanwhile takes the id that a drafted one had. */
+  private void requireSameIds(TableSchema planned) {
+    DraftTable now = block.touched(planned);
+    if (now == null
+        || !(now.schema().equals(planned)
+            || Set.copyOf(now.schema().columns()).containsAll(planned.columns()))) {
+      throw new StaleSchemaException();
+    }
+  }
+
+  /** The block's rows for a table, merged as they will be once stored, or null if it has none. */
+  @Nullable WaitingRows overlayOf(TableSchema table) {
+    if (carriedRows(table).isEmpty()) {
+      return null;
+    }
+    if (overlay == null) {
+      overlay = new WaitingRows(Set.of(), this::carriedRows, reserve(block.database().name()));
+    }
+    return overlay;
+  }
+
+  List<CarriedRows> carriedRows(TableSchema table) {
+    DraftTable drafted = block.touched(table);
+    return drafted == null ? List.of() : drafted.rows();
+  }
+
+  boolean hasOverlay() {
+    return overlay != null;
+  }
+
+  void closeOverlay() {
+    if (overlay != null) {
+      overlay.close();
+      overlay = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closeOverlay();
+    super.close();
+  }
+
+  /** Whether rows for this table wait for the commit. Other telemetry is stored at once. */
+  boolean defers(TableSchema table) {
+    return block.touched(table) != null || (!table.hasTime() && isVersionOn(Block.SINCE));
+  }
+
+  @Override
+  public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
+    if (!defers(table)) {
+      transaction.requireMayWriteAtOnce(table);
+      return cluster.write(table, rows);
+    }
+    DraftTable drafted = block.touched(table);
+    if (drafted != null && drafted.startsEmpty()) {
+      return stage(drafted).thenCompose(staged -> cluster.write(staged, rows));
+    }
+    // No region sees these rows before the commit, so none can say that the catalog is behind.
+    CompletableFuture<?> confirmed = drafted == null ? refreshCatalog() : completedFuture(table);
+    return confirmed.thenCompose(_ -> rehearse(table, rows)).thenRun(() -> carry(table, rows));
+  }
+
+  @Override
+  public CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {
+    DraftTable drafted = block.touched(table);
+    if (drafted != null && drafted.startsEmpty()) {
+      return stage(drafted).thenCompose(staged -> cluster.rehearse(staged, rows));
+    }
+    return cluster.rehearse(drafted == null ? table : requireNonNull(drafted.origin()), rows);
+  }
+
+  /** Gives a staged table that has the drafted one's present columns. */
+  private CompletableFuture<TableSchema> stage(DraftTable drafted) {
+    Database database = block.database();
+    TableSchema table = drafted.schema();
+    TableSchema present = storedAs(drafted);
+    if (present != null) {
+      block.staged().noteWrite(present.name());
+      if (present.columns().equals(table.columns()) && present.ttlNanos() == table.ttlNanos()) {
+        return completedFuture(present);
+      }
+    }
+    String name =
+        present != null ? present.name() : block.staged().begin(leaseStagedName(database.name()));
+    int regions = drafted.origin() == null ? drafted.regions() : cluster.regionCount(table);
+    TableSchema definition =
+        table
+            .redefined(name, table.columns(), table.nextColumnId())
+            .withExpiry(table.ttlNanos(), Long.MIN_VALUE);
+    Block.Position begun = block.position();
+    return cluster
+        .changeSchema(new SchemaChange.StageTable(database.name(), definition, regions), null)
+        .thenApply(_ -> {
+          if (!block.position().equals(begun)) {
+            throw Session.cancelled();
+          }
+          block.add(
+              database,
+              new SchemaChange.AttachRows(database.name(), table.name(), name, table.columns()));
+          return requireNonNull(storedAs(requireNonNull(block.touched(table))));
+        });
+  }
+
+  private void carry(TableSchema table, InsertedRows rows) {
+    if (!table.equals(presentVersionOf(table))) {
+      throw new StaleSchemaException();
+    }
+    Database database = requireNonNull(database(table.databaseId()));
+    int row = 0;
+    while (row < rows.size()) {
+      List<Column> columns = rows.columnsOf(row);
+      var sink = new ByteSink(64);
+      int first = row;
+      for (; row < rows.size() && rows.columnsOf(row).equals(columns); row++) {
+        CarriedRows.encode(columns, rows.valuesOf(row), sink);
+      }
+      List<String> names = columns.stream().map(Column::name).toList();
+      block.add(
+          database,
+          new SchemaChange.PutRows(
+              database.name(), table.name(), names, new RowValues(row - first, sink.toArray())));
+    }
+  }
+}

@@ -98,6 +98,9 @@ public final class CredentialsCommand implements Callable<Integer> {
     write(
         Credentials.KEY,
         pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
+    if (!Files.exists(folder.resolve(Credentials.MONITOR))) {
+      makeMonitor();
+    }
     if (!Files.exists(folder.resolve(ROOT_TOKEN))) {
       byte[] secret = new byte[32];
       new SecureRandom().nextBytes(secret);
@@ -108,6 +111,8 @@ public final class CredentialsCommand implements Callable<Integer> {
         Wrote %s:
           ca.crt               for every host and every client
           node.crt, node.key   for every host
+          monitor.crt          for every host, and for Prometheus
+          monitor.key          for Prometheus; it can only read metrics
           root.token           for every host with a gateway, and for administrators
           authority.p12        for no host; keep it to renew the certificate
         The certificate is for %s.
@@ -152,6 +157,15 @@ public final class CredentialsCommand implements Callable<Integer> {
 
   private static boolean isAddress(String host) {
     return host.matches("[0-9.]+|.*:.*");
+  }
+
+  /** The authority does not sign it, since an older release takes all that it signed for nodes. */
+  private void makeMonitor() throws IOException, GeneralSecurityException {
+    String alias = "monitor-" + UUID.randomUUID();
+    generate(alias, "CN=Tallow monitor", "-ext", "eku=clientAuth");
+    KeyStore keys = KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+    write("monitor.key", pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
+    write(Credentials.MONITOR, pem("CERTIFICATE", keys.getCertificate(alias).getEncoded()));
   }
 
   private void prepareFolder() throws IOException {

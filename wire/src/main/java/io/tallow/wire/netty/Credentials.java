@@ -1,5 +1,11 @@
 package io.tallow.wire.netty;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import io.netty.util.AttributeKey;
+import io.netty.handler.ssl.SslHandler;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
@@ -18,7 +24,15 @@ public final class Credentials {
   public static final String CERTIFICATE = "node.crt";
   public static final String KEY = "node.key";
 
+  /** A certificate that signs itself, and may only read status pages. A folder need not have it. */
+  public static final String MONITOR = "monitor.crt";
+
   private static final String PROTOCOL = "TLSv1.3";
+
+  private static final AttributeKey<NodeCertificates> NODES = AttributeKey.valueOf("nodes");
+
+  /** Null if the handshake itself lets only nodes in. */
+  private final @Nullable NodeCertificates nodes;
 
   private final SslContext inbound;
   private final SslContext outbound;
@@ -29,10 +43,17 @@ public final class Credentials {
     File authority = readable(folder, AUTHORITY);
     File certificate = readable(folder, CERTIFICATE);
     File key = readable(folder, KEY);
+    var trusted = new ArrayList<>(NodeCertificates.read(authority));
+    if (Files.exists(folder.resolve(MONITOR))) {
+      nodes = new NodeCertificates(List.copyOf(trusted), NodeCertificates.read(certificate).getFirst());
+      trusted.addAll(NodeCertificates.read(readable(folder, MONITOR)));
+    } else {
+      nodes = null;
+    }
     try {
       inbound =
           SslContextBuilder.forServer(certificate, key)
-              .trustManager(authority)
+              .trustManager(trusted)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
               .build();
@@ -57,7 +78,15 @@ public final class Credentials {
         .getSocketFactory();
   }
 
+  /** Whether an inbound connection, which has finished any handshake, may do more than monitor. */
+  static boolean isFromNode(Channel channel) throws SSLException {
+    NodeCertificates required = channel.attr(NODES).get();
+    return required == null
+        || required.accept(List.of(channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()));
+  }
+
   void secureInbound(Channel channel) {
+    channel.attr(NODES).set(nodes);
     channel.pipeline().addLast(inbound.newHandler(channel.alloc()));
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import javax.net.ssl.SSLException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -34,9 +35,13 @@ final class Doorway extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) {
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) throws SSLException {
     // A hello is short, so its length starts with a zero, which no HTTP method does.
     if (bytes.getByte(bytes.readerIndex()) == 0) {
+      if (!Credentials.isFromNode(context.channel())) {
+        bytes.skipBytes(bytes.readableBytes());
+        throw new SSLException("its certificate may only read metrics");
+      }
       context.pipeline().addLast(new Inbound(transport, network));
     } else {
       StatusPages.install(context.pipeline(), transport, network.loop());

@@ -48,8 +48,9 @@ public final class WriteEndpoints {
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(endpoint("/write", this::writeLines));
-    endpoints.add(endpoint("/api/v2/write", this::writeLines));
+    endpoints.add(endpoint("/write", call -> writeLines(call, "ns")));
+    endpoints.add(endpoint("/api/v2/write", call -> writeLines(call, "ns")));
+    endpoints.add(endpoint("/api/v3/write_lp", this::writeAsInflux3));
     endpoints.add(endpoint("/api/v1/write", this::writeSamples));
   }
 
@@ -79,9 +80,17 @@ public final class WriteEndpoints {
     return database == null ? call.required("db") : database;
   }
 
-  private CompletableFuture<Response> writeLines(HttpCall call) {
+  private CompletableFuture<Response> writeAsInflux3(HttpCall call) {
+    if ("false".equalsIgnoreCase(call.parameter("accept_partial"))) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED, "accept_partial=false is not supported: a write's good lines are always stored");
+    }
+    return writeLines(call, "auto");
+  }
+
+  private CompletableFuture<Response> writeLines(HttpCall call, String usualPrecision) {
     requireDefaultPolicy(call);
-    Precision precision = precisionOf(call);
+    Precision precision = precisionOf(call, usualPrecision);
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
       case "identity" ->
@@ -105,8 +114,8 @@ public final class WriteEndpoints {
     return LineEncoder.of(new Body(body.bytes(), body.length()), precision);
   }
 
-  private static Precision precisionOf(HttpCall call) {
-    String name = Objects.requireNonNullElse(call.parameter("precision"), "ns");
+  private static Precision precisionOf(HttpCall call, String usual) {
+    String name = Objects.requireNonNullElse(call.parameter("precision"), usual);
     return Precision.named(name)
         .orElseThrow(() ->
             new TallowException(

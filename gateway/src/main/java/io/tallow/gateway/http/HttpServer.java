@@ -159,6 +159,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   CompletableFuture<Admitted> admit(HttpRequest request, HttpConnection from) {
     try {
+      AbsoluteTarget.makeRelative(request);
       guard.check(request.headers());
       var uri = new QueryStringDecoder(request.uri());
       Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());

@@ -125,6 +125,21 @@ class ConsoleChartTest extends ConsoleOnCluster {
     page.awaitText("#problem", "curly quotes");
   }
 
+  @Test
+  void nodesThatALeaderHasNotYetHeardAreNotCalledDown() {
+    page.script(
+        """
+        const real = fetch;
+        window.fetch = async (path, options) => {
+          const reply = await real(path, options);
+          return options.body?.includes('system.nodes')
+              ? new Response((await reply.text()).replaceAll('"up"', '"catching_up"')) : reply;
+        };\
+        """);
+    page.open("Overview");
+    page.awaitText("#summary", "not yet confirmed");
+  }
+
   private void skipTenSeconds() {
     page.script(
         "const now = performance.now.bind(performance); performance.now = () => now() + 10000");

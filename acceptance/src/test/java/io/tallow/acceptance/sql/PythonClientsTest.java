@@ -21,6 +21,16 @@ class PythonClientsTest extends WithSampleTables {
         .endsWith("all checks passed\n");
   }
 
+  @Test
+  void odbcListsATablesKey() throws IOException {
+    assertThat(Tools.python("odbc_checks.py", List.of("pyodbc"), url())).endsWith("all checks passed\n");
+  }
+
+  @Test
+  void adbcWritesAndReadsArrow() throws IOException {
+    assertThat(Tools.arrowPython("adbc_checks.py", url())).endsWith("all checks passed\n");
+  }
+
   private String url() throws IOException {
     return "postgresql://operator@" + cluster.postgresAddress() + "/" + database;
   }

@@ -44,8 +44,21 @@ final class Tools {
         throw skipped(module + " is missing: install the package python3-" + module);
       }
     }
+    return run(PYTHON, script, arguments);
+  }
+
+  /** Runs a script that needs Arrow's modules, which Debian lacks. */
+  static String arrowPython(String script, String... arguments) throws IOException {
+    String python = System.getProperty("tallow.pyarrow", "/opt/pyarrow/bin/python");
+    if (!Files.isExecutable(Path.of(python))) {
+      throw skipped("there is no Python with PyArrow and ADBC at " + python);
+    }
+    return run(python, script, arguments);
+  }
+
+  private static String run(String python, String script, String... arguments) throws IOException {
     String path = Path.of(URI.create(Tools.class.getResource(script).toString())).toString();
-    return Programs.run(Stream.concat(Stream.of(PYTHON, path), Stream.of(arguments)).toList());
+    return Programs.run(Stream.concat(Stream.of(python, path), Stream.of(arguments)).toList());
   }
 
   /** The exception that makes JUnit skip a test. */

@@ -1,5 +1,9 @@
 package io.tallow.gateway.endpoints;
 
+import io.tallow.sql.api.Page;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.memory.Scratch;
+import io.tallow.model.expression.Vector;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -31,6 +35,8 @@ final class SqlReply implements Response.Rest {
   private final Pages pages;
   private final ResultFormat format;
   private final ResultEncoder encoder;
+  private Page page;
+  private @Nullable CompletableFuture<Page> ahead;
 
   /** Files are encoded by workers, which also load their libraries on first use. */
   static CompletableFuture<Response> to(
@@ -55,7 +61,8 @@ final class SqlReply implements Response.Rest {
           case PARQUET -> new ParquetResult(result.columns(), call.parameter("note"));
           case ARROW -> new ArrowResult(result.columns());
         };
-    encoder.start(result.first());
+    page = result.first();
+    encoder.start(page);
     encoder.fill(HELD_BACK_BYTES);
   }
 
@@ -83,17 +90,34 @@ final class SqlReply implements Response.Rest {
     if (format == ResultFormat.JSON) {
       return backend.step(this::fetch).thenRun(() -> encoder.fill(enoughBytes));
     }
-    return backend.step(() ->
-        fetch()
-            .thenCompose(_ ->
-                backend.compute(() -> {
-                  encoder.fill(enoughBytes);
-                  return encoder;
-                })));
+    return backend.step(() -> fetch().thenCompose(_ -> encodeWhileFetching(enoughBytes)));
+  }
+
+  /** The storage nodes read the next page while a worker encodes this one. */
+  private CompletableFuture<Void> encodeWhileFetching(int enoughBytes) {
+    if (ahead == null && !page.last()) {
+      ahead = pages.next();
+    }
+    CompletableFuture<?> encoded =
+        backend.compute(() -> {
+          // The query itself pays for only one page at a time.
+          Scratch.charge(Long.BYTES * page.columns().stream().mapToLong(Vector::weight).sum());
+          encoder.fill(enoughBytes);
+          return encoder;
+        });
+    return CompletableFuture.allOf(encoded, ahead == null ? encoded : ahead);
   }
 
   private CompletableFuture<Void> fetch() {
-    return encoder.needsPage() ? pages.next().thenAccept(encoder::start) : completedFuture(null);
+    if (!encoder.needsPage()) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Page> coming = ahead == null ? pages.next() : ahead;
+    ahead = null;
+    return coming.thenAccept(next -> {
+      page = next;
+      encoder.start(next);
+    });
   }
 
   /** Lets go of a result as soon as its statement is stopped, even if the client reads nothing. */

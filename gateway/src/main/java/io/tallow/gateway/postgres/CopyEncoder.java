@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
@@ -23,12 +24,24 @@ final class CopyEncoder implements RowWriter {
 
   static final String ESCAPES = "bfnrtv";
 
+  /** All that numbers, times and truth values are spelled with. */
+  private static final String IN_PLAIN_VALUES = "0123456789+-.: eNaInfity";
+
   private final List<ResultColumn> columns;
   private final CopyFormat format;
 
   private final RowEncoder encoder;
   private final boolean[] alwaysQuoted;
-  private final StringBuilder line = new StringBuilder();
+  private final StringBuilder escaped = new StringBuilder();
+
+  /** The columns of numbers or times that this format never quotes or escapes. */
+  private final boolean[] plain;
+
+  /** A tag repeats all through its series, so each column's last text is kept encoded. */
+  private final @Nullable String[] lastText;
+
+  private final byte[][] lastBytes;
+  private final byte[] nullBytes;
 
   /** Clients expect the binary header in the message of the first row. */
   private boolean lacksHeader;
@@ -40,12 +53,28 @@ final class CopyEncoder implements RowWriter {
     encoder = new RowEncoder(columns, List.of(true), zone);
     alwaysQuoted = format.forceQuote().among(columns.stream().map(ResultColumn::name).toList());
     lacksHeader = format.kind() == CopyFormat.Kind.BINARY;
+    nullBytes = format.nullText().getBytes(UTF_8);
+    lastText = new @Nullable String[columns.size()];
+    lastBytes = new byte[columns.size()][];
+    boolean mayClash =
+        IN_PLAIN_VALUES.indexOf(format.delimiter()) >= 0
+            || IN_PLAIN_VALUES.indexOf(format.quote()) >= 0
+            || (nullBytes.length > 0 && format.nullText().chars().allMatch(each -> IN_PLAIN_VALUES.indexOf(each) >= 0));
+    plain = new boolean[columns.size()];
+    for (int i = 0; i < plain.length; i++) {
+      ValueType type = columns.get(i).type();
+      plain[i] = !mayClash && !alwaysQuoted[i] && (type.isNumber() || type.isTimestamp() || type == ValueType.BOOLEAN);
+    }
   }
 
   byte[] header() {
-    return format.header() == CopyFormat.Header.NONE
-        ? new byte[0]
-        : line(column -> columns.get(column).name(), new boolean[columns.size()]);
+    if (format.header() == CopyFormat.Header.NONE) {
+      return new byte[0];
+    }
+    return columns.stream()
+        .map(column -> cell(column.name(), false))
+        .collect(joining(String.valueOf(format.delimiter()), "", "\n"))
+        .getBytes(UTF_8);
   }
 
   byte[] trailer() {
@@ -65,37 +94,41 @@ final class CopyEncoder implements RowWriter {
       }
       encoder.writeValues(values, row, output);
     } else {
-      byte[] bytes =
-          line(column -> text(columns.get(column).type(), values[column], row), alwaysQuoted);
-      output.put(bytes, 0, bytes.length);
+      for (int column = 0; column < plain.length; column++) {
+        writeCell(column, values[column], row, output);
+        output.putByte(column == plain.length - 1 ? '\n' : format.delimiter());
+      }
     }
     RowEncoder.setLength(output, message, output.size() - message);
   }
 
-  private @Nullable String text(ValueType type, Vector values, int row) {
+  private void writeCell(int column, Vector values, int row, ByteSink output) {
     if (values.isNull(row)) {
-      return null;
+      output.put(nullBytes, 0, nullBytes.length);
+    } else if (plain[column]) {
+      encoder.writeText(column, values, row, output);
+    } else {
+      ValueType type = columns.get(column).type();
+      String text = encoder.text(type, values, row);
+      if (!text.equals(lastText[column])) {
+        lastText[column] = text;
+        String shown = type == ValueType.BOOLEAN ? text.substring(0, 1) : text;
+        lastBytes[column] = cell(shown, alwaysQuoted[column]).getBytes(UTF_8);
+      }
+      output.put(lastBytes[column], 0, lastBytes[column].length);
     }
-    String text = encoder.text(type, values, row);
-    return type == ValueType.BOOLEAN ? text.substring(0, 1) : text;
   }
 
-  private byte[] line(IntFunction<@Nullable String> cells, boolean[] quoted) {
-    line.setLength(0);
-    for (int column = 0; column < columns.size(); column++) {
-      String cell = cells.apply(column);
-      if (cell == null) {
-        line.append(format.nullText());
-      } else if (format.kind() == CopyFormat.Kind.TEXT) {
-        appendEscaped(cell);
-      } else if (quoted[column] || needsQuotes(cell)) {
-        appendQuoted(cell);
-      } else {
-        line.append(cell);
-      }
-      line.append(column == columns.size() - 1 ? '\n' : format.delimiter());
+  private String cell(String text, boolean quoted) {
+    escaped.setLength(0);
+    if (format.kind() == CopyFormat.Kind.TEXT) {
+      appendEscaped(text);
+    } else if (quoted || needsQuotes(text)) {
+      appendQuoted(text);
+    } else {
+      return text;
     }
-    return line.toString().getBytes(UTF_8);
+    return escaped.toString();
   }
 
   private void appendEscaped(String cell) {
@@ -103,9 +136,9 @@ final class CopyEncoder implements RowWriter {
       char next = cell.charAt(i);
       int escape = next < ' ' ? ESCAPED.indexOf(next) : -1;
       if (escape >= 0 || next == '\\' || next == format.delimiter()) {
-        line.append('\\');
+        escaped.append('\\');
       }
-      line.append(escape >= 0 ? ESCAPES.charAt(escape) : next);
+      escaped.append(escape >= 0 ? ESCAPES.charAt(escape) : next);
     }
   }
 
@@ -119,14 +152,14 @@ final class CopyEncoder implements RowWriter {
   }
 
   private void appendQuoted(String cell) {
-    line.append(format.quote());
+    escaped.append(format.quote());
     for (int i = 0; i < cell.length(); i++) {
       char next = cell.charAt(i);
       if (next == format.quote() || next == format.escape()) {
-        line.append(format.escape());
+        escaped.append(format.escape());
       }
-      line.append(next);
+      escaped.append(next);
     }
-    line.append(format.quote());
+    escaped.append(format.quote());
   }
 }

@@ -1,5 +1,7 @@
 package io.tallow.gateway.postgres;
 
+import io.tallow.gateway.results.Digits;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.Interval;
@@ -23,6 +25,8 @@ final class RowEncoder implements RowWriter {
 
   private final ValueType[] types;
   private final boolean[] binary;
+  private final @Nullable PgType[] binaryVectors;
+  private final @Nullable TimeWriter[] times;
   private final ZoneId zone;
 
   /** A tag repeats all through its series, so each column's last text is kept encoded. */
@@ -36,7 +40,11 @@ final class RowEncoder implements RowWriter {
     this.lastText = new String[types.length];
     this.lastBytes = new byte[types.length][];
     this.zone = zone;
+    binaryVectors = new @Nullable PgType[types.length];
+    times = new @Nullable TimeWriter[types.length];
     for (int i = 0; i < binary.length; i++) {
+      binaryVectors[i] = Message.isBinary(formats, i) ? columns.get(i).vector() : null;
+      times[i] = types[i] == ValueType.TIMESTAMP ? new TimeWriter(zone) : null;
       // Text is the same in both formats.
       binary[i] =
           Message.isBinary(formats, i)
@@ -60,7 +68,11 @@ final class RowEncoder implements RowWriter {
       if (columns[column].isNull(row)) {
         continue;
       }
-      if (binary[column]) {
+      PgType vector = binaryVectors[column];
+      if (vector != null) {
+        byte[] bytes = BinaryResults.encodeVector(vector, ((Vector.Texts) columns[column]).get(row));
+        output.put(bytes, 0, bytes.length);
+      } else if (binary[column]) {
         writeBinary(types[column], columns[column], row, output);
       } else {
         writeText(column, columns[column], row, output);
@@ -69,13 +81,16 @@ final class RowEncoder implements RowWriter {
     }
   }
 
-  private void writeText(int column, Vector values, int row, ByteSink output) {
+  void writeText(int column, Vector values, int row, ByteSink output) {
     ValueType type = types[column];
-    if (values instanceof Vector.Doubles doubles
+    TimeWriter time = times[column];
+    if (time != null && values instanceof Vector.Longs nanos && nanos.values()[row] % Timestamps.SECOND == 0) {
+      time.write(nanos.values()[row] / Timestamps.SECOND, output);
+    } else if (values instanceof Vector.Doubles doubles
         && type == ValueType.DOUBLE
         && hasNoExponent(doubles.values()[row])) {
       byte[] bytes = output.reserve(LONGEST_NUMBER);
-      int end = NumberOutput.outputDouble(doubles.values()[row], bytes, output.size());
+      int end = Digits.writeDouble(doubles.values()[row], bytes, output.size());
       output.resize(bytes[end - 2] == '.' && bytes[end - 1] == '0' ? end - 2 : end);
     } else if (values instanceof Vector.Longs longs
         && (type == ValueType.BIGINT || type == ValueType.INTEGER)) {

@@ -1,5 +1,6 @@
 package io.tallow.gateway.results;
 
+import static io.tallow.gateway.results.Digits.DIGITS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -38,15 +39,6 @@ final class JsonColumn {
   private static final int LONGEST_ESCAPE = "\\u0000".length();
   private static final int THOUSAND = 1000;
   private static final int FEWEST_REPEATS = 4;
-
-  /** Below this, two numbers with three decimals are never the same double. */
-  private static final double SHORT_DECIMAL_LIMIT = 1e12;
-
-  /** The three ASCII digits of each number below a thousand, the first in the lowest bits. */
-  private static final int[] DIGITS =
-      IntStream.range(0, THOUSAND)
-          .map(n -> 0x30_3030 + n / 100 + (n / 10 % 10 << 8) + (n % 10 << 16))
-          .toArray();
 
   private static final Set<ValueType> DIRECT =
       EnumSet.of(
@@ -175,7 +167,7 @@ final class JsonColumn {
     return switch (type) {
       case BOOLEAN -> copy(value != 0 ? TRUE : FALSE, out, at);
       case UNSIGNED -> copy(Long.toUnsignedString(value).getBytes(US_ASCII), out, at);
-      default -> value >= 0 ? writeWhole(value, out, at) : NumberOutput.outputLong(value, out, at);
+      default -> value >= 0 ? Digits.writeWhole(value, out, at) : NumberOutput.outputLong(value, out, at);
     };
   }
 
@@ -194,33 +186,10 @@ final class JsonColumn {
     return at + length + 2;
   }
 
-  /** Writes the shortest digits that read back to the same double, always with a point. */
   private int writeDouble(double value, byte[] out, int at) {
-    double magnitude = Math.abs(value);
-    double thousandths = Math.rint(magnitude * THOUSAND);
-    if (magnitude < SHORT_DECIMAL_LIMIT && thousandths / THOUSAND == magnitude) {
-      out[at] = '-';
-      int sign = (int) (Double.doubleToRawLongBits(value) >>> 63);
-      long whole = (long) thousandths / THOUSAND;
-      int end = writeWhole(whole, out, at + sign);
-      int fraction = DIGITS[(int) ((long) thousandths - whole * THOUSAND)];
-      Bytes.putInt(out, end, '.' | fraction << 8);
-      return end + 5 - (Integer.numberOfLeadingZeros((fraction ^ 0x30_3030) | 1) >>> 3);
-    }
     return Double.isFinite(value)
-        ? NumberOutput.outputDouble(value, out, at)
+        ? Digits.writeDouble(value, out, at)
         : writeText(showsNanBits ? NanText.exactly(value) : ValueText.format(value), out, at);
-  }
-
-  /** Values of mixed lengths defeat branch prediction, so up to six digits take no branch. */
-  private static int writeWhole(long whole, byte[] out, int at) {
-    if (whole >= THOUSAND * THOUSAND) {
-      return NumberOutput.outputLong(whole, out, at);
-    }
-    long digits = DIGITS[(int) whole / THOUSAND] | (long) DIGITS[(int) whole % THOUSAND] << 24;
-    int leadingZeros = Long.numberOfTrailingZeros((digits ^ 0x3030_3030_3030L) | 1L << 40) >>> 3;
-    Bytes.putLong(out, at, digits >>> (Byte.SIZE * leadingZeros));
-    return at + 6 - leadingZeros;
   }
 
   /** Writes RFC 3339 in UTC, with no, three, six or nine decimals. */
@@ -236,10 +205,7 @@ final class JsonColumn {
     long inDay = time - day * Timestamps.DAY;
     int seconds = (int) (inDay / Timestamps.SECOND);
     int clock = at + Long.BYTES + Integer.BYTES;
-    Bytes.putInt(out, clock, DIGITS[seconds / 3600] >>> 8 | ':' << 16);
-    Bytes.putInt(out, clock + 3, DIGITS[seconds / 60 % 60] >>> 8 | ':' << 16);
-    Bytes.putInt(out, clock + 6, DIGITS[seconds % 60] >>> 8 | '.' << 16);
-    int end = clock + 8;
+    int end = Digits.writeClock(seconds, out, clock);
     int nanos = (int) (inDay - seconds * Timestamps.SECOND);
     if (nanos != 0) {
       Bytes.putInt(out, end + 1, DIGITS[nanos / THOUSAND / THOUSAND]);

@@ -45,6 +45,10 @@ final class ParquetChunk {
   private final ValuesWriter values;
   private final ByteSink pages = new ByteSink(0);
   private final ColumnMetaData metadata;
+
+  /** The open page's doubles. The library would copy them singly, and lose the bits of a NaN. */
+  private final ByteSink doubles = new ByteSink(0);
+
   private long nulls;
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
@@ -93,8 +97,8 @@ final class ParquetChunk {
         continue;
       }
       presence.writeInteger(1);
-      if (vector instanceof Vector.Doubles doubles) {
-        addDouble(doubles.values()[row]);
+      if (vector instanceof Vector.Doubles numbers) {
+        addDouble(numbers.values()[row]);
       } else if (vector instanceof Vector.Longs longs) {
         addLong(longs.values()[row]);
       } else {
@@ -107,8 +111,7 @@ final class ParquetChunk {
     if (type == FileType.FLOAT) {
       values.writeFloat((float) value);
     } else {
-      // The plain encoding is the same, and this keeps the bits of a NaN.
-      values.writeLong(Double.doubleToRawLongBits(value));
+      doubles.putLong(Double.doubleToRawLongBits(value));
     }
   }
 
@@ -124,7 +127,7 @@ final class ParquetChunk {
 
   void endPage(int rows) throws IOException {
     // The library settles on an encoding only as it hands over the bytes.
-    BytesInput content = BytesInput.concat(presence.getBytes(), values.getBytes());
+    BytesInput content = BytesInput.concat(presence.getBytes(), values.getBytes(), BytesInput.from(doubles.array(), 0, doubles.size()));
     var details =
         new DataPageHeader(
             rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
@@ -133,6 +136,7 @@ final class ParquetChunk {
     metadata.num_values += rows;
     presence.reset();
     values.reset();
+    doubles.resize(0);
   }
 
   long compressedBytes() {
@@ -140,7 +144,7 @@ final class ParquetChunk {
   }
 
   long encoderBytes() {
-    return presence.getAllocatedSize()
+    return presence.getAllocatedSize() + doubles.array().length
         + (type == FileType.TEXT ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.sql.pgcatalog.PgProc;
 import static io.tallow.model.expression.ValueType.OID;
 import static io.tallow.model.expression.ValueType.TEXT;
 
@@ -41,15 +42,6 @@ final class CatalogValues {
   /** Binds a cast to regclass or its like. */
   Expression cast(Syntax syntax, TypeName target) {
     Expression value = binder.bindPreferring(syntax, TEXT);
-    if (target.name().equals("regproc")) {
-      // The catalog has no functions, and its columns that name one are text.
-      return Calls.call(
-          Operation.REPLACE,
-          TEXT,
-          binder.convert(value, TEXT),
-          Constant.of("pg_catalog."),
-          Constant.of(""));
-    }
     Label label =
         Stream.of(Label.values())
             .filter(each -> each.name().equalsIgnoreCase(target.name()))
@@ -123,6 +115,9 @@ final class CatalogValues {
       }
     } else {
       plainNames(label).forEach(add);
+      if (label == Label.REGPROC) {
+        PgProc.OIDS.forEach((function, oid) -> add.accept("pg_catalog" + SEPARATOR + function, oid));
+      }
     }
     Expression parts = Calls.call(Operation.PARSE_IDENT, ValueType.TEXT_ARRAY, name);
     return lookUp(
@@ -191,6 +186,9 @@ final class CatalogValues {
   }
 
   private Map<String, Long> plainNames(Label label) {
+    if (label == Label.REGPROC) {
+      return PgProc.OIDS;
+    }
     return label == Label.REGROLE
         ? Map.of(binder.context().session().settings().get(Settings.USER), Oids.OWNER)
         : new TreeMap<>(Oids.NAMESPACES);

@@ -18,6 +18,7 @@ enum Label {
   REGTYPE,
   REGNAMESPACE,
   REGROLE,
+  REGPROC,
   /** An array that is shown with spaces, and whose subscripts count from 0. */
   VECTOR,
   /** An array that is a row of the fields x and n. */

@@ -53,10 +53,7 @@ public final class QueryBinder {
       return rows;
     }
     Binder binder = new Clause(scope).binder("SELECT");
-    return Relation.of(
-        rows.node(),
-        rows.names(),
-        rows.values().stream().map(value -> shown(binder, value)).toList());
+    return rows.shownBy(value -> shown(binder, value));
   }
 
   private static Expression shown(Binder binder, Expression value) {

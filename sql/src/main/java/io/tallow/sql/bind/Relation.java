@@ -1,5 +1,7 @@
 package io.tallow.sql.bind;
 
+import io.tallow.sql.pgcatalog.PgType;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -38,8 +40,13 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
    * A column, as an expression over the step.
    *
    * @param untyped the literal that it was written as, if its type is still open
+   * @param vector the catalog's type of which the value is the text, if any
    */
-  public record Named(String name, Expression value, @Nullable Syntax untyped) {
+  public record Named(String name, Expression value, @Nullable Syntax untyped, @Nullable PgType vector) {
+    Named(String name, Expression value, @Nullable Syntax untyped) {
+      this(name, value, untyped, null);
+    }
+
     Named(String name, Expression value) {
       this(name, value, null);
     }
@@ -69,6 +76,8 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     for (int i = 0; definition != null && i < values.size(); i++) {
       if (definition.fields().get(i).vector()) {
         values.set(i, Label.VECTOR.on(values.get(i)));
+      } else if (definition.fields().get(i).regproc()) {
+        values.set(i, Label.REGPROC.on(values.get(i)));
       }
     }
     return of(new Node.Values(columns, table.rows()), names, values);
@@ -87,6 +96,16 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return new Relation(node, new IndexedColumns(columns), List.of());
   }
 
+  /** Replaces each value by how it is shown, and remembers which of them were vectors. */
+  Relation shownBy(UnaryOperator<Expression> show) {
+    List<Named> shown = new ArrayList<>();
+    for (Named each : columns) {
+      PgType vector = each.value.type() == ValueType.OID_ARRAY ? PgType.OIDVECTOR : PgType.INT2VECTOR;
+      shown.add(new Named(each.name, show.apply(each.value), null, Label.of(each.value) == Label.VECTOR ? vector : null));
+    }
+    return new Relation(node, new IndexedColumns(shown), List.of());
+  }
+
   public List<Expression> values() {
     return columns.stream().map(Named::value).toList();
   }
@@ -100,7 +119,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   }
 
   public List<ResultColumn> resultColumns() {
-    return columns.stream().map(each -> new ResultColumn(each.name, each.value.type())).toList();
+    return columns.stream().map(each -> new ResultColumn(each.name, each.value.type(), each.vector)).toList();
   }
 
   Relation over(Node other) {

@@ -30,6 +30,9 @@ final class SetFunctions {
   /** It gives each element with its number, as a pair. */
   private static final String EXPAND = "_pg_expandarray";
 
+  /** No table is a partition, so it gives no rows. */
+  private static final String ANCESTORS = "pg_partition_ancestors";
+
   private final ColumnIds ids;
   private final List<Expression> arrays = new ArrayList<>();
   private @Nullable Series series;
@@ -44,6 +47,7 @@ final class SetFunctions {
     return function.equals("generate_series")
         || function.equals("unnest")
         || function.equals(EXPAND)
+        || function.equals(ANCESTORS)
         || function.equals("generate_subscripts");
   }
 
@@ -68,6 +72,11 @@ final class SetFunctions {
         throw several();
       }
       return List.of(valueColumn(asked.start().type()));
+    }
+    if (call.name().equals(ANCESTORS)) {
+      var _ = binder.bind(arguments.expect(1, 1).call().argument(0));
+      Syntax none = new Syntax.Bound(Expression.Constant.nullOf(ValueType.OID_ARRAY));
+      return List.of(Label.REGCLASS.on(value(binder, Syntax.Call.of("unnest", List.of(none)))));
     }
     if (call.name().equals(EXPAND)) {
       Expression element =

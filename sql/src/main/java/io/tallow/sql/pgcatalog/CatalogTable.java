@@ -25,8 +25,9 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
    * A column, and its value in rows that give none.
    *
    * @param vector whether it is an array that is written with spaces, and counts from 0
+   * @param regproc whether it is the oid of a function, which is shown by its name
    */
-  public record Field(String name, ValueType type, boolean vector, Expression.Constant usual) {}
+  public record Field(String name, ValueType type, boolean vector, boolean regproc, Expression.Constant usual) {}
 
   private static final Pattern FIELD =
       Pattern.compile("(\\w+)(?::(\\w+?)(\\[]|vector)?)?(?:=(.*))?");
@@ -74,7 +75,8 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
     if (!parts.matches()) {
       throw new IllegalStateException("not a column: " + word);
     }
-    ValueType element = TypeName.of(requireNonNullElse(parts.group(2), "text")).type();
+    boolean regproc = "regproc".equals(parts.group(2));
+    ValueType element = regproc ? ValueType.OID : TypeName.of(requireNonNullElse(parts.group(2), "text")).type();
     ValueType type = parts.group(3) == null ? element : element.array();
     String value =
         requireNonNullElse(parts.group(4), type.isNumber() || type == ValueType.BOOLEAN ? "0" : "");
@@ -82,6 +84,6 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
         value.isEmpty()
             ? Expression.Constant.nullOf(type)
             : ValueText.parse(type, value.replace("'", ""), ZoneOffset.UTC);
-    return new Field(parts.group(1), type, "vector".equals(parts.group(3)), usual);
+    return new Field(parts.group(1), type, "vector".equals(parts.group(3)), regproc, usual);
   }
 }

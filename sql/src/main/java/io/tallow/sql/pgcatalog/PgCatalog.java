@@ -71,7 +71,7 @@ final class PgCatalog {
             "typbyval",
             type -> !type.isArray && type.element.length > 0 && type.element.length <= Long.BYTES)
         .with("typcategory", type -> type.isArray ? 'A' : type.element.category)
-        .with("typelem", type -> type.isArray ? type.element.oid : 0)
+        .with("typelem", type -> type.isArray ? type.element.oid : type.element.elementOid())
         .with("typarray", type -> type.isArray ? 0 : type.element.arrayOid)
         .with("typinput", type -> function(type, "in"))
         .with("typoutput", type -> function(type, "out"))
@@ -80,8 +80,8 @@ final class PgCatalog {
         .with("typcollation", type -> type.element.collation());
   }
 
-  private static String function(Type type, String job) {
-    return (type.isArray ? "array_" : type.element.shortName()) + job;
+  private static long function(Type type, String job) {
+    return requireNonNull(PgProc.OIDS.get(PgProc.nameOf(type.element, type.isArray, job)));
   }
 
   private static Cells<?> classes(Snapshot seen) {

@@ -23,7 +23,10 @@ public enum PgType {
   TIME(1083, 1183, 8, 'D', ValueType.TIME),
   TIMESTAMP(1114, 1115, 8, 'D', ValueType.LOCAL_TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, 8, 'D', ValueType.TIMESTAMP),
-  INTERVAL(1186, 1187, 16, 'T', ValueType.INTERVAL);
+  INTERVAL(1186, 1187, 16, 'T', ValueType.INTERVAL),
+  /** The catalog's lists of numbers. A result holds them as text, with spaces between. */
+  INT2VECTOR(22, 1006, -1, 'A', ValueType.TEXT),
+  OIDVECTOR(30, 1013, -1, 'A', ValueType.TEXT);
 
   private static final List<PgType> ALL = List.of(values());
 
@@ -79,12 +82,17 @@ public enum PgType {
     return switch (this) {
       case VARCHAR -> "character varying";
       case BPCHAR -> "character";
-      case NAME -> "name";
+      case NAME, INT2VECTOR, OIDVECTOR -> shortName();
       default -> valueType.sqlName();
     };
   }
 
+  /** The type of a vector's numbers, or 0 for any other type. */
+  public int elementOid() {
+    return this == INT2VECTOR ? INT2.oid : this == OIDVECTOR ? OID.oid : 0;
+  }
+
   long collation() {
-    return valueType == ValueType.TEXT ? Oids.DEFAULT_COLLATION : 0;
+    return category == 'S' ? Oids.DEFAULT_COLLATION : 0;
   }
 }

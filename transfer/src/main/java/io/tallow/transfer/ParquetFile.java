@@ -1,5 +1,8 @@
 package io.tallow.transfer;
 
+import java.util.LinkedHashSet;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -20,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 record ParquetFile(Path path, List<ParquetColumn> columns, long count, String note) {
   private static final int BATCH_BYTES = 1 << 17;
+
+  /** The library announces its settings on stderr. A logger keeps its level only while held. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
 
   /** Rows with a value for each column. The file's first row has the number 1. */
   record Batch(long firstNumber, List<List<@Nullable Object>> rows) {}
@@ -79,7 +89,10 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
   }
 
   private static TransferException unreadable(Exception failure) {
-    return new TransferException(
-        "the file cannot be read as Parquet: " + failure.getMessage(), failure);
+    var reasons = new LinkedHashSet<String>();
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      reasons.add(String.valueOf(cause.getMessage()));
+    }
+    return new TransferException("the file cannot be read as Parquet: " + String.join(": ", reasons), failure);
   }
 }

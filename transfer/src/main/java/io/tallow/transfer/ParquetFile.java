@@ -1,8 +1,5 @@
 package io.tallow.transfer;
 
-import java.util.LinkedHashSet;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -13,7 +10,10 @@ import io.tallow.gateway.results.ParquetResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +93,7 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       reasons.add(String.valueOf(cause.getMessage()));
     }
-    return new TransferException("the file cannot be read as Parquet: " + String.join(": ", reasons), failure);
+    return new TransferException(
+        "the file cannot be read as Parquet: " + String.join(": ", reasons), failure);
   }
 }

@@ -34,10 +34,13 @@ class OtherWritersTest {
   @Test
   void theSizeOfEachTimestampTellsItsUnit() throws IOException {
     byte[] lines =
-        "t s=1 1700000000\nt ms=1 1700000000000\nt us=1 1700000000000000\nt ns=1 1700000000000000000".getBytes(UTF_8);
-    assertThat(client.post("/api/v3/write_lp?db=d&accept_partial=false", lines).status()).isEqualTo(400);
+        "t s=1 1700000000\nt ms=1 1700000000000\nt us=1 1700000000000000\nt ns=1 1700000000000000000"
+            .getBytes(UTF_8);
+    assertThat(client.post("/api/v3/write_lp?db=d&accept_partial=false", lines).status())
+        .isEqualTo(400);
     TallowClient.retrying(() -> client.post("/api/v3/write_lp?db=d", lines)).orThrow();
-    assertThat(client.execute("d", "SELECT time FROM t").rows()).containsExactly(List.of("2023-11-14T22:13:20Z"));
+    assertThat(client.execute("d", "SELECT time FROM t").rows())
+        .containsExactly(List.of("2023-11-14T22:13:20Z"));
   }
 
   @Test
@@ -48,7 +51,9 @@ class OtherWritersTest {
 
   private static String statusOf(String target) throws IOException {
     try (var socket = new Socket(client.url().getHost(), client.url().getPort())) {
-      socket.getOutputStream().write(("GET " + target + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(("GET " + target + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
       return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
     }
   }

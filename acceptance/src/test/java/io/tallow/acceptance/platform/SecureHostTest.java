@@ -139,13 +139,17 @@ class SecureHostTest {
     Files.copy(credentials.resolve("monitor.crt"), monitor.resolve("node.crt"));
     Files.copy(credentials.resolve("monitor.key"), monitor.resolve("node.key"));
     assertThat(metricsStatus(port + 2, new Credentials(monitor).clientSockets())).isEqualTo(200);
-    assertThat(run("coordinators", "status", "--coordinators", coordinators, "--credentials", monitor))
-        .contains("absent").doesNotContain("leader");
+    assertThat(
+            run("coordinators", "status", "--coordinators", coordinators, "--credentials", monitor))
+        .contains("absent")
+        .doesNotContain("leader");
 
     Path renewed = Files.createDirectories(folder.resolve("renewed"));
     Files.copy(credentials.resolve("authority.p12"), renewed.resolve("authority.p12"));
     run("credentials", "--dir", renewed);
-    assertThat(run("coordinators", "status", "--coordinators", coordinators, "--credentials", renewed)).contains("leader");
+    assertThat(
+            run("coordinators", "status", "--coordinators", coordinators, "--credentials", renewed))
+        .contains("leader");
   }
 
   private static int metricsStatus(int internalPort, SSLSocketFactory sockets) throws IOException {

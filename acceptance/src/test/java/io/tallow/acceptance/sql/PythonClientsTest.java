@@ -23,7 +23,8 @@ class PythonClientsTest extends WithSampleTables {
 
   @Test
   void odbcListsATablesKey() throws IOException {
-    assertThat(Tools.python("odbc_checks.py", List.of("pyodbc"), url())).endsWith("all checks passed\n");
+    assertThat(Tools.python("odbc_checks.py", List.of("pyodbc"), url()))
+        .endsWith("all checks passed\n");
   }
 
   @Test

@@ -163,8 +163,10 @@ public final class CredentialsCommand implements Callable<Integer> {
   private void makeMonitor() throws IOException, GeneralSecurityException {
     String alias = "monitor-" + UUID.randomUUID();
     generate(alias, "CN=Tallow monitor", "-ext", "eku=clientAuth");
-    KeyStore keys = KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
-    write("monitor.key", pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
+    KeyStore keys =
+        KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+    write(
+        "monitor.key", pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
     write(Credentials.MONITOR, pem("CERTIFICATE", keys.getCertificate(alias).getEncoded()));
   }
 

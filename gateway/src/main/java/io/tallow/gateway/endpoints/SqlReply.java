@@ -1,9 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.sql.api.Page;
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.memory.Scratch;
-import io.tallow.model.expression.Vector;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,13 +11,17 @@ import io.tallow.gateway.results.JsonResult;
 import io.tallow.gateway.results.ParquetResult;
 import io.tallow.gateway.results.ResultEncoder;
 import io.tallow.gateway.results.ResultFormat;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Pulls a result's pages, and encodes them no faster than the client reads. */
 final class SqlReply implements Response.Rest {

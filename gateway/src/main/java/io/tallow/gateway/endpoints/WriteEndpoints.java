@@ -83,7 +83,8 @@ public final class WriteEndpoints {
   private CompletableFuture<Response> writeAsInflux3(HttpCall call) {
     if ("false".equalsIgnoreCase(call.parameter("accept_partial"))) {
       throw new TallowException(
-          ErrorCode.NOT_SUPPORTED, "accept_partial=false is not supported: a write's good lines are always stored");
+          ErrorCode.NOT_SUPPORTED,
+          "accept_partial=false is not supported: a write's good lines are always stored");
     }
     return writeLines(call, "auto");
   }

@@ -56,7 +56,9 @@ public enum Precision {
       return this;
     }
     long size = Math.abs(timestamp / MOST_SECONDS);
-    return size == 0 ? SECONDS : size < 1_000 ? MILLISECONDS : size < 1_000_000 ? MICROSECONDS : NANOSECONDS;
+    return size == 0
+        ? SECONDS
+        : size < 1_000 ? MILLISECONDS : size < 1_000_000 ? MICROSECONDS : NANOSECONDS;
   }
 
   /** Drops the part of a time that this unit cannot express. */

@@ -42,7 +42,10 @@ final class BinaryArguments {
     }
     Message fields = new Message('B', value);
     return switch (type) {
-      case INT2VECTOR, OIDVECTOR -> throw new TallowException(ErrorCode.NOT_SUPPORTED, "a vector of the catalog as a binary parameter is not supported");
+      case INT2VECTOR, OIDVECTOR ->
+          throw new TallowException(
+              ErrorCode.NOT_SUPPORTED,
+              "a vector of the catalog as a binary parameter is not supported");
       case BOOL -> Boolean.toString(value[0] != 0);
       case INT2, INT4, INT8 -> new BigInteger(value).toString();
       case FLOAT4 -> Float.toString(Float.intBitsToFloat(fields.integer()));

@@ -1,6 +1,5 @@
 package io.tallow.gateway.postgres;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.expression.Dates;
@@ -13,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes {@linkplain Values values} in PostgreSQL's binary formats. */
@@ -30,7 +30,7 @@ final class BinaryResults {
     PgType wire = PgType.of(type);
     ByteBuffer bytes = ByteBuffer.allocate(Math.max(0, wire.length));
     return (switch (wire) {
-      case INT2VECTOR, OIDVECTOR -> ByteBuffer.wrap(encodeVector(wire, (String) value));
+          case INT2VECTOR, OIDVECTOR -> ByteBuffer.wrap(encodeVector(wire, (String) value));
           case BOOL -> bytes.put(((Long) value).byteValue());
           case INT2 -> bytes.putShort(((Long) value).shortValue());
           case INT4, OID -> bytes.putInt(((Long) value).intValue());
@@ -114,8 +114,11 @@ final class BinaryResults {
 
   /** A vector of the catalog is an array whose first index is 0. */
   static byte[] encodeVector(PgType vector, String text) {
-    List<Long> numbers = text.isEmpty() ? List.of() : Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
-    byte[] array = encode(vector == PgType.OIDVECTOR ? ValueType.OID_ARRAY : ValueType.SMALLINT_ARRAY, numbers);
+    List<Long> numbers =
+        text.isEmpty() ? List.of() : Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
+    byte[] array =
+        encode(
+            vector == PgType.OIDVECTOR ? ValueType.OID_ARRAY : ValueType.SMALLINT_ARRAY, numbers);
     if (!numbers.isEmpty()) {
       ByteBuffer.wrap(array).putInt(ARRAY_HEADER - Integer.BYTES, 0);
     }

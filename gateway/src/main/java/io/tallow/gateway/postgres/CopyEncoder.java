@@ -1,7 +1,7 @@
 package io.tallow.gateway.postgres;
 
-import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.expression.ValueType;
@@ -11,7 +11,6 @@ import io.tallow.sql.syntax.CopyFormat;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a COPY TO, with the values that a query would give. */
@@ -59,11 +58,15 @@ final class CopyEncoder implements RowWriter {
     boolean mayClash =
         IN_PLAIN_VALUES.indexOf(format.delimiter()) >= 0
             || IN_PLAIN_VALUES.indexOf(format.quote()) >= 0
-            || (nullBytes.length > 0 && format.nullText().chars().allMatch(each -> IN_PLAIN_VALUES.indexOf(each) >= 0));
+            || (nullBytes.length > 0
+                && format.nullText().chars().allMatch(each -> IN_PLAIN_VALUES.indexOf(each) >= 0));
     plain = new boolean[columns.size()];
     for (int i = 0; i < plain.length; i++) {
       ValueType type = columns.get(i).type();
-      plain[i] = !mayClash && !alwaysQuoted[i] && (type.isNumber() || type.isTimestamp() || type == ValueType.BOOLEAN);
+      plain[i] =
+          !mayClash
+              && !alwaysQuoted[i]
+              && (type.isNumber() || type.isTimestamp() || type == ValueType.BOOLEAN);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.tallow.gateway.postgres;
 
 import io.tallow.gateway.results.Digits;
-import io.tallow.model.expression.Timestamps;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
@@ -70,7 +70,8 @@ final class RowEncoder implements RowWriter {
       }
       PgType vector = binaryVectors[column];
       if (vector != null) {
-        byte[] bytes = BinaryResults.encodeVector(vector, ((Vector.Texts) columns[column]).get(row));
+        byte[] bytes =
+            BinaryResults.encodeVector(vector, ((Vector.Texts) columns[column]).get(row));
         output.put(bytes, 0, bytes.length);
       } else if (binary[column]) {
         writeBinary(types[column], columns[column], row, output);
@@ -84,7 +85,9 @@ final class RowEncoder implements RowWriter {
   void writeText(int column, Vector values, int row, ByteSink output) {
     ValueType type = types[column];
     TimeWriter time = times[column];
-    if (time != null && values instanceof Vector.Longs nanos && nanos.values()[row] % Timestamps.SECOND == 0) {
+    if (time != null
+        && values instanceof Vector.Longs nanos
+        && nanos.values()[row] % Timestamps.SECOND == 0) {
       time.write(nanos.values()[row] / Timestamps.SECOND, output);
     } else if (values instanceof Vector.Doubles doubles
         && type == ValueType.DOUBLE

@@ -44,6 +44,9 @@ final class TimeWriter {
     from = second;
     clockAtFrom = time.atZone(zone).toLocalTime().toSecondOfDay();
     ZoneOffsetTransition change = zone.getRules().nextTransition(time);
-    until = Math.min(second - clockAtFrom + SECONDS_A_DAY, change == null ? Long.MAX_VALUE : change.toEpochSecond());
+    until =
+        Math.min(
+            second - clockAtFrom + SECONDS_A_DAY,
+            change == null ? Long.MAX_VALUE : change.toEpochSecond());
   }
 }

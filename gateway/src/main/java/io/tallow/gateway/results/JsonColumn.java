@@ -19,7 +19,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
@@ -167,7 +166,8 @@ final class JsonColumn {
     return switch (type) {
       case BOOLEAN -> copy(value != 0 ? TRUE : FALSE, out, at);
       case UNSIGNED -> copy(Long.toUnsignedString(value).getBytes(US_ASCII), out, at);
-      default -> value >= 0 ? Digits.writeWhole(value, out, at) : NumberOutput.outputLong(value, out, at);
+      default ->
+          value >= 0 ? Digits.writeWhole(value, out, at) : NumberOutput.outputLong(value, out, at);
     };
   }
 

@@ -127,7 +127,11 @@ final class ParquetChunk {
 
   void endPage(int rows) throws IOException {
     // The library settles on an encoding only as it hands over the bytes.
-    BytesInput content = BytesInput.concat(presence.getBytes(), values.getBytes(), BytesInput.from(doubles.array(), 0, doubles.size()));
+    BytesInput content =
+        BytesInput.concat(
+            presence.getBytes(),
+            values.getBytes(),
+            BytesInput.from(doubles.array(), 0, doubles.size()));
     var details =
         new DataPageHeader(
             rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
@@ -144,7 +148,8 @@ final class ParquetChunk {
   }
 
   long encoderBytes() {
-    return presence.getAllocatedSize() + doubles.array().length
+    return presence.getAllocatedSize()
+        + doubles.array().length
         + (type == FileType.TEXT ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
   }
 

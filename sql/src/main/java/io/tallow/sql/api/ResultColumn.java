@@ -1,8 +1,8 @@
 package io.tallow.sql.api;
 
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.pgcatalog.PgType;
 import org.jspecify.annotations.Nullable;
-import io.tallow.model.expression.ValueType;
 
 /**
  * A column of a result. Names may repeat.

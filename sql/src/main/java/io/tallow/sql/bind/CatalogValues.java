@@ -1,6 +1,5 @@
 package io.tallow.sql.bind;
 
-import io.tallow.sql.pgcatalog.PgProc;
 import static io.tallow.model.expression.ValueType.OID;
 import static io.tallow.model.expression.ValueType.TEXT;
 
@@ -13,6 +12,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.pgcatalog.Oids;
+import io.tallow.sql.pgcatalog.PgProc;
 import io.tallow.sql.pgcatalog.PgRelation;
 import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.Errors;
@@ -116,7 +116,8 @@ final class CatalogValues {
     } else {
       plainNames(label).forEach(add);
       if (label == Label.REGPROC) {
-        PgProc.OIDS.forEach((function, oid) -> add.accept("pg_catalog" + SEPARATOR + function, oid));
+        PgProc.OIDS.forEach(
+            (function, oid) -> add.accept("pg_catalog" + SEPARATOR + function, oid));
       }
     }
     Expression parts = Calls.call(Operation.PARSE_IDENT, ValueType.TEXT_ARRAY, name);

@@ -1,14 +1,14 @@
 package io.tallow.sql.bind;
 
-import io.tallow.sql.pgcatalog.PgType;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.pgcatalog.CatalogTable;
+import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -42,7 +42,8 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
    * @param untyped the literal that it was written as, if its type is still open
    * @param vector the catalog's type of which the value is the text, if any
    */
-  public record Named(String name, Expression value, @Nullable Syntax untyped, @Nullable PgType vector) {
+  public record Named(
+      String name, Expression value, @Nullable Syntax untyped, @Nullable PgType vector) {
     Named(String name, Expression value, @Nullable Syntax untyped) {
       this(name, value, untyped, null);
     }
@@ -100,8 +101,14 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   Relation shownBy(UnaryOperator<Expression> show) {
     List<Named> shown = new ArrayList<>();
     for (Named each : columns) {
-      PgType vector = each.value.type() == ValueType.OID_ARRAY ? PgType.OIDVECTOR : PgType.INT2VECTOR;
-      shown.add(new Named(each.name, show.apply(each.value), null, Label.of(each.value) == Label.VECTOR ? vector : null));
+      PgType vector =
+          each.value.type() == ValueType.OID_ARRAY ? PgType.OIDVECTOR : PgType.INT2VECTOR;
+      shown.add(
+          new Named(
+              each.name,
+              show.apply(each.value),
+              null,
+              Label.of(each.value) == Label.VECTOR ? vector : null));
     }
     return new Relation(node, new IndexedColumns(shown), List.of());
   }
@@ -119,7 +126,9 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   }
 
   public List<ResultColumn> resultColumns() {
-    return columns.stream().map(each -> new ResultColumn(each.name, each.value.type(), each.vector)).toList();
+    return columns.stream()
+        .map(each -> new ResultColumn(each.name, each.value.type(), each.vector))
+        .toList();
   }
 
   Relation over(Node other) {

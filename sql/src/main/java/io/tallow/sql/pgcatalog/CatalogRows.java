@@ -65,7 +65,8 @@ public final class CatalogRows {
       case "pg_type" -> PgCatalog.types();
       case "pg_namespace" -> named(Oids.NAMESPACES, "nspname");
       case "pg_proc" -> named(PgProc.OIDS, "proname prosrc");
-      case "character_sets" -> Cells.of(List.of("UTF8")).with("character_set_name form_of_use", name -> name);
+      case "character_sets" ->
+          Cells.of(List.of("UTF8")).with("character_set_name form_of_use", name -> name);
       case "pg_am" ->
           named(Map.of("heap", Oids.HEAP, "btree", Oids.BTREE), "amname")
               .with("amtype", each -> each.getValue() == Oids.HEAP ? "t" : "i");

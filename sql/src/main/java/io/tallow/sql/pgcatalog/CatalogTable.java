@@ -27,7 +27,8 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
    * @param vector whether it is an array that is written with spaces, and counts from 0
    * @param regproc whether it is the oid of a function, which is shown by its name
    */
-  public record Field(String name, ValueType type, boolean vector, boolean regproc, Expression.Constant usual) {}
+  public record Field(
+      String name, ValueType type, boolean vector, boolean regproc, Expression.Constant usual) {}
 
   private static final Pattern FIELD =
       Pattern.compile("(\\w+)(?::(\\w+?)(\\[]|vector)?)?(?:=(.*))?");
@@ -76,7 +77,8 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
       throw new IllegalStateException("not a column: " + word);
     }
     boolean regproc = "regproc".equals(parts.group(2));
-    ValueType element = regproc ? ValueType.OID : TypeName.of(requireNonNullElse(parts.group(2), "text")).type();
+    ValueType element =
+        regproc ? ValueType.OID : TypeName.of(requireNonNullElse(parts.group(2), "text")).type();
     ValueType type = parts.group(3) == null ? element : element.array();
     String value =
         requireNonNullElse(parts.group(4), type.isNumber() || type == ValueType.BOOLEAN ? "0" : "");

@@ -1,22 +1,22 @@
 package io.tallow.wire.netty;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import io.netty.util.AttributeKey;
-import io.netty.handler.ssl.SslHandler;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.AttributeKey;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS between nodes: each side must show a certificate from the cluster's own authority. */
 public final class Credentials {
@@ -45,7 +45,8 @@ public final class Credentials {
     File key = readable(folder, KEY);
     var trusted = new ArrayList<>(NodeCertificates.read(authority));
     if (Files.exists(folder.resolve(MONITOR))) {
-      nodes = new NodeCertificates(List.copyOf(trusted), NodeCertificates.read(certificate).getFirst());
+      nodes =
+          new NodeCertificates(List.copyOf(trusted), NodeCertificates.read(certificate).getFirst());
       trusted.addAll(NodeCertificates.read(readable(folder, MONITOR)));
     } else {
       nodes = null;
@@ -82,7 +83,14 @@ public final class Credentials {
   static boolean isFromNode(Channel channel) throws SSLException {
     NodeCertificates required = channel.attr(NODES).get();
     return required == null
-        || required.accept(List.of(channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()));
+        || required.accept(
+            List.of(
+                channel
+                    .pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates()));
   }
 
   void secureInbound(Channel channel) {

@@ -1,12 +1,12 @@
 package io.tallow.wire.netty;
 
-import javax.net.ssl.SSLException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Tells nodes from monitoring by a connection's first byte, so that one port serves both. */
@@ -35,7 +35,8 @@ final class Doorway extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused) throws SSLException {
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> unused)
+      throws SSLException {
     // A hello is short, so its length starts with a zero, which no HTTP method does.
     if (bytes.getByte(bytes.readerIndex()) == 0) {
       if (!Credentials.isFromNode(context.channel())) {

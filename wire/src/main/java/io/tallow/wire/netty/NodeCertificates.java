@@ -14,7 +14,9 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Tells a node's certificate from the monitor's, and from any that the monitor's key has signed. */
+/**
+ * Tells a node's certificate from the monitor's, and from any that the monitor's key has signed.
+ */
 record NodeCertificates(List<X509Certificate> authorities, X509Certificate own) {
   static List<X509Certificate> read(File pem) throws IOException {
     try (var in = new FileInputStream(pem)) {
@@ -35,9 +37,13 @@ record NodeCertificates(List<X509Certificate> authorities, X509Certificate own) 
     }
     try {
       var rules =
-          new PKIXParameters(authorities.stream().map(each -> new TrustAnchor(each, null)).collect(Collectors.toSet()));
+          new PKIXParameters(
+              authorities.stream()
+                  .map(each -> new TrustAnchor(each, null))
+                  .collect(Collectors.toSet()));
       rules.setRevocationEnabled(false);
-      CertPathValidator.getInstance("PKIX").validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), rules);
+      CertPathValidator.getInstance("PKIX")
+          .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), rules);
       return true;
     } catch (GeneralSecurityException foreign) {
       return false;

@@ -1,0 +1,36 @@
+# The gateway encodes results as files
+
+A month's extract took three times as long as from PostgreSQL, and there was no Parquet or Arrow.
+
+## Libraries
+
+| Job | Option | Outcome |
+|---|---|---|
+| Write Parquet | `parquet-hadoop` | Not used: it needs a Hadoop jar of 20 MB on every gateway. |
+| | The encoders of `parquet-column`, and `parquet-format-structures` for the footer | Chosen: 5.1 MB, loaded by a worker on first use. Our code frames the pages, so it knows what to charge to the query's memory. |
+| Write Arrow | `arrow-vector` | Not tried: its buffers are off the heap, outside the gateway's accounts. |
+| | `arrow-format` | Chosen: 0.2 MB. Our vectors are copied straight into the message. |
+| Read Parquet | Hardwood | Chosen: 0.7 MB, and only among the tools' jars. It refused a page with one flipped bit. |
+
+PyArrow reads the files in the tests, and writes those that they import.
+
+## Speed
+
+The table has 4.3 million rows of two tags and seven random doubles, in one region of a one-process server. The machine was very busy, so only the ratios
+mean much. Each cell gives the second and third of three runs, in seconds.
+
+| | Before, on two shared cores | After, on the same | After, on four cores of its own |
+|---|---|---|---|
+| PostgreSQL, `COPY` as CSV | 6.2, 5.8 | 6.3, 7.3 | 9.2, 8.3 |
+| `COPY` as CSV | 11.5, 9.2 | 6.9, 6.4 | 4.8, 4.4 |
+| The server's processor time for that | 11.2, 8.9 | 4.4, 3.6 | 4.3, 4.1 |
+| `format=csv` | 4.3, 3.8 | 4.8, 5.0 | 4.1, 3.9 |
+| `format=parquet` | 3.3, 3.1 | 3.4, 4.0 | 3.0, 2.9 |
+| `format=arrow` | 1.7, 1.7 | 2.3, 2.4 | 2.0, 1.8 |
+
+`COPY` had made a string of every cell and of every line. It now writes numbers and times straight into its output, which is the whole gain.
+
+Two changes to the files went in with it: fetching the next page while a worker encodes, and copying doubles past the library's stream. Neither shows a gain in these
+runs. Fetching ahead needs a spare core or a network's delay to pay, and has not been timed alone with either.
+
+Zstandard at level 1 takes 42% of the profile's samples for Parquet. The next things to try are compressing a row group's columns on several workers, and dictionaries for doubles of few values.

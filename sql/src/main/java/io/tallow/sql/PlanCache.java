@@ -59,7 +59,7 @@ final class PlanCache {
     if (begun == null || outline == null || table == null || !tables.areOneStored()) {
       Relation result =
           begun == null ? QueryBinder.bind(context, tables, ids, query) : begun.finish().get();
-      return plan(result, ids, tables.areAllStored() ? NamesUsed.in(query, null) : null);
+      return plan(context, result, ids, tables.areAllStored() ? NamesUsed.in(query, null) : null);
     }
     Key key = new Key(outline, table.schema().id(), context.zone());
     Planned planned = find(key, table.schema());
@@ -69,7 +69,12 @@ final class PlanCache {
     }
     int particularsBefore = context.particularsRead();
     Relation result = begun.finish().get();
-    planned = plan(result, ids, tables.areAllStored() ? NamesUsed.in(query, begun.where()) : null);
+    planned =
+        plan(
+            context,
+            result,
+            ids,
+            tables.areAllStored() ? NamesUsed.in(query, begun.where()) : null);
     if (context.particularsRead() == particularsBefore
         && tables.areOneStored()
         && Refiltering.suits(result.node(), begun.rows())) {
@@ -84,9 +89,11 @@ final class PlanCache {
   }
 
   /** Plans without the cache. */
-  Planned plan(Relation result, ColumnIds ids, @Nullable ColumnUse use) {
+  Planned plan(Context context, Relation result, ColumnIds ids, @Nullable ColumnUse use) {
     return new Planned(
-        new Staging(limits, ids).start(result.projection()), result.resultColumns(), use);
+        new Staging(limits, context.sendsNewSteps(), ids).start(result.projection()),
+        result.resultColumns(),
+        use);
   }
 
   private static Planned withWhere(Plan plan, Planned outline, QueryBinder.Filtered begun) {

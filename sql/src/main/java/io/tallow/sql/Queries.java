@@ -79,7 +79,10 @@ final class Queries {
       ColumnUse read = tables.areAllStored() ? NamesUsed.in(insert.query(), null) : null;
       ColumnUse filled = bound.targets().use();
       return plans.plan(
-          bound.rows(), ids, read == null || filled == null ? null : read.plusNames(filled));
+          context,
+          bound.rows(),
+          ids,
+          read == null || filled == null ? null : read.plusNames(filled));
     };
   }
 

@@ -18,6 +18,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.Resume;
 import io.tallow.model.scan.ScanPlan;
@@ -35,6 +36,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -98,6 +100,18 @@ final class MemoryBackend implements Backend {
     if (isStale(table)) {
       return failedFuture(new StaleSchemaException());
     }
+    return completedFuture(List.of(read(plan)));
+  }
+
+  private ScanResult read(ScanPlan plan) {
+    if (plan.output() instanceof ScanPlan.WholeSeries) {
+      WholeSeriesSteps steps =
+          WholeSeriesSteps.prepare(plan, each -> completedFuture(read(each))).join().get();
+      ScanResult first = read(WholeSeriesSteps.firstOf(plan));
+      steps.add(first);
+      steps.addSeriesWithoutRows();
+      return steps.finish(first.statistics());
+    }
     List<ResultColumn> columns =
         current.columns().stream()
             .map(c -> new ResultColumn(c.name(), ValueType.of(c.type())))
@@ -106,7 +120,7 @@ final class MemoryBackend implements Backend {
     for (Expression filter : Arrays.asList(plan.seriesFilter(), plan.rowFilter())) {
       all = filter == null ? all : all.take(Evaluator.select(filter, all));
     }
-    return completedFuture(List.of(answer(plan, all)));
+    return answer(plan, all);
   }
 
   @Override
@@ -141,14 +155,20 @@ final class MemoryBackend implements Backend {
 
   private ScanResult answer(ScanPlan plan, Page all) {
     ScanStatistics statistics = new ScanStatistics(1, 2, 3, all.size());
-    if (plan.output() instanceof ScanPlan.WholeSeries whole) {
-      WholeSeriesSteps steps = new WholeSeriesSteps(plan);
-      steps.add(answer(plan.giving(whole.first()), all));
-      return steps.finish(statistics);
-    }
+
     if (plan.output() instanceof ScanPlan.Groups groups) {
       Aggregator aggregator = new Aggregator(groups, 0);
-      aggregator.add(all);
+      // Like a region, it gives the aggregates that need it each series oldest first.
+      long[] times = ((Vector.Longs) all.column(0)).values();
+      boolean needsOrder =
+          groups.aggregates().stream().anyMatch(each -> each.function().name().endsWith("SPAN"));
+      aggregator.add(
+          all.take(
+              IntStream.range(0, all.size())
+                  .boxed()
+                  .sorted(Comparator.comparingLong(row -> needsOrder ? times[row] : 0))
+                  .mapToInt(row -> row)
+                  .toArray()));
       return aggregator.toPartial(statistics);
     }
     int from = plan.resume() == null ? 0 : (int) plan.resume().time();

@@ -152,7 +152,7 @@ class TimeSeriesFunctionsTest {
                 SELECT turbine, time_weighted_avg(power, time), time_weighted_avg(power, time, 'locf'),
                        median(power), first(power, time), last(power, time) FROM fleet GROUP BY 1 ORDER BY 1\
                 """))
-        .containsExactly("t01|23.75|15|30|30|40", "t02|7|7|7|7|7");
+        .containsExactly("t01|23.75|20|30|30|40", "t02|7|7|7|7|7");
   }
 
   @Test

@@ -142,7 +142,7 @@ record QueryCase(String name, String sql, long rows, double sum) {
             (sorted[(rows - 1) / 2] + sorted[rows / 2]) / 2),
         of(
             "time-weighted average",
-            "inverter, time_weighted_avg(watts, time, 'locf')",
+            "inverter, time_weighted_avg(watts, time)",
             " GROUP BY 1",
             Readings.INVERTERS,
             timeWeighted(data)),
@@ -195,7 +195,9 @@ record QueryCase(String name, String sql, long rows, double sum) {
         data.all()
             .limit(data.rows() - Readings.INVERTERS)
             .mapToDouble(row ->
-                Readings.watts(row) * (data.second(row + Readings.INVERTERS) - data.second(row)))
+                (Readings.watts(row) + Readings.watts(row + Readings.INVERTERS))
+                    / 2
+                    * (data.second(row + Readings.INVERTERS) - data.second(row)))
             .sum();
     return area / (data.second(data.rows() - 1) - data.start());
   }

@@ -7,6 +7,7 @@ import io.tallow.engine.object.CacheRoom;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.WholeSeriesSteps;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Scanner {
   /** The rest is for a stripe's pages, a chunk's texts, a row that is larger, and the answer. */
   private static final int SIEVES_IN_MEMORY = 16;
+
+  /** With the tags of its series. */
+  private static final long BYTES_PER_SAMPLE = 128;
 
   private final int parallelism;
   private final MinuteSummaries summaries;
@@ -58,13 +62,28 @@ public final class Scanner {
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     return completedFuture(plan)
         .thenCompose(_ -> {
-          if (plan.output() instanceof ScanPlan.WholeSeries steps) {
-            WholeSeriesScan later = new WholeSeriesScan(plan, allotment);
-            return scanOnce(plan.giving(steps.first()), views, allotment, later)
-                .thenCompose(later::finish);
+          if (plan.output() instanceof ScanPlan.WholeSeries) {
+            return WholeSeriesSteps.prepare(plan, each -> lookUp(each, views, allotment))
+                .thenCompose(steps -> {
+                  WholeSeriesScan later = new WholeSeriesScan(plan, steps, allotment);
+                  return scanOnce(WholeSeriesSteps.firstOf(plan), views, allotment, later)
+                      .thenCompose(later::finish);
+                });
           }
           return WideningScan.run(
               plan, views, allotment, each -> scanOnce(each, views, allotment, null));
+        });
+  }
+
+  /** A scan of whose answer only a sample for each group is kept. */
+  private CompletableFuture<ScanResult> lookUp(
+      ScanPlan plan, List<RegionView> views, Allotment allotment) {
+    Reservation memory = allotment.memory();
+    long before = memory.held();
+    return scanOnce(plan, views, allotment, null)
+        .thenApply(result -> {
+          memory.release(Math.max(0, memory.held() - before - result.size() * BYTES_PER_SAMPLE));
+          return result;
         });
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs a {@link ScanPlan.WholeSeries}. A slice that spans all of the plan's times holds its series
@@ -18,12 +19,14 @@ import java.util.function.Consumer;
  */
 final class WholeSeriesScan {
   private final ScanPlan plan;
+  private final Supplier<WholeSeriesSteps> newSteps;
   private final Allotment allotment;
 
   /** One for each worker, in the order of their shares. */
   private final List<Reducer> reducers = new ArrayList<>();
 
-  WholeSeriesScan(ScanPlan plan, Allotment allotment) {
+  WholeSeriesScan(ScanPlan plan, Supplier<WholeSeriesSteps> newSteps, Allotment allotment) {
+    this.newSteps = newSteps;
     this.plan = plan;
     this.allotment = allotment;
   }
@@ -38,12 +41,15 @@ final class WholeSeriesScan {
   CompletableFuture<ScanResult> finish(ScanResult rest) {
     return CompletableFuture.supplyAsync(
         () -> Scratch.during(allotment.memory(), () -> merged(rest)),
-        rest.size() == 0 ? Runnable::run : allotment.turns());
+        rest.size() == 0 && ((ScanPlan.WholeSeries) plan.output()).weighing() == null
+            ? Runnable::run
+            : allotment.turns());
   }
 
   private ScanResult merged(ScanResult rest) {
     Reducer last = new Reducer();
     last.accept(rest);
+    last.steps.addSeriesWithoutRows();
     List<ScanResult> parts = new ArrayList<>();
     reducers.forEach(each -> parts.add(each.steps.finish(ScanStatistics.NONE)));
     parts.add(last.steps.finish(rest.statistics()));
@@ -51,7 +57,7 @@ final class WholeSeriesScan {
   }
 
   private final class Reducer implements Consumer<ScanResult> {
-    final WholeSeriesSteps steps = new WholeSeriesSteps(plan);
+    final WholeSeriesSteps steps = newSteps.get();
     long charged;
 
     @Override

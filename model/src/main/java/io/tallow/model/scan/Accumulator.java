@@ -23,6 +23,7 @@ abstract sealed class Accumulator
         CovarianceAccumulator,
         BitAccumulator,
         SketchAccumulator,
+        SpanAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -56,6 +57,7 @@ abstract sealed class Accumulator
             case TEXTS -> new PackedSumAccumulator(aggregate);
           };
       case SKETCH -> new SketchAccumulator(aggregate);
+      case HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> new SpanAccumulator(aggregate);
       case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);

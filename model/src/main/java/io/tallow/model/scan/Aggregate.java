@@ -2,13 +2,15 @@ package io.tallow.model.scan;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregate call. All skip null inputs.
  *
  * @param input null for {@code count(*)}
- * @param order the time that FIRST and LAST go by, or the second input of CO_MOMENT; else null
+ * @param order the time that FIRST, LAST and spans go by, or the second input of CO_MOMENT; else
+ *     null
  */
 public record Aggregate(Function function, @Nullable Expression input, @Nullable Expression order) {
   /** The functions whose partial results can be merged. */
@@ -32,7 +34,16 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     BIT_OR,
     BIT_XOR,
     /** A packed {@link io.tallow.model.expression.QuantileSketch} of doubles. */
-    SKETCH
+    SKETCH,
+    /** A packed {@link Span} of one series, whose value holds until the next sample. */
+    @Since(5)
+    HELD_SPAN,
+    /** The same with straight lines between the samples. */
+    @Since(5)
+    LINEAR_SPAN,
+    /** The same for a counter, which may be of integers too. */
+    @Since(5)
+    COUNTER_SPAN
   }
 
   public ValueType inputType() {
@@ -49,7 +60,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
             case BIGINT, UNSIGNED -> ValueType.NUMERIC;
             default -> inputType();
           };
-      case SKETCH -> ValueType.TEXT;
+      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
       case VAR_SAMP, VAR_POP, CO_MOMENT -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();

@@ -6,6 +6,7 @@ import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,5 +124,11 @@ final class ChoiceAccumulator extends Accumulator {
       case DOUBLES -> results.addDouble(toDouble(number));
       case LONGS -> results.addLong(number);
     }
+  }
+
+  /** The time of the sample that FIRST or LAST has chosen, if there is one. */
+  static OptionalLong timeOf(ScanResult.State state, int group) {
+    long[] cells = state.cells();
+    return cells[group * 3] == 0 ? OptionalLong.empty() : OptionalLong.of(cells[group * 3 + 1]);
   }
 }

@@ -15,6 +15,7 @@ import io.tallow.model.version.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -119,6 +120,8 @@ public record ScanPlan(
    * @param series what tells the series apart, if there are neighbours
    * @param time what orders the rows of a series, if there are neighbours; it never repeats there
    * @param then groups, or all rows in one page
+   * @param weighing if there is one, the first output has the tags, its bucket, a count and spans,
+   *     and {@code then} groups the rows that a {@link Weigher} makes of the tags and the spans
    */
   public record WholeSeries(
       Output first,
@@ -126,8 +129,19 @@ public record ScanPlan(
       @Nullable Expression time,
       List<Neighbour> neighbours,
       @Nullable Expression filter,
-      Output then)
-      implements Output {}
+      Output then,
+      @Since(5) @Nullable Weighing weighing)
+      implements Output {
+    public WholeSeries(
+        Output first,
+        List<Expression> series,
+        @Nullable Expression time,
+        List<Neighbour> neighbours,
+        @Nullable Expression filter,
+        Output then) {
+      this(first, series, time, neighbours, filter, then, null);
+    }
+  }
 
   /**
    * The value at another row of the series, as lag and lead give it.
@@ -175,6 +189,37 @@ public record ScanPlan(
 
   public ScanPlan ofSeries(List<TagFilter> tags, @Nullable Expression filter) {
     return new ScanPlan(table, minTime, maxTime, tags, filter, rowFilter, output, resume);
+  }
+
+  public ScanPlan withRowFilter(@Nullable Expression filter) {
+    return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, filter, output, resume);
+  }
+
+  /** Returns this plan for only the rows at which a value is not null. */
+  public ScanPlan wherePresent(Expression value) {
+    Expression absent = Expression.Call.of(Operation.IS_NULL, ValueType.BOOLEAN, value);
+    Expression present = Expression.Call.of(Operation.NOT, ValueType.BOOLEAN, absent);
+    return withRowFilter(
+        rowFilter == null
+            ? present
+            : Expression.Call.of(Operation.AND, ValueType.BOOLEAN, rowFilter, present));
+  }
+
+  public List<Expression.Column> fieldsOfRowFilter() {
+    Set<Expression.Column> fields = new LinkedHashSet<>();
+    if (rowFilter != null) {
+      addFields(rowFilter, fields);
+    }
+    return List.copyOf(fields);
+  }
+
+  private void addFields(Expression expression, Set<Expression.Column> fields) {
+    if (expression instanceof Expression.Column column
+        && column.id() != table.timeColumnId()
+        && !table.tagIds().contains(column.id())) {
+      fields.add(column);
+    }
+    expression.children().forEach(child -> addFields(child, fields));
   }
 
   /** Returns this plan over other times. */

@@ -1,6 +1,7 @@
 package io.tallow.model.scan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -8,6 +9,9 @@ import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Does the later steps of a {@link ScanPlan.WholeSeries}, for a few series at a time. */
@@ -18,7 +22,34 @@ public final class WholeSeriesSteps {
   private final List<ScanResult.Page> pages = new ArrayList<>();
   private long pageBytes;
 
+  private final @Nullable WeighedSeries weighed;
+
   public WholeSeriesSteps(ScanPlan plan) {
+    this(plan, null);
+  }
+
+  /** Reads what the steps need besides their first output. Each worker can then get its own. */
+  public static CompletableFuture<Supplier<WholeSeriesSteps>> prepare(
+      ScanPlan plan, Function<ScanPlan, CompletableFuture<ScanResult>> scanner) {
+    return ((ScanPlan.WholeSeries) plan.output()).weighing() == null
+        ? completedFuture(() -> new WholeSeriesSteps(plan))
+        : WeighedSeries.prepare(plan, scanner)
+            .thenApply(weighed -> () -> new WholeSeriesSteps(plan, weighed));
+  }
+
+  /** The scan that gives the first output. */
+  public static ScanPlan firstOf(ScanPlan plan) {
+    ScanPlan.WholeSeries steps = (ScanPlan.WholeSeries) plan.output();
+    Weighing range = steps.weighing();
+    ScanPlan first = plan.giving(steps.first());
+    return range == null
+        ? first
+        : first.within(
+            Math.max(plan.minTime(), range.first()), Math.min(plan.maxTime(), range.last()));
+  }
+
+  private WholeSeriesSteps(ScanPlan plan, @Nullable WeighedSeries weighed) {
+    this.weighed = weighed;
     steps = (ScanPlan.WholeSeries) plan.output();
     first = plan.giving(steps.first());
     groups =
@@ -31,6 +62,10 @@ public final class WholeSeriesSteps {
   public void add(ScanResult series) {
     ScanResult.Page page = ScanResults.finish(first, List.of(series));
     if (page.size() == 0) {
+      return;
+    }
+    if (weighed != null) {
+      weighed.add(page, requireNonNull(groups)::add);
       return;
     }
     List<Vector> columns = new ArrayList<>(page.columns());
@@ -50,6 +85,13 @@ public final class WholeSeriesSteps {
       pageBytes += 2 * Long.BYTES * wanted.getLast().weight();
     }
     pages.add(new ScanResult.Page(wanted, kept.size(), List.of(), ScanStatistics.NONE));
+  }
+
+  /** Called on one of a scan's steps, after the whole first output has been added to any. */
+  public void addSeriesWithoutRows() {
+    if (weighed != null) {
+      weighed.addRest(requireNonNull(groups)::add);
+    }
   }
 
   /** Returns about how much memory the answer so far takes. */

@@ -24,7 +24,6 @@ import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,8 @@ final class Aggregates {
           add(new Reduction.Percentile(List.of(one().get(0, DOUBLE)), 0.5, true, false));
       case "percentile_cont" -> percentile(true);
       case "percentile_disc" -> percentile(false);
-      case "time_weighted_avg" -> timeWeighted();
+      case "time_weighted_avg", "integral", "duration_where", "counter_increase" ->
+          new TimeWeightedCalls(arguments, outer.grouping(), this::add).bind();
       case "mode" -> mode();
       case "approx_percentile" -> approximatePercentile();
       case "array_agg" -> {
@@ -260,19 +260,6 @@ final class Aggregates {
     if (call.withinGroup() != null) {
       throw Errors.syntax(arguments.function() + " is not an ordered-set aggregate");
     }
-  }
-
-  private Expression timeWeighted() {
-    String method = arguments.expect(2, 3).count() == 3 ? arguments.text(2, "linear") : "linear";
-    Plan.Fill between =
-        switch (method.toLowerCase(Locale.ROOT)) {
-          case "linear" -> Plan.Fill.LINEAR;
-          case "locf" -> Plan.Fill.PREVIOUS;
-          default -> throw Errors.invalid("time_weighted_avg takes the method 'linear' or 'locf'");
-        };
-    return add(
-        new Reduction.TimeWeighted(
-            List.of(arguments.get(0, DOUBLE), arguments.get(1, TIMESTAMP)), between));
   }
 
   private Expression add(Reduction reduction) {

@@ -109,6 +109,14 @@ public final class Context {
     return session;
   }
 
+  /**
+   * Whether scans may have the steps of cluster version 5. Rows that wait in a batch are merged
+   * into a scan's answer on the gateway, which those steps do not allow.
+   */
+  public boolean sendsNewSteps() {
+    return session.backend().isVersionOn(5) && session.waitingRows() == null;
+  }
+
   boolean describing() {
     return describing;
   }

@@ -69,6 +69,13 @@ final class Grouping {
     return reductions.computeIfAbsent(reduction, _ -> scope.ids().next(reduction.type()));
   }
 
+  /** The tags of the table whose time this is, if it is a table's. */
+  List<Column> seriesOf(Expression time) {
+    Node rows = scope.relation().node();
+    Node.Table table = Nodes.tableWithTime(rows, time);
+    return table == null ? List.of() : table.tags().stream().filter(Nodes.of(rows)).toList();
+  }
+
   Map<Reduction, Column> reductions() {
     return reductions;
   }
@@ -129,7 +136,11 @@ final class Grouping {
           && read.stream().noneMatch(each -> Nodes.provides(scope.relation().node(), each))) {
         throw Errors.unsupported("an aggregate over only the columns of an outer query");
       }
-      reduced.put(column, reduction);
+      reduced.put(
+          column,
+          reduction instanceof Reduction.TimeWeighted weighted && gaps.isUsed()
+              ? weighted.fillingGaps()
+              : reduction);
     });
     var group = new Node.Group(gaps.restrict(rows, conditions), keyValues, reduced);
     GroupingSets all = sets.size() > 1 ? new GroupingSets(scope.ids(), sets) : null;

@@ -1,5 +1,7 @@
 package io.tallow.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -10,6 +12,8 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,12 +29,14 @@ import java.util.stream.IntStream;
  * Each row is repeated for each set, with the keys that the set lacks turned to null.
  */
 final class GroupingSets {
+  private final ColumnIds ids;
   private final List<Set<Column>> sets;
   private final Column setOfRow;
   private final Column setOfGroup;
   private final Column emptySet;
 
   GroupingSets(ColumnIds ids, List<Set<Column>> sets) {
+    this.ids = ids;
     this.sets = sets;
     this.setOfRow = ids.next(ValueType.BIGINT);
     this.setOfGroup = ids.next(ValueType.BIGINT);
@@ -48,7 +54,10 @@ final class GroupingSets {
     keys.put(setOfGroup, setOfRow);
     Node repeated =
         Node.Join.of(Node.Kind.INNER, group.input(), numbers(setOfRow, _ -> true), List.of());
-    Node groups = new Node.Group(repeated, keys, group.reductions());
+    Node groups =
+        group.reductions().values().stream().anyMatch(Reduction.TimeWeighted.class::isInstance)
+            ? oneAfterAnother(group)
+            : new Node.Group(repeated, keys, group.reductions());
     if (sets.stream().noneMatch(Set::isEmpty)) {
       return groups;
     }
@@ -58,6 +67,31 @@ final class GroupingSets {
         .forEach((column, each) -> replacements.put(column, Reductions.orOfNoRows(each, column)));
     Expression same = Expressions.test(Operation.EQUAL, setOfGroup, emptySet);
     return Node.Join.of(Node.Kind.FULL, groups, numbers(emptySet, Set::isEmpty), List.of(same));
+  }
+
+  /** A series cannot have repeated rows, so time-weighted aggregates read them for each set. */
+  private Node oneAfterAnother(Node.Group group) {
+    List<Column> columns = Expressions.concat(group.keys().keySet(), group.reductions().keySet());
+    List<Projection> branches = new ArrayList<>();
+    for (Set<Column> set : sets) {
+      Map<Column, Expression> keys = new LinkedHashMap<>();
+      Map<Column, Reduction> reductions = new LinkedHashMap<>();
+      List<Expression> outputs = new ArrayList<>();
+      for (Column column : columns) {
+        Column own = ids.next(column.type());
+        Reduction reduction = group.reductions().get(column);
+        if (reduction != null) {
+          reductions.put(own, reduction);
+        } else if (set.contains(column)) {
+          keys.put(own, requireNonNull(group.keys().get(column)));
+        }
+        outputs.add(
+            reduction != null || set.contains(column) ? own : Constant.nullOf(column.type()));
+      }
+      outputs.add(Constant.of(ValueType.BIGINT, branches.size()));
+      branches.add(new Projection(new Node.Group(group.input(), keys, reductions), outputs));
+    }
+    return new Node.Union(Expressions.concat(columns, List.of(setOfGroup)), branches);
   }
 
   /** The value of {@code GROUPING(keys)}. */

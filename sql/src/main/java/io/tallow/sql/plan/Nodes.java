@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,6 +43,18 @@ public final class Nodes {
   public static Node.@Nullable Table tableOf(Node node) {
     Node unfiltered = node instanceof Node.Filter filter ? filter.input() : node;
     return unfiltered instanceof Node.Table table ? table : null;
+  }
+
+  /** The table below a step whose time column this is, if there is one. */
+  public static Node.@Nullable Table tableWithTime(Node node, Expression time) {
+    if (node instanceof Node.Table table) {
+      return table.time().equals(time) ? table : null;
+    }
+    return inputs(node).stream()
+        .map(input -> tableWithTime(input, time))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   public static List<Expression> conditionsOf(Node node) {

@@ -5,6 +5,8 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.Weigher;
+import io.tallow.model.scan.Weighing;
 import io.tallow.sql.api.Page;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,23 @@ public sealed interface Plan {
 
   /** Gives the keys, then the reductions. */
   record Group(Plan input, List<Expression> keys, List<Reduction> reductions) implements Plan {}
+
+  /**
+   * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
+   *
+   * @param time the position of the time
+   */
+  record Weigh(
+      Plan input,
+      List<SortKey> series,
+      int time,
+      List<Aggregate> measures,
+      Weighing weighing,
+      ScanPlan.Groups then)
+      implements Plan {}
+
+  /** The scan's row of each series that is next to a time: its tags, its time and its columns. */
+  record Nearest(Scan scan, List<ValueType> types, boolean before, long edge) implements Plan {}
 
   /**
    * Sorts, and keeps only the rows from position {@code skip} up to {@code keep}.
@@ -148,6 +167,8 @@ public sealed interface Plan {
       case Scan scan -> typesOf(scan.scan().output());
       case Project project -> typesOf(project.outputs(), Stream.of());
       case Group group -> typesOf(group.keys(), group.reductions().stream().map(Reduction::type));
+      case Weigh weigh -> typesOf(weigh.then());
+      case Nearest nearest -> nearest.types();
       case Values values -> values.types();
       case Filter filter -> filter.input().types();
       case Sort sort -> sort.input().types();

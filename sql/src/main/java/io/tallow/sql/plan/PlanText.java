@@ -7,6 +7,7 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.WholeSeriesSteps;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,18 @@ public final class PlanText {
           add(
               "Aggregate on the gateway by (" + texts(group.keys(), names) + ")",
               group.input(),
+              indent);
+      case Plan.Weigh weigh ->
+          add(
+              "Weigh by time on the gateway, in series (" + order(weigh.series()) + ")",
+              weigh.input(),
+              indent);
+      case Plan.Nearest nearest ->
+          add(
+              "Each series' row "
+                  + (nearest.before() ? "before " : "after ")
+                  + Timestamps.format(nearest.edge(), ZoneOffset.UTC),
+              nearest.scan(),
               indent);
       case Plan.Sort sort -> {
         String partition = order(sort.keys().subList(0, sort.partitionKeys()));
@@ -108,16 +121,18 @@ public final class PlanText {
 
   private void addScan(Plan.Scan step, String indent) {
     ScanPlan scan = step.scan();
+    ScanPlan read =
+        scan.output() instanceof ScanPlan.WholeSeries ? WholeSeriesSteps.firstOf(scan) : scan;
     Map<Integer, String> byId =
         step.table().columns().stream().collect(Collectors.toMap(Column::id, Column::name));
     IntFunction<String> names = id -> String.valueOf(byId.get(id));
     lines.add(indent + "Scan " + step.table().name() + " on storage nodes");
     Consumer<String> detail = line -> lines.add(indent + "  " + line);
-    if (scan.minTime() != Long.MIN_VALUE) {
-      detail.accept("From: " + Timestamps.format(scan.minTime(), ZoneOffset.UTC));
+    if (read.minTime() != Long.MIN_VALUE) {
+      detail.accept("From: " + Timestamps.format(read.minTime(), ZoneOffset.UTC));
     }
-    if (scan.maxTime() != Long.MAX_VALUE) {
-      detail.accept("Through: " + Timestamps.format(scan.maxTime(), ZoneOffset.UTC));
+    if (read.maxTime() != Long.MAX_VALUE) {
+      detail.accept("Through: " + Timestamps.format(read.maxTime(), ZoneOffset.UTC));
     }
     for (ScanPlan.TagFilter filter : scan.tagFilters()) {
       detail.accept("Tag: " + names.apply(filter.columnId()) + " in " + filter.values());
@@ -140,6 +155,9 @@ public final class PlanText {
         for (ScanPlan.Neighbour each : steps.neighbours()) {
           detail.accept(
               "  Neighbour: " + text(each.value(), PlanText::position) + " at " + each.distance());
+        }
+        if (steps.weighing() != null) {
+          detail.accept("  Weigh by time, with the samples next to the range");
         }
         if (steps.filter() != null) {
           detail.accept("  Filter: " + text(steps.filter(), PlanText::position));

@@ -30,11 +30,28 @@ public final class Planner {
   private final ColumnIds ids;
   private final Function<Projection, Plan> later;
 
-  /** {@code later} rewrites and plans a part that can be made only while the query runs. */
-  public Planner(SqlLimits limits, ColumnIds ids, Function<Projection, Plan> later) {
+  private final boolean sendsNewSteps;
+
+  /**
+   * Makes a planner.
+   *
+   * @param sendsNewSteps whether scans may have the steps of cluster version 5
+   * @param later rewrites and plans a part that can be made only while the query runs
+   */
+  public Planner(
+      SqlLimits limits, boolean sendsNewSteps, ColumnIds ids, Function<Projection, Plan> later) {
     this.limits = limits;
+    this.sendsNewSteps = sendsNewSteps;
     this.ids = ids;
     this.later = later;
+  }
+
+  SqlLimits limits() {
+    return limits;
+  }
+
+  boolean sendsNewSteps() {
+    return sendsNewSteps;
   }
 
   /** A scan that reads nothing, by which one region confirms the table's version (S5). */
@@ -129,6 +146,9 @@ public final class Planner {
   }
 
   private Layout group(Node.Group group, ScanPlan.@Nullable FirstBuckets first) {
+    if (TimeWeightedPlanner.suits(group)) {
+      return TimeWeightedPlanner.plan(this, ids, group);
+    }
     List<Expression> keys = List.copyOf(group.keys().values());
     return new Layout(
         group(group.input(), keys, List.copyOf(group.reductions().values()), first),

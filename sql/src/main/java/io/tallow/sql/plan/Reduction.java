@@ -82,8 +82,30 @@ public sealed interface Reduction {
     }
   }
 
-  /** The mean over time of a value; the inputs are the value and the time. */
-  record TimeWeighted(List<Expression> inputs, Plan.Fill between) implements Reduction {
+  /**
+   * An aggregate that follows each series through time. The inputs are the value and the time, and
+   * then the tags that tell the series apart.
+   *
+   * @param span says how the value runs between its samples
+   * @param mean whether the {@linkplain io.tallow.model.scan.Span#amount amount} is divided by its
+   *     nanoseconds
+   * @param fillsGaps whether buckets without rows are wanted too
+   */
+  record TimeWeighted(
+      List<Expression> inputs, Aggregate.Function span, boolean mean, long now, boolean fillsGaps)
+      implements Reduction {
+    public Aggregate measure() {
+      return new Aggregate(span, inputs.getFirst(), null);
+    }
+
+    public Expression time() {
+      return inputs.get(1);
+    }
+
+    public TimeWeighted fillingGaps() {
+      return new TimeWeighted(inputs, span, mean, now, true);
+    }
+
     @Override
     public ValueType type() {
       return ValueType.DOUBLE;
@@ -91,7 +113,7 @@ public sealed interface Reduction {
 
     @Override
     public TimeWeighted withInputs(List<Expression> others) {
-      return new TimeWeighted(others, between);
+      return new TimeWeighted(others, span, mean, now, fillsGaps);
     }
   }
 

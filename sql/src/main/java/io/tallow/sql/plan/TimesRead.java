@@ -1,6 +1,7 @@
 package io.tallow.sql.plan;
 
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.WholeSeriesSteps;
 import java.util.Optional;
 
 /** Finds the times that a query asks for, so that a chart of its rows can span them. */
@@ -12,6 +13,10 @@ public final class TimesRead {
     return switch (plan) {
       case Plan.Scan scan ->
           Optional.of(scan.scan())
+              .map(each ->
+                  each.output() instanceof ScanPlan.WholeSeries
+                      ? WholeSeriesSteps.firstOf(each)
+                      : each)
               .filter(each -> each.minTime() > Long.MIN_VALUE || each.maxTime() < Long.MAX_VALUE);
       case Plan.Project project -> boundedScan(project.input());
       case Plan.Filter filter -> boundedScan(filter.input());

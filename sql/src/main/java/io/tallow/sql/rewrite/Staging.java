@@ -10,7 +10,9 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Sizes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -30,10 +32,10 @@ public final class Staging {
   private final Rewriter rewriter;
   private final Planner planner;
 
-  public Staging(SqlLimits limits, ColumnIds ids) {
+  public Staging(SqlLimits limits, boolean sendsNewSteps, ColumnIds ids) {
     this.ids = ids;
     this.rewriter = new Rewriter(ids);
-    this.planner = new Planner(limits, ids, this::plan);
+    this.planner = new Planner(limits, sendsNewSteps, ids, this::plan);
   }
 
   /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */
@@ -115,6 +117,9 @@ public final class Staging {
     Node.@Nullable Let let;
     @Nullable Node side;
 
+    /** A time-weighted aggregate also reads rows outside its range, so its table must stay one. */
+    final Set<Column> weighedTimes = new HashSet<>();
+
     Cut(int slot, boolean readsTable) {
       this.slot = slot;
       this.readsTable = readsTable;
@@ -128,6 +133,14 @@ public final class Staging {
         let = found;
         return found.body();
       }
+      if (node instanceof Node.Group group) {
+        for (Reduction reduction : group.reductions().values()) {
+          if (reduction instanceof Reduction.TimeWeighted weighted
+              && weighted.time() instanceof Column time) {
+            weighedTimes.add(time);
+          }
+        }
+      }
       if (!(node instanceof Node.Join join)) {
         return Nodes.mapInputs(node, this::apply);
       }
@@ -135,7 +148,7 @@ public final class Staging {
         return join.with(Node.Side.LEFT, apply(join.left()));
       }
       Node.Side chosen = readsTable ? choose(join) : null;
-      if (chosen == null) {
+      if (chosen == null || weighedTimes.stream().anyMatch(Nodes.of(join.side(chosen)))) {
         return Nodes.mapInputs(join, this::apply);
       }
       side = chosen == Node.Side.LEFT ? join.left() : join.enoughOfRight();

@@ -5,6 +5,7 @@ import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.scan.Span;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.TimeRange;
@@ -58,12 +59,7 @@ final class GapFiller {
     TimeRange times = plan.range().times();
     return times.first() > times.last()
         ? 0
-        : (int) (distance(times.first(), times.last()) / plan.range().step() + 2);
-  }
-
-  /** The nanoseconds from one time to a later one, which can be more than a long holds. */
-  static double distance(long from, long to) {
-    return to - from >= 0 ? (double) (to - from) : (double) to - (double) from;
+        : (int) (Span.distance(times.first(), times.last()) / plan.range().step() + 2);
   }
 
   /** Buckets follow the calendar, so they are found by trying times a safe step apart. */
@@ -145,7 +141,8 @@ final class GapFiller {
       } else {
         long start = times.getLong(before[row]);
         double share =
-            distance(start, times.getLong(row)) / distance(start, times.getLong(after[row]));
+            Span.distance(start, times.getLong(row))
+                / Span.distance(start, times.getLong(after[row]));
         double low = values.values()[before[row]];
         filled.addDouble(low + share * (values.values()[after[row]] - low));
       }

@@ -54,7 +54,8 @@ final class GroupParts {
   private static boolean keepsTexts(ScanPlan.Output output) {
     return switch (output) {
       case ScanPlan.RawRows _ -> false;
-      case ScanPlan.WholeSeries whole -> keepsTexts(whole.first()) || keepsTexts(whole.then());
+      case ScanPlan.WholeSeries whole ->
+          whole.weighing() != null || keepsTexts(whole.first()) || keepsTexts(whole.then());
       case ScanPlan.Groups groups ->
           !groups.keys().isEmpty() && groups.aggregates().stream().anyMatch(GroupParts::keepsText);
     };

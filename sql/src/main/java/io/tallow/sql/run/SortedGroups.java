@@ -74,7 +74,7 @@ final class SortedGroups {
               reduction,
               rows,
               groups,
-              (run, result) -> result.addDouble(timeWeighted(weighted.between(), run)));
+              (run, result) -> result.addDouble(WeighedRows.inFrame(weighted, run)));
     };
   }
 
@@ -109,7 +109,7 @@ final class SortedGroups {
     long[] groupOfRow = ((Vector.Longs) rows.column(0)).values();
     Page inputs = new Page(rows.columns().subList(1, rows.columns().size()), rows.size(), true);
     Vector first = inputs.columns().getFirst();
-    Vector last = inputs.columns().getLast();
+    Vector last = inputs.column(reduction instanceof Reduction.TimeWeighted ? 1 : 0);
     IntPredicate counts =
         reduction instanceof Reduction.Collected && inputs.column(1) instanceof Vector.Longs kept
             ? row -> !kept.isNull(row) && kept.values()[row] != 0
@@ -189,23 +189,5 @@ final class SortedGroups {
       return new Vector.Doubles(sorted, null, sorted.length);
     }
     return Sorter.sort(rows, List.of(Plan.SortKey.ascending(0, type)), rows.size()).column(0);
-  }
-
-  private static double timeWeighted(Plan.Fill between, Page rows) {
-    Page sorted =
-        Sorter.sort(rows, List.of(Plan.SortKey.ascending(1, ValueType.TIMESTAMP)), rows.size());
-    double[] values = ((Vector.Doubles) sorted.column(0)).values();
-    long[] times = ((Vector.Longs) sorted.column(1)).values();
-    double area = 0;
-    double duration = 0;
-    double sum = values[0];
-    for (int row = 1; row < rows.size(); row++) {
-      double length = GapFiller.distance(times[row - 1], times[row]);
-      double before = values[row - 1];
-      area += length * (between == Plan.Fill.LINEAR ? (before + values[row]) / 2 : before);
-      duration += length;
-      sum += values[row];
-    }
-    return duration == 0 ? sum / rows.size() : area / duration;
   }
 }

@@ -39,6 +39,12 @@ record Steps(Execution execution) {
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group);
+      case Plan.Weigh weigh ->
+          whole(
+              weigh.input(),
+              weigh.measures().size(),
+              page -> WeighedRows.group(execution, weigh, page));
+      case Plan.Nearest nearest -> () -> WeighedRows.nearest(execution, nearest);
       case Plan.Window window -> new WindowPages(execution, pages(window.input()), window);
       case Plan.Join join -> new JoinPages(execution, join);
       case Plan.Expand expand -> new SeriesPages(execution, expand);

@@ -1,0 +1,52 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.expression.Expression;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times over which a {@link Weigher} follows each series.
+ *
+ * @param from where the range starts, whether or not a row at that very time is in it
+ * @param to where it ends, likewise
+ * @param first the earliest time of a row in the range
+ * @param last the latest time of a row in the range
+ * @param now a last value holds no longer than this
+ * @param bucket only its width and origin count
+ * @param onlyBuckets the ascending starts of the buckets that are wanted, or null for all
+ */
+public record Weighing(
+    long from,
+    long to,
+    long first,
+    long last,
+    long now,
+    Expression.@Nullable Bucket bucket,
+    long @Nullable [] onlyBuckets) {
+  public Weighing inOnly(long[] buckets) {
+    return new Weighing(from, to, first, last, now, bucket, buckets);
+  }
+
+  public boolean contains(long time) {
+    return time >= first && time <= last;
+  }
+
+  long bucketOf(long time) {
+    return bucket == null ? 0 : bucket.floor(time);
+  }
+
+  long endOfBucket(long start) {
+    return bucket == null || start + bucket.width() < start
+        ? Long.MAX_VALUE
+        : start + bucket.width();
+  }
+
+  /** The first time, from this one on, that lies in a wanted bucket. */
+  long nextWanted(long time) {
+    if (onlyBuckets == null) {
+      return time;
+    }
+    int found = Arrays.binarySearch(onlyBuckets, bucketOf(time));
+    return found >= 0 ? time : ~found < onlyBuckets.length ? onlyBuckets[~found] : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,128 @@
+package io.tallow.sql.plan;
+
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.Errors;
+import java.time.Instant;
+import java.time.zone.ZoneRules;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds buckets of one width within which no key of a group changes. For days or months in Paris
+ * those are hours. Time-weighted aggregates are cut at such buckets, and then added up by the keys.
+ */
+final class TimeGrain {
+  /** By then every zone was a whole number of minutes from Greenwich. */
+  private static final Instant MODERN_ZONES = Instant.parse("1973-01-01T00:00:00Z");
+
+  private final Expression time;
+  private final Set<Expression.Bucket> plain = new HashSet<>();
+  private boolean hasOthers;
+  private long width;
+
+  private TimeGrain(Expression time) {
+    this.time = time;
+  }
+
+  /** Returns null if no key depends on the time. */
+  static Expression.@Nullable Bucket of(Collection<Expression> keys, Expression time) {
+    TimeGrain grain = new TimeGrain(time);
+    keys.forEach(grain::add);
+    Expression any = new Expression.Column(0, ValueType.TIMESTAMP);
+    if (grain.plain.size() == 1 && !grain.hasOthers) {
+      Expression.Bucket only = grain.plain.iterator().next();
+      return new Expression.Bucket(any, only.width(), only.origin());
+    }
+    return grain.width == 0 ? null : new Expression.Bucket(any, grain.width, 0);
+  }
+
+  private void add(Expression key) {
+    if (key.equals(time)) {
+      throw Errors.unsupported(
+          "a time-weighted aggregate that is grouped by its time, other than with time_bucket, date_bin, date_trunc, extract or a date,");
+    }
+    Long offset = key.children().isEmpty() ? null : offsetOf(key.children().getFirst());
+    long step = offset == null ? 0 : stepOf(key);
+    if (offset != null && step != 0) {
+      width = gcd(width, gcd(step, offset));
+      if (key instanceof Expression.Bucket bucket && offset == 0) {
+        plain.add(bucket);
+      } else {
+        hasOthers = true;
+      }
+    } else if (key instanceof Expression.Call start
+        && start.operation() == Operation.SUBTRACT
+        && start.argument(0).equals(time)
+        && start.argument(1) instanceof Expression.Call into
+        && into.operation() == Operation.SUBTRACT
+        && into.argument(1) instanceof Expression.Bucket local
+        && local.input().equals(into.argument(0))) {
+      // A short bucket in a zone is the time, less how far its reading is into the bucket.
+      add(local);
+    } else {
+      key.children().forEach(this::add);
+    }
+  }
+
+  /** If the value is a reading of the time, a divisor of its every offset from UTC; else null. */
+  private @Nullable Long offsetOf(Expression value) {
+    if (value.equals(time)) {
+      return 0L;
+    }
+    if (!(value instanceof Expression.Call call) || !call.type().isTimestamp()) {
+      return null;
+    }
+    Long inner = offsetOf(call.argument(0));
+    if (inner == null || call.operation() == Operation.CAST) {
+      return inner;
+    }
+    if (!(call.arguments().getLast() instanceof Constant operand) || !operand.hasValue()) {
+      return null;
+    }
+    return switch (call.operation()) {
+      case ADD -> gcd(inner, operand.asLong());
+      case TO_LOCAL -> gcd(inner, offsetsOf(Timestamps.zone(operand.asText()).getRules()));
+      default -> null;
+    };
+  }
+
+  private static long offsetsOf(ZoneRules zone) {
+    long seconds = zone.getOffset(MODERN_ZONES).getTotalSeconds();
+    for (var change : zone.getTransitions()) {
+      if (change.getInstant().isAfter(MODERN_ZONES)) {
+        seconds = gcd(seconds, change.getOffsetAfter().getTotalSeconds());
+      }
+    }
+    return seconds * Timestamps.SECOND;
+  }
+
+  /** A function of a reading changes only at multiples of this. Zero if that is not known. */
+  private static long stepOf(Expression function) {
+    if (function instanceof Expression.Bucket bucket) {
+      return gcd(bucket.width(), bucket.origin());
+    }
+    Expression.Call call = (Expression.Call) function;
+    return switch (call.operation()) {
+      case MONTH_BUCKET -> Timestamps.DAY;
+      case CAST -> call.type() == ValueType.DATE ? Timestamps.DAY : 0;
+      case EXTRACT ->
+          switch (((Constant) call.argument(1)).asText()) {
+            case "second", "epoch", "julian" -> 0;
+            case "minute" -> Timestamps.MINUTE;
+            case "hour" -> Timestamps.HOUR;
+            default -> Timestamps.DAY;
+          };
+      default -> 0;
+    };
+  }
+
+  private static long gcd(long one, long other) {
+    return other == 0 ? Math.abs(one) : gcd(other, one % other);
+  }
+}

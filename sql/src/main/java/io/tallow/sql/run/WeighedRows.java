@@ -1,0 +1,146 @@
+package io.tallow.sql.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Timestamps;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregator;
+import io.tallow.model.scan.NearestRows;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.Span;
+import io.tallow.model.scan.Weigher;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.syntax.Errors;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Computes time-weighted aggregates on the gateway, where every row is a span of its own. */
+final class WeighedRows {
+  private WeighedRows() {}
+
+  static Page group(Execution execution, Plan.Weigh plan, Page input) {
+    Page rows = Sorter.sort(input, order(plan), input.size());
+    Vector.Longs times = (Vector.Longs) rows.column(plan.time());
+    List<Vector> values =
+        plan.measures().stream()
+            .map(each -> Evaluator.evaluate(requireNonNull(each.input()), rows))
+            .toList();
+    Aggregator groups = new Aggregator(plan.then(), Aggregator.NO_TIME);
+    Weigher weigher =
+        new Weigher(
+            plan.weighing(),
+            plan.measures(),
+            rows.columns(),
+            weighed -> {
+              groups.add(weighed);
+              execution.hold(groups.heapBytes() / Execution.BYTES_PER_VALUE);
+            });
+    int[] starts = plan.series().isEmpty() ? new int[] {0} : Sorter.runStarts(rows, plan.series());
+    for (int series = 0; series < starts.length; series++) {
+      int end = series + 1 < starts.length ? starts[series + 1] : rows.size();
+      for (int row = starts[series]; row < end; row++) {
+        Long time = times.isNull(row) ? null : times.values()[row];
+        boolean isInRange = time == null || plan.weighing().contains(time);
+        if (isInRange) {
+          weigher.addRow(row, time);
+        }
+        if (time != null && isInRange && row > starts[series] && times.values()[row - 1] == time) {
+          throw Errors.invalid(
+              "a time-weighted aggregate met two rows of one series at "
+                  + Timestamps.format(time, ZoneOffset.UTC)
+                  + ": group by the series, and aggregate before a join that repeats rows");
+        }
+        for (int measure = 0; time != null && measure < values.size(); measure++) {
+          boolean counts =
+              time <= plan.weighing().last()
+                  || plan.measures().get(measure).function() == Aggregate.Function.LINEAR_SPAN;
+          if (counts && !values.get(measure).isNull(row)) {
+            weigher.add(measure, row, Span.ofSample(time, values.get(measure), row));
+          }
+        }
+      }
+      weigher.endSeries();
+    }
+    weigher.flush();
+    ScanResult.Page result = groups.finish();
+    return new Page(result.columns(), result.size(), true);
+  }
+
+  private static List<Plan.SortKey> order(Plan.Weigh plan) {
+    return Expressions.concat(
+        plan.series(), List.of(Plan.SortKey.ascending(plan.time(), ValueType.TIMESTAMP)));
+  }
+
+  static CompletableFuture<Page> nearest(Execution execution, Plan.Nearest plan) {
+    ScanPlan scan = plan.scan().scan();
+    return new NearestRows(
+            scan,
+            ((ScanPlan.RawRows) scan.output()).columns(),
+            plan.before(),
+            plan.edge(),
+            each -> read(execution, new Plan.Scan(plan.scan().table(), each)))
+        .find()
+        .thenApply(columns -> new Page(columns, columns.getFirst().size(), true));
+  }
+
+  /** The search gains from unfinished groups, which say when each last value was written. */
+  private static CompletableFuture<ScanResult> read(Execution execution, Plan.Scan groups) {
+    Pages pages = execution.pagesOf(groups);
+    if (pages instanceof ScanPages stored) {
+      return stored
+          .unmerged(null)
+          .thenCompose(parts -> {
+            execution.startedScan(groups.table());
+            parts.forEach(part -> execution.scanned(part.statistics()));
+            return execution.work(
+                parts.stream().mapToLong(ScanResult::weight).sum(),
+                () -> ScanResults.merge(groups.scan(), parts));
+          });
+    }
+    return pages
+        .next()
+        .thenApply(page ->
+            new ScanResult.Page(page.columns(), page.size(), List.of(), ScanStatistics.NONE));
+  }
+
+  /** The aggregate of a window's frame, from its first sample to its last. */
+  static double inFrame(Reduction.TimeWeighted reduction, Page rows) {
+    Page sorted =
+        Sorter.sort(rows, List.of(Plan.SortKey.ascending(1, ValueType.TIMESTAMP)), rows.size());
+    long[] times = ((Vector.Longs) sorted.column(1)).values();
+    Span before = Span.ofSample(times[0], sorted.column(0), 0);
+    double amount = 0;
+    for (int row = 1; row < rows.size(); row++) {
+      Span next = Span.ofSample(times[row], sorted.column(0), row);
+      amount +=
+          Span.between(
+              reduction.measure(),
+              before.lastTime(),
+              before.lastValue(),
+              times[row],
+              next.firstValue());
+      before = next;
+    }
+    if (!reduction.mean()) {
+      return amount;
+    }
+    double nanos = Span.distance(times[0], before.lastTime());
+    return nanos > 0
+        ? amount / nanos
+        : Arrays.stream(((Vector.Doubles) sorted.column(0)).values(), 0, rows.size())
+            .average()
+            .orElseThrow();
+  }
+}

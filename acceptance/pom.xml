@@ -9,8 +9,8 @@
   <artifactId>tallow-acceptance</artifactId>
   <description>Tests that drive a real cluster of processes</description>
   <properties>
-    <!-- One test class at a time for every four cores, since each starts a cluster. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Each class starts a cluster, and then mostly waits for it. -->
+    <forkCount>0.375C</forkCount>
   </properties>
   <dependencies>
     <dependency>

@@ -115,6 +115,6 @@ final class ModelCoordinator implements Network.Handler {
         regionDuties.add(new RegionDuty(regionId, placement));
       }
     });
-    return new DiskDuties(draining.contains(request.disk()), logDuties, regionDuties, stampGiven);
+    return new DiskDuties(draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null);
   }
 }

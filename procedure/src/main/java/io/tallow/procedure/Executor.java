@@ -329,7 +329,7 @@ public final class Executor<P extends Step<P>, C> {
   }
 
   private void recheck() {
-    scheduler.signalAll();
+    scheduler.recheck();
     requestTurn();
     host.schedule(RECHECK_INTERVAL, this::recheck);
   }

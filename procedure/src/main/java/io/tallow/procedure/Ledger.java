@@ -1,4 +1,5 @@
 package io.tallow.procedure;
+import java.util.TreeSet;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -27,10 +28,14 @@ public final class Ledger<P extends Step<P>> {
       List<Result> results,
       List<Hold> holds) {}
 
-  private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
+  private record Kind(String type, @Nullable String tenant) {}
+
+private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, Long> idsByKey = new HashMap<>();
-  private final Map<Long, Long> unfinishedBytes = new HashMap<>();
+  private final Map<Kind, TreeSet<Long>> unfinishedByKind = new HashMap<>();
+private final Map<Kind, Long> lastSuccessByKind = new HashMap<>();
+private final Map<Long, Long> unfinishedBytes = new HashMap<>();
   private final Charges<String> charges = new Charges<>();
   private List<Hold> holds;
   private long nextId;
@@ -85,7 +90,15 @@ public final class Ledger<P extends Step<P>> {
     return idsByKey.get(key);
   }
 
-  /** In submission order. */
+  /** The id of a tenant's earliest unfinished procedure of a type, or 0. */
+public long firstUnfinished(String type, String tenant) {
+TreeSet<Long> ids = unfinishedByKind.get(new Kind(type, tenant));
+return ids == null ? 0 : ids.first(); }
+
+/** The id of the last such procedure that succeeded, or 0 once its result has expired. */
+public long lastSuccess(String type, String tenant) { return lastSuccessByKind.getOrDefault(new Kind(type, tenant), 0L); }
+
+/** In submission order. */
   public Collection<Procedure<P>> unfinished() {
     return Collections.unmodifiableCollection(unfinished.values());
   }
@@ -114,6 +127,7 @@ public final class Ledger<P extends Step<P>> {
 
   private void add(Procedure<P> procedure) {
     unfinished.put(procedure.id(), procedure);
+unfinishedByKind.computeIfAbsent(new Kind(procedure.type(), procedure.tenant()), _ -> new TreeSet<>()).add(procedure.id());
     remember(procedure.key(), procedure.id());
     if (procedure.tenant() != null) {
       long bytes =
@@ -128,6 +142,7 @@ public final class Ledger<P extends Step<P>> {
 
   private void add(Result result) {
     results.put(result.id(), result);
+if (result.status() == Status.SUCCEEDED) { lastSuccessByKind.put(new Kind(result.type(), result.tenant()), result.id()); }
     charge(result, 1);
   }
 
@@ -155,6 +170,7 @@ public final class Ledger<P extends Step<P>> {
   private void finish(Event.Finished<P> event) {
     Procedure<P> procedure = get(event.id());
     unfinished.remove(event.id());
+unfinishedByKind.computeIfPresent(new Kind(procedure.type(), procedure.tenant()), (_, ids) -> ids.remove(event.id()) && ids.isEmpty() ? null : ids);
     if (procedure.tenant() != null) {
       charges.add(procedure.tenant(), -Objects.requireNonNull(unfinishedBytes.remove(event.id())));
     }
@@ -178,6 +194,7 @@ public final class Ledger<P extends Step<P>> {
         && generation - results.firstEntry().getValue().generation() > GENERATIONS_KEPT) {
       Result expired = results.pollFirstEntry().getValue();
       charge(expired, -1);
+lastSuccessByKind.remove(new Kind(expired.type(), expired.tenant()), expired.id());
       if (expired.key() != null) {
         idsByKey.remove(expired.key(), expired.id());
       }

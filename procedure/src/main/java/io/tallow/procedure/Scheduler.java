@@ -15,14 +15,22 @@ import org.jspecify.annotations.Nullable;
  * needlessly is always safe, because whether it may run is decided afresh each time.
  */
 final class Scheduler<P extends Step<P>> {
-  private final Ledger<P> ledger;
+  /** A backlog must not make the timer's work grow, or the backlog would feed itself. */
+private static final int TOPICS_A_RECHECK = 64;
+
+private final Ledger<P> ledger;
   private final LockTable locks = new LockTable();
   private final Admission admission;
   private final Map<Long, TreeSet<Long>> children = new HashMap<>();
   private final Map<String, Integer> unfinishedByTenant = new HashMap<>();
   private final Map<Object, Set<Long>> sleepers = new LinkedHashMap<>();
 
-  /** The cluster's own work goes first, so that no burst of schema changes delays it (S3). */
+  /** The topics on which the cluster's own work sleeps. */
+private final Set<Object> urgentTopics = new LinkedHashSet<>();
+
+private final SequencedSet<Long> first = new LinkedHashSet<>();
+
+/** The cluster's own work goes next, so that no burst of schema changes delays it (S3). */
   private final SequencedSet<Long> urgent = new LinkedHashSet<>();
 
   private final SequencedSet<Long> ordinary = new LinkedHashSet<>();
@@ -60,32 +68,34 @@ final class Scheduler<P extends Step<P>> {
 
   void wake(long id) {
     Procedure<P> procedure = ledger.find(id);
-    if (procedure != null) {
-      (procedure.tenant() == null ? urgent : ordinary).add(id);
+    if (procedure != null && procedure.step().goesFirst()) { first.add(id); } else if (procedure != null) { (procedure.tenant() == null ? urgent : ordinary).add(id);
     }
   }
 
   void sleep(long id, Object topic) {
     sleepers.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(id);
-  }
+if (ledger.get(id).tenant() == null) { urgentTopics.add(topic); } }
 
   /** Returns whether anything slept on the topic. */
   boolean signal(Object topic) {
     Set<Long> woken = sleepers.remove(topic);
     if (woken != null) {
-      woken.forEach(this::wake);
+      urgentTopics.remove(topic);
+woken.forEach(this::wake);
     }
     return woken != null;
   }
 
-  void signalAll() {
-    List.copyOf(sleepers.keySet()).forEach(this::signal);
+  /** Wakes the cluster's own work, and those of the tenants' that have slept longest. */
+void recheck() { List.copyOf(urgentTopics).forEach(this::signal);
+sleepers.keySet().stream().limit(TOPICS_A_RECHECK).toList().forEach(this::signal);
   }
 
   /** The next procedure that may run a step, or null if there is none. */
   @Nullable Procedure<P> next(boolean urgentOnly) {
     while (true) {
-      Long id = urgent.isEmpty() ? nextOrdinary(urgentOnly) : urgent.removeFirst();
+      SequencedSet<Long> own = first.isEmpty() ? urgent : first;
+Long id = own.isEmpty() ? nextOrdinary(urgentOnly) : own.removeFirst();
       if (id == null) {
         return null;
       }

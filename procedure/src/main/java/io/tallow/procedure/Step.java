@@ -17,7 +17,10 @@ public interface Step<P> {
     return false;
   }
 
-  /** About how much memory it holds. */
+  /** Whether it runs before all other steps that are ready, as a failover's do. */
+default boolean goesFirst() { return false; }
+
+/** About how much memory it holds. */
   default long bytes() {
     return 0;
   }

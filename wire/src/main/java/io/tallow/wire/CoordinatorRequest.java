@@ -1,4 +1,5 @@
 package io.tallow.wire;
+import io.tallow.wire.RegionDuties;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -257,15 +258,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * @param leases the logs that it has some of
    * @param regionIds the regions that it has a folder for, or null to leave regions out
    * @param stamp the last one that came with its duties
+   * @param known the placements that need not be sent again
    */
   record FetchDuties(
       String disk,
       List<Long> leases,
       @Nullable List<Long> regionIds,
-      @Since(value = 4, hint = true) @Nullable CatalogStamp stamp)
+      @Since(value = 4, hint = true) @Nullable CatalogStamp stamp, @Since(value = 5, hint = true) RegionDuties.@Nullable Known known)
       implements CoordinatorRequest<DiskDuties> {
     public FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds) {
-      this(disk, leases, regionIds, null);
+      this(disk, leases, regionIds, null, null);
     }
   }
 }

@@ -9,19 +9,19 @@ import org.jspecify.annotations.Nullable;
  * about and that is left out no longer exists.
  *
  * @param stamp for the node to keep, if the coordinator is alone
+ * @param unchanged the regions whose placements the node knows, which {@code regions} then lacks
  */
 public record DiskDuties(
     boolean draining,
     List<LogDuty> logs,
     List<RegionDuty> regions,
-    @Since(value = 4, hint = true) @Nullable CatalogStamp stamp)
+    @Since(value = 4, hint = true) @Nullable CatalogStamp stamp, @Since(value = 5, hint = true) @Nullable List<Long> unchanged)
     implements SharedReply {
   public DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions) {
-    this(draining, logs, regions, null);
-  }
+    this(draining, logs, regions, null, null); }
 
   public DiskDuties stamped(CatalogStamp with) {
-    return new DiskDuties(draining, logs, regions, with);
+    return new DiskDuties(draining, logs, regions, with, unchanged);
   }
 
   /**

@@ -76,11 +76,8 @@ final class Coordinators implements AutoCloseable {
               "--host=" + Loopback.labelOf(FIRST_HOST + processes.size()),
               "--coordinators=" + all);
       var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
-      process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx2g -XX:+UseG1GC");
-      processes.add(
-          process
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile()))
-              .start());
+      process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx3g -XX:+UseG1GC");
+      processes.add(process.redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile())).start());
     }
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import io.tallow.wire.RegionDuties;
 
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
@@ -22,7 +23,7 @@ final class StandInDisk extends StandIn {
   /** What a real node would hold by now, and name in its next request. */
   private List<Long> leases = List.of();
 
-  private List<Long> regionIds = List.of();
+  private RegionDuties regions = RegionDuties.NONE;
 
   StandInDisk(NodeIdentity identity, Loop loop, CoordinatorClient coordinator) {
     super(identity, loop, coordinator);
@@ -39,17 +40,15 @@ final class StandInDisk extends StandIn {
 
   private void fetchLogDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
-        .thenAccept(
-            duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
+        .thenAccept(duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
   }
 
   private void fetchRegionDuties() {
-    ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), regionIds))
-        .thenAccept(duties ->
-            regionIds = duties.regions().stream().map(DiskDuties.RegionDuty::regionId).toList());
-  }
+    RegionDuties before = regions;
+RegionDuties.Known known = before.known();
+ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), known.regionIds(), null, known)).thenAccept(duties -> regions = before.after(duties)); }
 
-  @Override
+@Override
   Probe.Reply state() {
     return new Probe.Reply(identity.bootId(), 0, true, List.of(), HEALTH);
   }

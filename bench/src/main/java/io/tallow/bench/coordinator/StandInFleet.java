@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
-  private static final int GATEWAYS_A_WAVE = 20;
+  private static final int GATEWAYS_A_WAVE = 10;
 
   /** A node's port, a connection from each coordinator, and two for bulk. */
   private static final int FILES_A_NODE = 6;
@@ -102,7 +102,7 @@ final class StandInFleet implements AutoCloseable {
         });
   }
 
-  /** Starts gateways on the first hosts, a few at a time, each fetching the whole catalog. */
+  /** Starts gateways on the first hosts, a few at a time. Only the first few fetch the whole catalog, since one process would take minutes to decode it for all. */
   void startGateways(int count) throws IOException {
     for (int number = 0; number < count; number++) {
       NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
@@ -111,8 +111,7 @@ final class StandInFleet implements AutoCloseable {
           new StandInGateway(
               loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT),
               loop,
-              loopback.clientOf(number, loop),
-              listener);
+              loopback.clientOf(number, loop), listener, number < GATEWAYS_A_WAVE ? 0 : routesIndex());
       loopback.listen(gateway, loop);
       loop.execute(gateway::start);
       gateways.add(gateway);

@@ -24,9 +24,10 @@ final class StandInGateway extends StandIn {
       NodeIdentity identity,
       Loop loop,
       CoordinatorClient coordinator,
-      Consumer<CatalogDelta> listener) {
+      Consumer<CatalogDelta> listener, long index) {
     super(identity, loop, coordinator);
     this.listener = listener;
+this.index = index;
   }
 
   long index() {

@@ -1,4 +1,8 @@
 package io.tallow.coordinator.balance;
+import io.tallow.coordinator.procedures.CatalogLimits;
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.tallow.coordinator.procedures.CatalogRoom;
 
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
@@ -33,7 +37,12 @@ public final class Balancer {
 
   private static final int SPLITS_A_ROUND = 4;
 
-  private static final double GROWTH = 1.05;
+  private static final int MOVES_A_ROUND = 512;
+
+/** How many regions a round considers for each purpose: a few milliseconds of the loop. */
+private static final int REGIONS_A_ROUND = 8192;
+
+private static final double GROWTH = 1.05;
 
   /** A node with more load gets regions only from one that is saturated. */
   private static final int ROOMY = 35;
@@ -48,7 +57,10 @@ public final class Balancer {
   private final LoadSurvey survey;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
-  private int regionsLastRound;
+  private final RoundRobin givers = new RoundRobin(REGIONS_A_ROUND);
+private final RoundRobin tenants = new RoundRobin(REGIONS_A_ROUND);
+private int regionsLastRound;
+private boolean splitLastRound;
 
   public Balancer(Term term, ClusterState state, Liveness liveness, RebalanceBudget cures) {
     this.term = term;
@@ -85,25 +97,26 @@ public final class Balancer {
     regionsLastRound = regions;
     // So would moves among the survivors of a host that is only restarting.
     boolean recovering = liveness.isRecovering(PERIOD.multipliedBy(3));
-    if (growing || recovering || cures.underWay() > 0) {
+    if (growing || recovering || cures.isBusy()) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
-    split(leases, totalRate);
-    if (cures.underWay() == 0) {
-      move(leases, totalRate);
-    }
-  }
+    // Splits may all fail, so moves come first after a round of them.
+List<Region> due = dueForSplit(leases, totalRate);
+if (due.isEmpty() || splitLastRound) { move(leases, totalRate); }
+splitLastRound = !due.isEmpty() && !cures.isBusy();
+if (splitLastRound) { due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id()))); }
+
+}
 
   /**
    * A region that is busier than the average node cannot be balanced by moving it. Only writes
    * count, since a query of the whole table would reach both halves.
    */
-  private void split(List<Lease> leases, double totalRate) {
+  private List<Region> dueForSplit(List<Lease> leases, double totalRate) {
     double hot =
         leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
-    List<Region> due =
-        leases.stream()
+    return leases.stream()
             .filter(lease -> cures.admits(lease.id()))
             .filter(l ->
                 survey.of(l).highestWriteRate() > hot
@@ -112,9 +125,7 @@ public final class Balancer {
             .filter(region ->
                 survey.writeRate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
             .filter(region -> isMovable(region) && region.range().first() < region.range().last())
-            .limit(SPLITS_A_ROUND)
-            .toList();
-    due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id())));
+            .filter(region -> state.regions().countOfTable(region.tableId()) < CatalogLimits.REGIONS).limit(SPLITS_A_ROUND).toList();
   }
 
   private void move(List<Lease> leases, double totalRate) {
@@ -127,13 +138,15 @@ public final class Balancer {
                 Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
     TenantSpread spread = new TenantSpread(state.regions());
     List<Carrier> byWork = leases.stream().map(l -> byWork(l, load.applyAsDouble(l))).toList();
-    List<Move> moves = MovePlanner.plan(byWork, cures.free(), spread, List.of());
+    int mostMoves = Math.min(MOVES_A_ROUND, cures.free());
+List<Move> moves = MovePlanner.plan(byWork, mostMoves, spread, List.of());
     if (moves.isEmpty()) {
-      List<Carrier> byCount = leases.stream().map(l -> byCount(l, load.applyAsDouble(l))).toList();
-      List<Long> tenants = state.catalog().databases().stream().map(Database::id).toList();
-      moves = MovePlanner.plan(byCount, cures.free(), spread, tenants);
-    }
-    for (Move move : moves) {
+      Set<Long> due = givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream().map(Lease::id).collect(Collectors.toSet());
+List<Carrier> byCount = leases.stream().map(l -> byCount(l, due.contains(l.id()), load.applyAsDouble(l))).toList();
+moves = MovePlanner.plan(byCount, mostMoves, spread, tenantsToGather(spread));
+}
+
+for (Move move : moves) {
       String target = state.leases().get(move.target()).node().name();
       begin(
           move.regionId(),
@@ -142,28 +155,29 @@ public final class Balancer {
     }
   }
 
-  private Carrier byWork(Lease lease, double load) {
+  private List<Long> tenantsToGather(TenantSpread spread) {
+return tenants.next(state.catalog().databases().stream().map(Database::id).toList(),
+tenant -> spread.excess(tenant) == 0 ? spread.leases(tenant).size() : spread.leases(tenant).stream().mapToInt(state.regions()::countOwnedBy).sum());
+}
+
+private Carrier byWork(Lease lease, double load) {
     double rate = survey.of(lease).rate();
     boolean gives = load > Liveness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     return carrier(
-        lease,
-        cures.admits(lease.id()),
-        load,
-        region -> gives ? load * survey.rate(region) / rate : 0);
+        lease, gives, cures.admits(lease.id()), load, region -> load * survey.rate(region) / rate);
   }
 
-  private Carrier byCount(Lease lease, double load) {
+  private Carrier byCount(Lease lease, boolean mayGive, double load) {
     int regions = state.regions().countOwnedBy(lease.id());
-    return carrier(lease, cures.admits(lease.id()) && load < ROOMY, regions, _ -> 1);
+    return carrier(lease, mayGive, cures.admits(lease.id()) && load < ROOMY, regions, _ -> 1);
   }
 
   private Carrier carrier(
-      Lease lease, boolean mayReceive, double weight, ToDoubleFunction<Region> weigh) {
+      Lease lease, boolean mayGive, boolean mayReceive, double weight, ToDoubleFunction<Region> weigh) {
     return new Carrier(
         lease.id(),
         state.cellOf(lease.node().name()),
-        mayReceive,
-        weight,
+        mayGive, mayReceive, weight,
         () ->
             state.regions().ownedBy(lease.id()).stream()
                 .map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
@@ -172,7 +186,7 @@ public final class Balancer {
   }
 
   private boolean isMovable(Region region) {
-    return isSettled(region) && !restingUntil.containsKey(region.id());
+    return isSettled(region) && !cures.includes(region) && !restingUntil.containsKey(region.id());
   }
 
   static boolean isSettled(Region region) {

@@ -29,7 +29,10 @@ final class LoadSurvey {
   /** Dropped regions are forgotten once their readings are this share of all. */
   private static final double STALE_SHARE = 0.2;
 
-  private record Reading(
+  /** A larger cluster's nodes are asked in turns. */
+private static final int REGIONS_A_PERIOD = 50_000;
+
+private record Reading(
       RegionRequest.RegionLoad counters, long at, double writeRate, double rate, int intervals) {}
 
   /**
@@ -43,19 +46,20 @@ final class LoadSurvey {
   private final ClusterState state;
   private final Map<Long, Reading> readings = new HashMap<>();
   private final Map<Long, Summary> summaries = new HashMap<>();
+private final RoundRobin turns = new RoundRobin(REGIONS_A_PERIOD);
 
   LoadSurvey(Term term, ClusterState state) {
     this.term = term;
     this.state = state;
   }
 
-  /** Asks every lease once, at moments spread over the period. */
+  /** Asks the leases whose turn it is, at moments spread over the period. */
   void refresh(List<Lease> leases, Duration period) {
     summaries.keySet().removeIf(id -> state.leases().findLive(id) == null);
     if (readings.size() * (1 - STALE_SHARE) > state.regions().countOwned()) {
       readings.keySet().removeIf(id -> state.regions().find(id) == null);
     }
-    for (Lease lease : leases) {
+    for (Lease lease : turns.next(leases, each -> state.regions().countOwnedBy(each.id()))) {
       term.schedule(Duration.ofNanos(term.random().nextLong(period.toNanos())), () -> ask(lease));
     }
   }
@@ -66,7 +70,8 @@ final class LoadSurvey {
     if (known == null) {
       return new Summary(regions, 0, 0, 0);
     }
-    return known.regions() == regions ? known : summarize(lease);
+    // While nodes are asked in turns, adding them all up again would undo the saving.
+return known.regions() == regions || state.regions().countOwned() > REGIONS_A_PERIOD ? known : summarize(lease);
   }
 
   /** The region's recent work, in bytes a second. */

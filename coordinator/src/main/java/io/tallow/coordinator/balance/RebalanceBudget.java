@@ -22,8 +22,8 @@ import java.util.Set;
  * the fewer of those there are, the less of it runs. Failovers need no budget.
  */
 public final class RebalanceBudget {
-  /** Counts are renewed this often. The leader never learns when an heir is full. */
-  static final Duration PERIOD = Duration.ofMillis(100);
+  private static final Duration SHORTEST_PERIOD = Duration.ofMillis(100);
+private static final int LEASES_A_PERIOD = 700;
 
   /** The requests that waited for it go first. */
   private static final Duration AFTER_A_FAILOVER = Duration.ofSeconds(1);
@@ -31,6 +31,9 @@ public final class RebalanceBudget {
   private static final int PLACES_ON_A_NODE = 16;
   private static final int PLACES_FOR_EACH_NODE_AT_EASE = 4;
   private static final int FEWEST_PLACES = 32;
+
+/** More would keep the leader's own loop from failovers. */
+private static final int MOST_PLACES = 2048;
 
   /** A move that is stuck must not keep others from starting. */
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
@@ -64,12 +67,14 @@ public final class RebalanceBudget {
     this.executor = executor;
   }
 
-  /** Takes stock. A node is not at ease while it opens regions that were not its cures. */
+  /** How often counts are renewed, which looks at every lease. The leader never learns when an heir is full. */
+Duration period() { return SHORTEST_PERIOD.multipliedBy(1 + state.regions().countOwners() / LEASES_A_PERIOD); }
+
+/** Takes stock. A node is not at ease while it opens regions that were not its cures. */
   void renew() {
     byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
     Set<Long> opening = new HashSet<>();
-    for (Region region : state.regions().unconfirmed()) {
-      if (region.tenure().confirmedAt() == 0 && !includes(region)) {
+    for (Region region : state.regions().opening()) { if (!includes(region)) {
         opening.add(region.lease());
       }
     }
@@ -84,7 +89,7 @@ public final class RebalanceBudget {
     free =
         freeOn.isEmpty() || liveness.isRecovering(AFTER_A_FAILOVER)
             ? 0
-            : Math.max(FEWEST_PLACES, PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size());
+            : Math.clamp((long) PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size(), FEWEST_PLACES, MOST_PLACES);
     long now = term.nanoTime();
     givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
     for (Cure cure : byRegion.values()) {
@@ -96,7 +101,7 @@ public final class RebalanceBudget {
 
   /** How many more may start now, in the whole cluster. */
   public int free() {
-    return Math.max(0, free);
+    return liveness.isRecovering(AFTER_A_FAILOVER) ? 0 : Math.max(0, free);
   }
 
   /** Whether a cure that gives this lease work may start now. */
@@ -129,4 +134,7 @@ public final class RebalanceBudget {
   int underWay() {
     return byRegion.size();
   }
+
+/** Whether any work is under way that is not stuck. */
+boolean isBusy() { return byRegion.values().stream().anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS); }
 }

@@ -46,11 +46,12 @@ public final class Relief {
   }
 
   public void start() {
-    term.every(RebalanceBudget.PERIOD, this::round);
+    term.schedule(cures.period(), this::round);
   }
 
   private void round() {
-    cures.renew();
+    start();
+cures.renew();
     moveUnopened();
     for (Lease lease : List.copyOf(state.leases().all())) {
       if (lease.isLive() && liveness.shouldStandAside(lease.node().name())) {
@@ -70,10 +71,7 @@ public final class Relief {
   private void moveUnopened() {
     long now = term.nanoTime();
     Map<Long, Opening> stillOpening = new HashMap<>();
-    for (Region region : state.regions().unconfirmed()) {
-      if (region.tenure().confirmedAt() != 0) {
-        continue;
-      }
+    for (Region region : state.regions().opening()) {
       Opening last = openings.get(region.id());
       long deadline = last == null ? FIRST_DEADLINE_NANOS : last.deadlineNanos();
       Lease owner = state.leases().get(region.lease());

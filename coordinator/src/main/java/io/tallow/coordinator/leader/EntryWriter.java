@@ -33,7 +33,8 @@ final class EntryWriter {
     final List<Runnable> actions = new ArrayList<>();
     @Nullable Entry entry;
     byte[] encoded = {};
-    boolean isWanted;
+    int touched;
+boolean isWanted;
     Loop.@Nullable Timer lingering;
 
     int size() {
@@ -77,9 +78,11 @@ final class EntryWriter {
     added();
   }
 
-  boolean isFull() {
-    return open.size() >= FULL;
-  }
+  /** Counts a region or a lease that a change has affected. */
+void touched() { open.touched++; }
+
+/** Tenants' steps wait while this holds. One small change can send orders to all of a table's regions, and a failover would queue behind those, so they count too. */
+boolean isFull() { return Math.max(open.size(), open.touched) >= FULL; }
 
   /** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {

@@ -20,17 +20,9 @@ final class Tenancies {
 
   /** The id of that drop, or 0. Results expire in the order in which they came. */
   static long lastDrop(Ledger<Task> ledger, String database) {
-    return ledger.results().stream()
-        .filter(result ->
-            result.type().equals(SchemaChanges.DROP_DATABASE)
-                && result.status() == Status.SUCCEEDED
-                && database.equals(result.tenant()))
-        .mapToLong(Result::id)
-        .findFirst()
-        .orElse(0);
-  }
+    return ledger.lastSuccess(SchemaChanges.DROP_DATABASE, database); }
 
-  /** Refuses a request that was allowed for one database only, if that has lost the name. */
+/** Refuses a request that was allowed for one database only, if that has lost the name. */
   static void requireSame(Catalog catalog, String name, long id) {
     Database present = catalog.findDatabase(name);
     if (id != 0 && (present == null || present.id() != id)) {
@@ -40,12 +32,7 @@ final class Tenancies {
 
   /** Refuses what would be queued for one tenant, and might run on the next. */
   static void requireNoDrop(Ledger<Task> ledger, String database) {
-    for (var procedure : ledger.unfinished()) {
-      if (procedure.type().equals(SchemaChanges.DROP_DATABASE)
-          && database.equals(procedure.tenant())) {
-        throw new TallowException(
-            ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + procedure.id());
-      }
-    }
-  }
+    long drop = ledger.firstUnfinished(SchemaChanges.DROP_DATABASE, database);
+if (drop != 0) { throw new TallowException(ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + drop); } }
+
 }

@@ -58,8 +58,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private Committed committed = new Committed();
   private CatalogPages pages;
 
-  /** A follower's second copy, kept up to date so that a takeover need not copy the state. */
-  private @Nullable Committed spare;
+  private @Nullable SpareState spare;
 
   private @Nullable Leader leader;
   private long term;
@@ -156,7 +155,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     if (current == null) {
       committed.apply(entry, _ -> {});
       if (spare != null) {
-        spare.apply(entry, _ -> {});
+        spare.apply(entry);
       }
     } else if (committed.apply(entry, current::touched) && !current.applied(entry)) {
       // A proposal of an earlier term got in first, so the working state is out of date.
@@ -176,7 +175,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         "leading term {} with {} unfinished procedures",
         term,
         committed.ledger().unfinished().size());
-    Committed copy = spare == null ? new Committed(committed.snapshot()) : spare;
+    Committed copy = spare != null && spare.isReady() ? spare.state() : new Committed(committed.snapshot());
     spare = null;
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
@@ -226,7 +225,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   /** Checks on a timer, so that the replay of a cold start is not done twice. */
   private void keepSpare() {
     if (leader == null && followed != null && spare == null) {
-      spare = new Committed(committed.snapshot());
+      spare = new SpareState(environment.loop(), committed.snapshot());
     }
     environment.loop().schedule(SPARE_PERIOD, this::keepSpare);
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Picks the next owners of regions: their homes, their standing heirs, or else the emptiest nodes.
  */
 public final class Heirs {
-  private static final double LEAST_WARM_SHARE = 0.8;
+  private static final int WARM_FOR_EACH_COLD = 4;
 
   private final ClusterState state;
   private final Liveness liveness;
@@ -88,11 +88,11 @@ public final class Heirs {
   private @Nullable OwnerChooser chooser(int count, Predicate<Lease> wanted) {
     Predicate<Lease> trusted = wanted.and(lease -> liveness.isTrusted(lease.node().name()));
     Predicate<Lease> warm = trusted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
-    List<Lease> able =
-        state.leases().all().stream().filter(trusted.and(liveness::canServe)).toList();
-    OwnerChooser chooser =
-        able.stream().filter(warm).count() >= LEAST_WARM_SHARE * able.size()
-            ? OwnerChooser.among(state, liveness, warm, count)
+    Predicate<Lease> able = trusted.and(liveness::canServe);
+long needed = WARM_FOR_EACH_COLD * state.regions().ownersOfNothing().map(state.leases()::get).filter(able).count();
+OwnerChooser chooser = state.leases().all().stream().filter(able.and(warm)).limit(needed).count() == needed
+
+? OwnerChooser.among(state, liveness, warm, count)
             : null;
     return chooser != null ? chooser : OwnerChooser.among(state, liveness, wanted, count);
   }

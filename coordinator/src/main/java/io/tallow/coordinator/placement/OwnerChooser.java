@@ -237,7 +237,7 @@ public final class OwnerChooser {
       Candidate candidate = new Candidate(id, state.regions().countOwnedBy(id));
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =
-          (int) state.regions().ownedBy(id).stream().filter(Region::isReplaying).count();
+          (int) state.regions().openingOn(id).stream().filter(Region::isReplaying).count();
       candidate.room = state.roomOf(lease);
       roomSeen += candidate.room;
       seen.put(id, candidate);

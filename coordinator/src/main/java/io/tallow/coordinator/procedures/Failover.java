@@ -28,7 +28,9 @@ public sealed interface Failover extends Task {
     return Submission.system(TYPE, subject, List.of(), new Fence(lease.id()));
   }
 
-  record Fence(long leaseId) implements Failover, Final {
+  @Override default boolean goesFirst() { return true; }
+
+record Fence(long leaseId) implements Failover, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Lease lease = context.state().leases().find(leaseId);

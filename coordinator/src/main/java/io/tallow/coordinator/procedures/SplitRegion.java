@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.wire.CatalogBytes;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
@@ -40,7 +41,14 @@ public sealed interface SplitRegion extends Task {
         TYPE, "region " + regionId, Locks.region(regionId), new ChooseKey(regionId));
   }
 
-  /** A parent at one epoch, and its two hidden children. */
+  
+
+private static void requireRoom(CatalogRoom room, Region region) {
+int siblings = room.state().regions().countOfTable(region.tableId());
+CatalogLimits.checkCount("regions in a table", siblings + 1L, CatalogLimits.REGIONS);
+room.require(region.databaseId(), CatalogBytes.REGION); }
+
+/** A parent at one epoch, and its two hidden children. */
   record Family(long parentId, long epoch, List<Long> children) {
     /** The parent, unless a failover or a schema change has taken it since. */
     @Nullable Region findParent(Context context) {
@@ -61,9 +69,8 @@ public sealed interface SplitRegion extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Region region = RegionSteps.visible(context, regionId);
-      int siblings = context.regions().ofTable(region.tableId()).size();
-      CatalogLimits.checkCount("regions in a table", siblings + 1L, CatalogLimits.REGIONS);
-      return RegionSteps.ask(
+      requireRoom(context.room(), region);
+return RegionSteps.ask(
           context,
           region,
           "keys",
@@ -88,7 +95,9 @@ public sealed interface SplitRegion extends Task {
       long id = context.state().nextId();
       Family family = new Family(regionId, epoch, List.of(id, id + 1));
       Region parent = family.parent(context);
-      long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
+      // Other splits may have used the room since this one began.
+requireRoom(context.room(), parent);
+long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
       List<Change> changes = new ArrayList<>();
       for (KeyRange half : halves) {
         changes.add(

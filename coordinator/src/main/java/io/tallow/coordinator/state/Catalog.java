@@ -31,8 +31,8 @@ public final class Catalog {
   private final Map<String, Database> databasesByName = new HashMap<>();
   private final Map<Long, Table> tables = new LinkedHashMap<>();
   private final Map<TableName, Table> tablesByName = new HashMap<>();
-  private final IdIndex<Long> tablesByDatabase = new IdIndex<>();
-  private final IdIndex<Long> droppedByDatabase = new IdIndex<>();
+  private final IdIndex<Long, Table> tablesByDatabase = new IdIndex<>();
+  private final IdIndex<Long, Table> droppedByDatabase = new IdIndex<>();
   private final Set<Long> staged = new TreeSet<>();
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
@@ -75,11 +75,11 @@ public final class Catalog {
 
   /** The oldest first. They are not among the database's other tables. */
   public List<Table> droppedOf(long databaseId) {
-    return droppedByDatabase.get(databaseId).stream().sorted().map(this::table).toList();
+    return droppedByDatabase.list(databaseId, table -> table);
   }
 
   public List<Table> tablesOf(long databaseId) {
-    return tablesByDatabase.get(databaseId).stream().map(this::table).toList();
+    return tablesByDatabase.list(databaseId, table -> table);
   }
 
   /** The tables that hold the rows of open blocks. */
@@ -134,7 +134,7 @@ public final class Catalog {
       lastRevisions.put(table.id(), TableRevision.between(old.schema(), table.schema()));
     }
     if (table.dropped() != null) {
-      droppedByDatabase.add(table.schema().databaseId(), table.id());
+      droppedByDatabase.put(table.schema().databaseId(), table.id(), table);
       return;
     }
     if (old != null) {
@@ -146,7 +146,7 @@ public final class Catalog {
         staged.add(table.id());
       }
     }
-    tablesByDatabase.add(table.schema().databaseId(), table.id());
+    tablesByDatabase.put(table.schema().databaseId(), table.id(), table);
   }
 
   /** Within the entry of a block, another table may already have taken the name. */

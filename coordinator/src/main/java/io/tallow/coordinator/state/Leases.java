@@ -1,4 +1,6 @@
 package io.tallow.coordinator.state;
+import io.tallow.wire.Segment;
+import java.util.HashMap;
 
 import io.tallow.wire.NodeIdentity;
 import java.util.Collection;
@@ -20,7 +22,8 @@ public final class Leases {
   private final Map<Long, Lease> byId = new LinkedHashMap<>();
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
 
-  private final IdIndex<String> byDisk = new IdIndex<>();
+  private final IdIndex<String, Lease> byDisk = new IdIndex<>();
+private final Map<String, Integer> openLogsByDisk = new HashMap<>();
 
   public @Nullable Lease find(long id) {
     return byId.get(id);
@@ -41,8 +44,10 @@ public final class Leases {
 
   /** Those with a segment on a disk node. */
   public List<Lease> onDisk(String disk) {
-    return byDisk.get(disk).stream().map(this::get).toList();
-  }
+    return byDisk.list(disk, lease -> lease); }
+
+/** How many live leases write to a disk node. */
+public int countOpenOn(String disk) { return openLogsByDisk.getOrDefault(disk, 0); }
 
   public List<Closure> closures() {
     return closures.values().stream().flatMap(ofLease -> ofLease.values().stream()).toList();
@@ -54,21 +59,25 @@ public final class Leases {
 
   void put(Lease lease) {
     Lease old = byId.put(lease.id(), lease);
-    if (old == null || !old.segments().equals(lease.segments())) {
-      if (old != null) {
-        disksOf(old).forEach(disk -> byDisk.remove(disk, old.id()));
-      }
-      disksOf(lease).forEach(disk -> byDisk.add(disk, lease.id()));
-    }
-    if (!lease.isLive()) {
+    if (old != null) { unfile(old); }
+disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), lease));
+countOpen(lease, 1);
+
+if (!lease.isLive()) {
       closures.remove(lease.id());
     }
   }
 
   void remove(long id) {
-    disksOf(get(id)).forEach(disk -> byDisk.remove(disk, id));
-    byId.remove(id);
-  }
+    unfile(get(id)); byId.remove(id); }
+
+private void unfile(Lease lease) { disksOf(lease).forEach(disk -> byDisk.remove(disk, lease.id())); countOpen(lease, -1); }
+
+private void countOpen(Lease lease, int step) {
+Segment last = lease.lastSegment();
+if (lease.isLive() && last != null) {
+for (NodeIdentity disk : last.replicas()) { openLogsByDisk.merge(disk.name(), step, (count, _) -> count + step == 0 ? null : count + step); }
+} }
 
   private static Stream<String> disksOf(Lease lease) {
     return lease.segments().stream().flatMap(s -> s.replicas().stream()).map(NodeIdentity::name);

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.state;
+import java.util.function.Function;
+import java.util.AbstractCollection;
 
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
@@ -19,16 +21,21 @@ import org.jspecify.annotations.Nullable;
 public final class Regions {
   private record Owner(int regions, long lease) {}
 
-  private final Map<Long, Region> byId = new LinkedHashMap<>();
-  private final IdIndex<Long> byTable = new IdIndex<>();
-  private final IdIndex<Long> byOwner = new IdIndex<>();
-  private final IdIndex<Long> byHeir = new IdIndex<>();
-  private final IdIndex<Long> byReplayedLease = new IdIndex<>();
-  private final IdIndex<String> byHome = new IdIndex<>();
-  private final IdIndex<String> byDisk = new IdIndex<>();
-  private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
+  /** The indexes refer to this, so listing needs no look-ups and most changes touch no index. */
+private static final class Slot { Region region; Slot(Region region) { this.region = region; } Region region() { return region; } }
+
+private final Map<Long, Slot> byId = new LinkedHashMap<>();
+private final IdIndex<Long, Slot> byTable = new IdIndex<>();
+private final IdIndex<Long, Slot> byOwner = new IdIndex<>();
+private final IdIndex<Long, Slot> openingByOwner = new IdIndex<>();
+private final IdIndex<Long, Slot> byHeir = new IdIndex<>();
+private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
+private final IdIndex<String, Slot> byHome = new IdIndex<>();
+private final IdIndex<String, Slot> byDisk = new IdIndex<>();
+
+private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
-  private final NavigableSet<Long> unconfirmed = new TreeSet<>();
+  private final IdMap<Slot> unconfirmed = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
@@ -40,20 +47,23 @@ public final class Regions {
   }
 
   public @Nullable Region find(long id) {
-    return byId.get(id);
+    Slot slot = byId.get(id);
+return slot == null ? null : slot.region;
   }
 
   public Region get(long id) {
-    return Objects.requireNonNull(byId.get(id), "no such region");
+    return Objects.requireNonNull(find(id), "no such region");
   }
 
   /** Those of the ids that still exist. */
   public List<Region> findAll(List<Long> ids) {
-    return resolve(ids.stream().filter(byId::containsKey).toList());
+    return ids.stream().filter(byId::containsKey).map(this::get).toList();
   }
 
-  public Collection<Region> all() {
-    return Collections.unmodifiableCollection(byId.values());
+  /** A view, so its size costs nothing. */
+public Collection<Region> all() { return new AbstractCollection<>() {
+@Override public Iterator<Region> iterator() { return byId.values().stream().map(Slot::region).iterator(); }
+@Override public int size() { return byId.size(); } };
   }
 
   public int countOwned() {
@@ -62,15 +72,17 @@ public final class Regions {
 
   /** Hidden ones included. */
   public List<Region> ofTable(long tableId) {
-    return resolve(byTable.get(tableId));
+    return byTable.list(tableId, Slot::region);
   }
 
-  public int countOwnedOfDatabase(long databaseId) {
+  public int countOfTable(long tableId) { return byTable.count(tableId); }
+
+public int countOwnedOfDatabase(long databaseId) {
     return ownersByDatabase.count(databaseId);
   }
 
   public List<Region> ownedBy(long lease) {
-    return resolve(byOwner.get(lease));
+    return byOwner.list(lease, Slot::region);
   }
 
   public int countOwnedBy(long lease) {
@@ -83,7 +95,7 @@ public final class Regions {
   }
 
   public List<Region> leftTo(long heir) {
-    return resolve(byHeir.get(heir));
+    return byHeir.list(heir, Slot::region);
   }
 
   public int countLeftTo(long heir) {
@@ -96,7 +108,7 @@ public final class Regions {
   }
 
   public List<Region> awayFrom(String home) {
-    return resolve(byHome.get(home));
+    return byHome.list(home, Slot::region);
   }
 
   /** The live leases, those with the fewest regions first. */
@@ -104,18 +116,21 @@ public final class Regions {
     return liveOwners.stream().map(Owner::lease).iterator();
   }
 
-  public int countOwners() {
+  /** The live leases that have no regions. */
+public Stream<Long> ownersOfNothing() { return liveOwners.stream().takeWhile(owner -> owner.regions() == 0).map(Owner::lease); }
+
+public int countOwners() {
     return liveOwners.size();
   }
 
   /** Those that still need part of a lease's log, having left it. */
   public List<Region> replaying(long lease) {
-    return resolve(byReplayedLease.get(lease));
+    return byReplayedLease.list(lease, Slot::region);
   }
 
   /** Hidden ones included. */
   public List<Region> placedOn(String disk) {
-    return resolve(byDisk.get(disk));
+    return byDisk.list(disk, Slot::region);
   }
 
   public int countPlacedOn(String disk) {
@@ -133,8 +148,13 @@ public final class Regions {
 
   /** Those whose owners have yet to confirm their current orders. */
   public List<Region> unconfirmed() {
-    return resolve(unconfirmed);
-  }
+    return unconfirmed.list(Slot::region); }
+
+/** Those that a lease has been given, and has yet to confirm for the first time. */
+public List<Region> openingOn(long lease) { return openingByOwner.list(lease, Slot::region); }
+
+/** The same for all leases, in their order. */
+public List<Region> opening() { return openingByOwner.keys().stream().sorted().flatMap(lease -> openingOn(lease).stream()).toList(); }
 
   void setLive(long lease, boolean live) {
     Owner owner = new Owner(countOwnedBy(lease), lease);
@@ -146,44 +166,48 @@ public final class Regions {
   }
 
   void put(Region region) {
-    Region old = byId.put(region.id(), region);
-    if (old == null) {
-      charges.add(region.databaseId(), CatalogBytes.REGION);
-    }
-    if (old == null || !isFiledAlike(old, region)) {
-      refile(region.id(), old, region);
-    }
-    if (region.tenure().isConfirmed()) {
-      unconfirmed.remove(region.id());
-    } else {
-      unconfirmed.add(region.id());
-    }
-  }
+Slot slot = byId.get(region.id());
+Region old = slot == null ? null : slot.region;
+if (slot == null) {
+slot = new Slot(region);
+byId.put(region.id(), slot);
+charges.add(region.databaseId(), CatalogBytes.REGION);
+}
+slot.region = region;
+if (old == null || !isFiledAlike(old, region)) { refile(slot, old, region); }
+boolean wasConfirmed = old == null || old.tenure().isConfirmed();
+if (wasConfirmed && !region.tenure().isConfirmed()) { unconfirmed.put(region.id(), slot); }
+else if (!wasConfirmed && region.tenure().isConfirmed()) { unconfirmed.remove(region.id()); }
+}
 
-  void remove(Region region) {
-    byId.remove(region.id());
-    charges.add(region.databaseId(), -CatalogBytes.REGION);
-    unconfirmed.remove(region.id());
-    refile(region.id(), region, null);
-  }
+void remove(Region region) {
+Slot slot = Objects.requireNonNull(byId.remove(region.id()), "no such region");
+charges.add(region.databaseId(), -CatalogBytes.REGION);
+unconfirmed.remove(region.id());
+refile(slot, slot.region, null);
+}
 
-  /** Most changes are orders and their confirmations, which no index is about. */
+/** Most changes are orders and their confirmations, which no index is about. */
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
-        && old.heir() == now.heir()
+        && isOpening(old) == isOpening(now) && old.heir() == now.heir()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
         && old.contents().equals(now.contents());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
-  private void refile(long id, @Nullable Region old, @Nullable Region now) {
-    byTable.refile(id, old, now, region -> List.of(region.tableId()));
-    byHeir.refile(id, old, now, region -> List.of(region.heir()));
-    byHome.refile(id, old, now, region -> Stream.ofNullable(region.home()).toList());
-    byDisk.refile(id, old, now, region -> region.contents().disks());
-    byReplayedLease.refile(id, old, now, Regions::replayedLeases);
-    if (old != null && now != null && old.lease() == now.lease()) {
+  private void refile(Slot slot, @Nullable Region old, @Nullable Region now) {
+long id = slot.region.id();
+var change = new Refiling(slot, old, now);
+change.in(byTable, region -> List.of(region.tableId()));
+change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
+change.in(byHeir, region -> List.of(region.heir()));
+change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
+change.in(byDisk, region -> region.contents().disks());
+change.in(byReplayedLease, Regions::replayedLeases);
+
+if (old != null && now != null && old.lease() == now.lease()) {
       return;
     }
     if (old != null) {
@@ -194,7 +218,7 @@ public final class Regions {
       ownersByDatabase.remove(old.databaseId(), old.lease());
     }
     if (now != null) {
-      recount(now.lease(), () -> byOwner.add(now.lease(), id));
+      recount(now.lease(), () -> byOwner.put(now.lease(), id, slot));
     }
     if (now != null && now.lease() != Tenure.NO_OWNER) {
       ownersByGroup.add(now.group(), now.lease());
@@ -213,7 +237,16 @@ public final class Regions {
     setLive(lease, live);
   }
 
-  private List<Region> resolve(Collection<Long> ids) {
-    return ids.stream().map(this::get).toList();
-  }
+  private static boolean isOpening(Region region) { return region.tenure().confirmedAt() == 0 && !region.tenure().isConfirmed(); }
+
+/** Files a region under the keys of its new value in place of the old. Either may be absent. */
+private record Refiling(Slot slot, @Nullable Region old, @Nullable Region now) {
+<K> void in(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
+List<K> before = old == null ? List.of() : keysOf.apply(old);
+List<K> after = now == null ? List.of() : keysOf.apply(now);
+if (!before.equals(after)) {
+before.forEach(key -> index.remove(key, slot.region.id()));
+after.forEach(key -> index.put(key, slot.region.id(), slot));
+} } }
+
 }

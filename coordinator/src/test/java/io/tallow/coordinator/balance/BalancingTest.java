@@ -34,7 +34,7 @@ class BalancingTest {
 
   private static Carrier carrier(long lease, int cell, boolean mayReceive, List<Item> items) {
     return new Carrier(
-        lease, cell, mayReceive, items.stream().mapToDouble(Item::weight).sum(), () -> items);
+        lease, cell, true, mayReceive, items.stream().mapToDouble(Item::weight).sum(), () -> items);
   }
 
   private static Item ofOtherTenant(long id, double weight) {

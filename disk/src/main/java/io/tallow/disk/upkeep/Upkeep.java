@@ -1,4 +1,5 @@
 package io.tallow.disk.upkeep;
+import io.tallow.wire.RegionDuties;
 
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.HedgedReads;
@@ -48,7 +49,8 @@ public final class Upkeep {
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
-  private boolean logsChecked;
+  private RegionDuties regionDuties = RegionDuties.NONE;
+private boolean logsChecked;
   private boolean restoringLogs;
   private int missingSegments;
   private boolean objectsChecked;
@@ -122,8 +124,8 @@ public final class Upkeep {
 
   private CompletableFuture<DiskDuties> fetchDuties(
       List<Long> leases, @Nullable List<Long> regionIds) {
-    return coordinator
-        .call(new FetchDuties(self.name(), leases, regionIds, stamp.latest()), COORDINATOR_LIMIT)
+    RegionDuties.Known known = regionIds == null ? null : regionDuties.known();
+return coordinator.call(new FetchDuties(self.name(), leases, regionIds, stamp.latest(), known), COORDINATOR_LIMIT)
         .thenApply(duties -> {
           stamp.note(duties.stamp());
           return duties;
@@ -179,7 +181,7 @@ public final class Upkeep {
     List<Long> held = folders.regionIds();
     long moment = folders.now();
     fetchDuties(List.of(), held)
-        .thenCompose(duties -> applyRegionDuties(held, moment, duties.regions()))
+        .thenCompose(duties -> { regionDuties = regionDuties.after(duties); return applyRegionDuties(held, moment, regionDuties.all()); })
         .whenComplete((settled, failure) -> {
           comparing = false;
           unsettledComparisons = failure == null && settled ? 0 : unsettledComparisons + 1;

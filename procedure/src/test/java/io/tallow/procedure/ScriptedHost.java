@@ -13,7 +13,9 @@ import java.util.function.Supplier;
 final class ScriptedHost implements Host<ScriptedHost.TestStep, String> {
   /** A step that behaves as the test has scripted under its name. */
   record TestStep(String name, Undo<TestStep> undo) implements Step<TestStep> {
-    static TestStep first(String name) {
+    @Override public boolean goesFirst() { return name.equals("failover"); }
+
+static TestStep first(String name) {
       return new TestStep(name, new Undo.Nothing<>());
     }
 

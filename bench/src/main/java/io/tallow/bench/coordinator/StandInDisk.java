@@ -57,7 +57,8 @@ ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), known.regionI
   Object answer(Request<?> request) {
     return switch (request) {
       case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
-      default -> Done.DONE;
+      case DiskRequest.WitnessPact _ -> new DiskRequest.PactRecord(false);
+default -> Done.DONE;
     };
   }
 

@@ -146,7 +146,7 @@ class LoneGuardTest {
   }
 
   private static FetchDuties duties(CatalogStamp stamp) {
-    return new FetchDuties("d", List.of(), List.of(), stamp);
+    return new FetchDuties("d", List.of(), List.of(), stamp, null);
   }
 
   private CompletableFuture<?> ask(CoordinatorRequest<?> request) {

@@ -1,4 +1,5 @@
 package io.tallow.disk.backup;
+import java.nio.file.attribute.BasicFileAttributes;
 
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.runtime.Volume;
@@ -39,7 +40,11 @@ record FolderStore(Path root, long writer) implements Store {
     return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && Files.size(file) == 0;
   }
 
-  /** It needs no right to write, so a backup can be restored from read-only media. */
+  @Override public String stamp(String file) throws IOException {
+var about = Files.readAttributes(existing().resolve(file), BasicFileAttributes.class);
+return about.size() + " " + about.lastModifiedTime() + " " + about.fileKey(); }
+
+/** It needs no right to write, so a backup can be restored from read-only media. */
   @Override
   public byte[] read(String file, Parcel through) throws IOException {
     Path path = existing().resolve(file);

@@ -28,6 +28,7 @@ final class Folder {
   CompletableFuture<?> lastChange = CompletableFuture.completedFuture(Done.DONE);
 
   private @Nullable Retention retention;
+private @Nullable ObjectName lastSample;
 
   @Nullable Retention retention() {
     return retention;
@@ -65,4 +66,10 @@ final class Folder {
     }
     return digest;
   }
+
+/** Each intact object in turn, or null if there is none. */
+@Nullable ObjectName nextSample() {
+ObjectName next = lastSample == null ? null : intact.higher(lastSample);
+lastSample = next != null || intact.isEmpty() ? next : intact.first();
+return lastSample; }
 }

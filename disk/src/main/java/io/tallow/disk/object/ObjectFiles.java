@@ -1,4 +1,5 @@
 package io.tallow.disk.object;
+import java.util.Set;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -49,7 +50,14 @@ final class ObjectFiles {
         .toList();
   }
 
-  /** An object gets its name only once it is whole and synced. One region writes one at a time. */
+  /** Leaves those of the names that have no file, without listing the folder. */
+void removePresent(long regionId, Set<ObjectName> names) throws IOException {
+for (ObjectName name : List.copyOf(names)) {
+try { var _ = volume.identity(path(regionId, name)); names.remove(name); } catch (NoSuchFileException _) {
+// It stays among the names.
+} } }
+
+/** An object gets its name only once it is whole and synced. One region writes one at a time. */
   void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
     String temporary = INCOMING + "/" + regionId;
     try {

@@ -1,4 +1,5 @@
 package io.tallow.disk.object;
+import java.util.Objects;
 
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.WorkLimit;
@@ -34,6 +35,7 @@ public final class ObjectFolders {
   private static final int MOST_CHANGES = 6;
   private static final int MOST_WAITING = 50_000;
   private static final int FOLDERS_A_CHECK = 256;
+private static final int SAMPLES_A_CHECK = 16;
 
   private interface FileWork {
     void run() throws IOException;
@@ -50,7 +52,9 @@ public final class ObjectFolders {
   private long uses;
   private int damagedObjects;
   private long lastChecked = -1;
-  private boolean checking;
+  private long lastSampled = -1;
+private boolean checking;
+private boolean listingAll;
 
   private ObjectFolders(
       Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes) {
@@ -121,12 +125,27 @@ public final class ObjectFolders {
         });
   }
 
-  /** Looks for the files of the next few regions. One that is gone counts as damaged. */
-  public void checkSomeFolders() {
-    if (checking || folders.isEmpty()) {
-      return;
-    }
-    Map<Long, Set<ObjectName>> expected = new TreeMap<>();
+  /** Looks for a few files, of one folder after another. Files are seldom lost alone, so if one is gone, the next calls list all folders. A file that is gone counts as damaged. */
+public void checkSomeFolders() {
+if (!checking && !folders.isEmpty()) {
+checking = true;
+(listingAll ? listSomeFolders() : sampleSomeFiles()).whenComplete((_, _) -> checking = false);
+} }
+
+private CompletableFuture<?> sampleSomeFiles() {
+Map<Long, Set<ObjectName>> samples = new TreeMap<>();
+for (int i = 0; i < SAMPLES_A_CHECK; i++) {
+var next = Objects.requireNonNullElse(folders.higherEntry(lastSampled), folders.firstEntry());
+lastSampled = next.getKey();
+ObjectName name = next.getValue().nextSample();
+if (name != null) { samples.computeIfAbsent(lastSampled, _ -> new TreeSet<>()).add(name); }
+}
+return loop.offload(() -> { for (var region : samples.entrySet()) { files.removePresent(region.getKey(), region.getValue()); } return samples; })
+.thenAccept(absent -> { int before = damagedObjects; absent.forEach(this::noteAbsence); listingAll = damagedObjects > before; });
+}
+
+private CompletableFuture<?> listSomeFolders() {
+Map<Long, Set<ObjectName>> expected = new TreeMap<>();
     folders.tailMap(lastChecked, false).entrySet().stream()
         .limit(FOLDERS_A_CHECK)
         .forEach(next -> {
@@ -134,12 +153,8 @@ public final class ObjectFolders {
           lastChecked = next.getKey();
         });
     if (lastChecked >= folders.lastKey()) {
-      lastChecked = -1;
-    }
-    checking = true;
-    loop.offload(() -> withoutPresent(expected))
-        .thenAccept(absent -> absent.forEach(this::noteAbsence))
-        .whenComplete((_, _) -> checking = false);
+      lastChecked = -1; listingAll = false; }
+return loop.offload(() -> withoutPresent(expected)).thenAccept(absent -> absent.forEach(this::noteAbsence));
   }
 
   /**

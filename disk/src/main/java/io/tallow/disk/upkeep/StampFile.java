@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How far a lone coordinator has got, kept where an older copy of its folder does not reach. */
 public final class StampFile {
-  private static final String PATH = "catalog-stamp";
-  private static final String DRAFT = PATH + ".draft";
-  private static final int STAMP_BYTES = 2 * Long.BYTES;
+  
 
-  private final Loop loop;
-  private final Volume volume;
+private final Loop loop;
+  private final NumbersFile file;
   private @Nullable CatalogStamp latest;
   private @Nullable CatalogStamp stored;
   private boolean storing;
@@ -26,8 +24,9 @@ public final class StampFile {
   /** Reads the file, and blocks. */
   public StampFile(Loop loop, Volume volume) throws IOException {
     this.loop = loop;
-    this.volume = volume;
-    stored = read(volume);
+    file = new NumbersFile(volume, "catalog-stamp");
+// A damaged one proves nothing.
+stored = file.read(2).map(numbers -> new CatalogStamp(numbers[0], numbers[1])).orElse(null);
     latest = stored;
   }
 
@@ -53,27 +52,6 @@ public final class StampFile {
   }
 
   private CatalogStamp write(CatalogStamp stamp) throws IOException {
-    ByteBuffer out = ByteBuffer.allocate(STAMP_BYTES + Integer.BYTES);
-    out.putLong(stamp.bootId())
-        .putLong(stamp.index())
-        .putInt(Checksums.of(out.array(), 0, STAMP_BYTES));
-    try (Volume.File file = volume.create(DRAFT)) {
-      FileBytes.write(file, 0, out.array());
-      file.sync();
-    }
-    volume.rename(DRAFT, PATH);
-    volume.syncFolder("");
-    return stamp;
-  }
+    file.write(stamp.bootId(), stamp.index()); return stamp; }
 
-  /** A damaged one proves nothing. */
-  private static @Nullable CatalogStamp read(Volume volume) throws IOException {
-    try (Volume.File file = volume.open(PATH)) {
-      ByteBuffer in = ByteBuffer.wrap(FileBytes.read(file, 0, STAMP_BYTES + Integer.BYTES));
-      var stamp = new CatalogStamp(in.getLong(), in.getLong());
-      return in.getInt() == Checksums.of(in.array(), 0, STAMP_BYTES) ? stamp : null;
-    } catch (NoSuchFileException | EOFException _) {
-      return null;
-    }
-  }
 }

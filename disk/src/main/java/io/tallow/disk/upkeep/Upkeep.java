@@ -46,6 +46,7 @@ public final class Upkeep {
   private final WriterGate gate;
   private final ObjectFolders folders;
   private final StampFile stamp;
+private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
@@ -78,6 +79,7 @@ private boolean logsChecked;
     this.gate = gate;
     this.folders = folders;
     this.stamp = stamp;
+this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
     Throttle throttle = new Throttle(loop, settings.repairBytesPerSecond());
     this.logRepair = new LogRepair(loop, self, logs, reads, throttle);
@@ -87,7 +89,7 @@ private boolean logsChecked;
   public void start() {
     tendLogs();
     tendObjects();
-    new Scrubber(loop, logs, folders, settings).start();
+    scrubber.start();
   }
 
   public LogRepair logRepair() {

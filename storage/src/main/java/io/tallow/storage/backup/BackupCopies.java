@@ -34,6 +34,7 @@ public final class BackupCopies {
   private final Services services;
   private final CopyMemory memory;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
+private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
   private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
@@ -99,43 +100,45 @@ public final class BackupCopies {
     // Newest first: the manifest is the one object that the next flush deletes despite the pin.
     List<ObjectName> objects =
         region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
-    var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
+    comparedOf(region).retain(Set.copyOf(objects));
+var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
     CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
     for (ObjectName object : objects) {
-      String file = BackupFolder.objectFile(request.filedUnder(), object);
-      copied = copied.thenCompose(_ -> copy(region, object, folder, file, request.backupId()));
+      var file = new ComparedFiles.File(folder.path(), request.filedUnder(), object);
+copied = copied.thenCompose(_ -> copy(region, folder, file, request.backupId()));
     }
     return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
   }
 
   /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
   private CompletableFuture<Done> copy(
-      Region region, ObjectName object, BackupFolder to, String file, String backupId) {
+      Region region, BackupFolder to, ComparedFiles.File file, String backupId) {
     long regionId = region.spec().regionId();
     if (region.state() == RegionState.CLOSED) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
     }
     Set<String> known = checkedFor(region, backupId);
-    if (known.contains(file)) {
+    if (known.contains(file.name())) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
-    return memory
-        .toFolder(
-            to.path(),
-            () -> region.folder().read(object, 0, -1),
-            parcel ->
-                to.holds(file, parcel)
-                    .thenCompose(held ->
-                        held
-                            ? CompletableFuture.completedFuture(Done.DONE)
-                            : to.checkClaim(backupId).thenCompose(_ -> to.write(file, parcel))))
-        .thenApply(done -> {
-          known.add(file);
-          return done;
-        });
-  }
+    ComparedFiles earlier = comparedOf(region);
+return to.stamp(file.name()).thenCompose(stamp -> stamp.isPresent() && earlier.isUnchanged(file, stamp.get()) ? CompletableFuture.completedFuture(Done.DONE)
+: compareOrWrite(region, to, file, backupId, () -> stamp.ifPresent(seen -> earlier.add(file, seen))))
+.thenApply(done -> { known.add(file.name()); return done; });
+}
 
-  private Set<String> checkedFor(Region region, String backupId) {
+private CompletableFuture<Done> compareOrWrite(Region region, BackupFolder to, ComparedFiles.File file, String backupId, Runnable ifEqual) {
+return memory.toFolder(to.path(), () -> region.folder().read(file.object(), 0, -1),
+parcel -> to.holds(file.name(), parcel).thenCompose(held -> {
+if (!held) { return to.checkClaim(backupId).thenCompose(_ -> to.write(file.name(), parcel)); }
+ifEqual.run();
+return CompletableFuture.completedFuture(Done.DONE);
+}));
+}
+
+private ComparedFiles comparedOf(Region region) { return compared.computeIfAbsent(region, _ -> new ComparedFiles(services.loop())); }
+
+private Set<String> checkedFor(Region region, String backupId) {
     return checked
         .compute(
             region,

@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import java.io.BufferedOutputStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -50,7 +51,9 @@ public final class Shard implements Callable<Integer> {
       out.println("waited " + nanos / 1000);
     }
 
-    void closed(String node, long region) {
+    void flush() { out.flush(); }
+
+void closed(String node, long region) {
       out.println("closed " + node + " " + region);
     }
   }
@@ -74,6 +77,7 @@ public final class Shard implements Callable<Integer> {
   int storagePerHost;
 
   private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
+private final Events events = new Events(new PrintStream(new BufferedOutputStream(System.out), false, UTF_8));
 
   /** Ends with its input, and so with the benchmark, however that ends. */
   @Override
@@ -110,7 +114,7 @@ public final class Shard implements Callable<Integer> {
     for (int i = 0; i < storagePerHost; i++) {
       NodeIdentity identity =
           loopback.identity(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + i);
-      own.add(new StandInStorage(identity, loop, client, new Events(System.out)));
+      own.add(new StandInStorage(identity, loop, client, events));
     }
     for (StandIn node : own) {
       loopback.listen(node, loop);

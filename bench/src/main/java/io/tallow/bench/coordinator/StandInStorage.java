@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import io.tallow.wire.TableRevision;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -39,7 +40,7 @@ final class StandInStorage extends StandIn {
 
   /** What a stand-in remembers of a region. */
   private record Held(
-      long epoch, long index, TableSchema schema, long placement, @Nullable ObjectName manifest) {}
+      long epoch, long index, long version, long placement, @Nullable ObjectName manifest) {}
 
   private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
@@ -70,6 +71,7 @@ final class StandInStorage extends StandIn {
                     new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
         .thenRun(() -> {
           events.ready(identity.name());
+events.flush();
           every(TRIM_PERIOD, this::flushAndTrim);
         });
   }
@@ -105,16 +107,13 @@ final class StandInStorage extends StandIn {
       }
     }
     List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
-    for (RegionSpec spec : orders.wholeSpecs(this::schemaOf)) {
-      if (isNews(spec.regionId(), spec.index())) {
+    for (RegionSpec spec : orders.specs()) { if (isNews(spec.regionId(), spec.index()) && canComplete(spec, orders.revisions())) {
         long version = spec.schema().version();
         regions.put(
             spec.regionId(),
             new Held(
                 spec.epoch(),
-                spec.index(),
-                spec.schema(),
-                spec.placement().version(),
+                spec.index(), version, spec.placement().version(),
                 spec.manifest()));
         noteMark(spec);
         events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
@@ -127,15 +126,17 @@ final class StandInStorage extends StandIn {
                 spec.regionId(), spec.epoch(), spec.index(), state, entries));
       }
     }
-    return new StorageRequest.Applied(statuses);
+    events.flush();
+return new StorageRequest.Applied(statuses);
   }
 
-  private @Nullable TableSchema schemaOf(long regionId) {
-    Held held = regions.get(regionId);
-    return held == null ? null : held.schema();
-  }
+  /** Like a real node, it ignores a revision of a version that it lacks (S2). It does not apply the others, since a few cores cannot do that for thousands of nodes. */
+private boolean canComplete(RegionSpec spec, @Nullable List<TableRevision> revisions) {
+Held held = regions.get(spec.regionId());
+return revisions == null || revisions.stream().filter(revision -> revision.outline().id() == spec.schema().id()).allMatch(revision -> held != null && held.version() >= revision.baseVersion());
+}
 
-  private void noteMark(RegionSpec spec) {
+private void noteMark(RegionSpec spec) {
     var table = new CoordinatorRequest.TableVersion(spec.schema().id(), spec.schema().version());
     if (spec.mark() == RegionSpec.Mark.NONE) {
       marked.remove(spec.regionId());
@@ -192,7 +193,7 @@ final class StandInStorage extends StandIn {
 
   private void flush(long id, Held held) {
     ObjectName manifest = new ObjectName(held.epoch(), entries);
-    Held flushed = new Held(held.epoch(), held.index(), held.schema(), held.placement(), manifest);
+    Held flushed = new Held(held.epoch(), held.index(), held.version(), held.placement(), manifest);
     var commit =
         new CoordinatorRequest.CommitManifest(
             lease, id, held.epoch(), held.placement(), held.manifest(), manifest, entries);

@@ -21,7 +21,8 @@ final class Witnesses {
   private static final int OTHERS = 1;
 
   private static final int DRAWS = 8;
-  private static final int MOST_INQUIRIES_AT_ONCE = 256;
+  /** Or an eighth of all nodes, so that a lost tenth of the hosts needs only one round. */
+private static final int MOST_INQUIRIES_AT_ONCE = 256;
 
   private final Term term;
   private final ClusterState state;
@@ -46,7 +47,7 @@ final class Witnesses {
       long silentFrom = Math.min(node.silentFrom, health.hostOf(node).silentFrom + pause / 2);
       if (now - silentFrom > pause
           && !node.isDead()
-          && askedAt.size() < MOST_INQUIRIES_AT_ONCE
+          && askedAt.size() < Math.max(MOST_INQUIRIES_AT_ONCE, health.nodes().size() / 8)
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
         all = all == null ? List.copyOf(health.nodes()) : all;
         choose(node.identity, all).forEach(witness -> ask(witness, node.identity, now));

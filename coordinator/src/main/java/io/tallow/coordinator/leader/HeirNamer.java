@@ -1,4 +1,5 @@
 package io.tallow.coordinator.leader;
+import io.tallow.coordinator.balance.RoundRobin;
 
 import io.tallow.coordinator.balance.RebalanceBudget;
 import io.tallow.coordinator.placement.HeirChooser;
@@ -25,11 +26,13 @@ final class HeirNamer {
   private static final int ROUNDS_BETWEEN_REVIEWS = 40;
 
   private static final int SLACK = 16;
+private static final int REVIEWED_A_ROUND = 2048;
 
   private final Workspace workspace;
   private final ClusterState state;
   private final RebalanceBudget cures;
-  private int rounds;
+  private final RoundRobin reviews = new RoundRobin(REVIEWED_A_ROUND);
+private int rounds;
 
   /**
    * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
@@ -48,7 +51,7 @@ final class HeirNamer {
 
   private void round() {
     List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
-    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing;
+    boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
     if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
       return;
     }
@@ -77,7 +80,7 @@ final class HeirNamer {
    * has too many, which may have nowhere to go.
    */
   private Stream<Region> misplaced(HeirChooser chooser) {
-    List<Long> heirs = state.regions().heirs().stream().filter(this::stays).toList();
+    List<Long> heirs = reviews.next(state.regions().heirs(), state.regions()::countLeftTo).stream().filter(this::stays).toList();
     Leases leases = state.leases();
     return Stream.concat(
             heirs.stream()

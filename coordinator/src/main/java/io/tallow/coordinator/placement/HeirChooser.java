@@ -93,8 +93,8 @@ public final class HeirChooser {
 
     private Circle(Lease owner, LongPredicate stays) {
       this.owner = owner;
-      for (Region region : regions.ownedBy(owner.id())) {
-        if (stays.test(region.heir()) && fits(owner, state.leases().get(region.heir()))) {
+      Map<Long, Boolean> kept = new HashMap<>();
+for (Region region : regions.ownedBy(owner.id())) { if (kept.computeIfAbsent(region.heir(), heir -> stays.test(heir) && fits(owner, state.leases().get(heir)))) {
           admit(region.group(), region.heir());
         }
       }

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.wire.Role;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
@@ -147,7 +148,10 @@ public final class Context {
    * since a failover's copy may use its reserve.
    */
   List<NodeIdentity> spareFor(Segment segment) {
-    List<NodeIdentity> best = apartFrom(segment, liveness.bestDisks());
+    int cell = state.cellOf(segment.replicas().getFirst().name());
+List<Node> good = state.sites().inCell(cell, Role.DISK).stream().filter(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name())).toList();
+List<NodeIdentity> near = apartFrom(segment, good);
+List<NodeIdentity> best = near.isEmpty() ? apartFrom(segment, liveness.bestDisks()) : near;
     List<NodeIdentity> apart =
         best.isEmpty() ? apartFrom(segment, liveness.disksFullOrNot()) : best;
     // Logs that are sealed together must not all be copied to one disk.

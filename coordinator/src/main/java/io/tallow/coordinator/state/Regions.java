@@ -193,7 +193,7 @@ refile(slot, slot.region, null);
         && isOpening(old) == isOpening(now) && old.heir() == now.heir()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
-        && old.contents().equals(now.contents());
+        && Objects.equals(old.contents(), now.contents());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.placement;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +80,7 @@ final class PaperFleet implements Network {
 
   final World world;
   boolean hostsTellTime;
+long storedBytesARegion;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -234,7 +237,8 @@ final class PaperFleet implements Network {
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
-      case RegionRequest.ReportLoad _ -> load(host);
+      case RegionRequest.SampleKeys _ -> throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
+case RegionRequest.ReportLoad _ -> load(host);
       default -> Done.DONE;
     };
   }
@@ -262,7 +266,7 @@ final class PaperFleet implements Network {
     for (Region region : state().regions().ownedBy(host.lease)) {
       double size = Math.exp(0.7 * new SplittableRandom(region.group().hashCode()).nextGaussian());
       long bytes = writtenBytes.merge(region.id(), (long) (usual * size), Long::sum);
-      loads.add(new RegionRequest.RegionLoad(region.id(), region.epoch(), bytes, 0, 0));
+      loads.add(new RegionRequest.RegionLoad(region.id(), region.epoch(), bytes, 0, storedBytesARegion));
     }
     return new RegionRequest.Load(loads);
   }

@@ -89,17 +89,22 @@ class LostFilesTest {
   }
 
   @Test
-void oneLostObjectLeadsToTheOthers() {
-DiskCluster cluster = withObject(3);
-for (int i = 2; i <= 400; i++) { for (int disk = 0; disk < 3; disk++) { cluster.ask(disk, new PutObject(REGION, new ObjectName(1, i), bytes("rows"), null)); } }
+  void oneLostObjectLeadsToTheOthers() {
+    DiskCluster cluster = withObject(3);
+    for (int i = 2; i <= 400; i++) {
+      for (int disk = 0; disk < 3; disk++) {
+        cluster.ask(disk, new PutObject(REGION, new ObjectName(1, i), bytes("rows"), null));
+      }
+    }
 
-cluster.disk(0).volume().delete("objects");
-cluster.run(8000);
+    cluster.disk(0).volume().delete("objects");
+    cluster.run(8000);
 
-assertThat(cluster.files(0, "objects/")).hasSize(400);
-}
+    assertThat(cluster.files(0, "objects/")).hasSize(400);
+  }
 
-@Test void aNodeWithALostObjectIsNotReady() {
+  @Test
+  void aNodeWithALostObjectIsNotReady() {
     DiskCluster cluster = withObject(1);
     cluster.disk(0).volume().delete("objects");
     cluster.run(2000);

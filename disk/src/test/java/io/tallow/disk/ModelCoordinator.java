@@ -115,6 +115,7 @@ final class ModelCoordinator implements Network.Handler {
         regionDuties.add(new RegionDuty(regionId, placement));
       }
     });
-    return new DiskDuties(draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null);
+    return new DiskDuties(
+        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null);
   }
 }

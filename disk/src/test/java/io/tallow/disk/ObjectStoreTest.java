@@ -116,21 +116,30 @@ class ObjectStoreTest {
   }
 
   @Test
-void theScrubReachesTheLastObjectThoughRestartsCutEachPassShort() {
-// They take three seconds to read, and the node reads for under two in each life.
-for (int i = 0; i < 24; i++) { put(new ObjectName(1, i), "x".repeat(1 << 20)); }
-var last = new ObjectName(2, 0);
-put(last, "precious");
-cluster.run(5000);
-cluster.damage(1, "precious");
+  void theScrubReachesTheLastObjectThoughRestartsCutEachPassShort() {
+    // They take three seconds to read, and the node reads for under two in each life.
+    for (int i = 0; i < 24; i++) {
+      put(new ObjectName(1, i), "x".repeat(1 << 20));
+    }
+    var last = new ObjectName(2, 0);
+    put(last, "precious");
+    cluster.run(5000);
+    cluster.damage(1, "precious");
 
-for (int life = 0; life < 6; life++) { cluster.disk(1).kill(); cluster.restart(1); cluster.run(2800);
-if (!cluster.node(1).isReady()) { cluster.awaitCaughtUp(1); } }
+    for (int life = 0; life < 6; life++) {
+      cluster.disk(1).kill();
+      cluster.restart(1);
+      cluster.run(2800);
+      if (!cluster.node(1).isReady()) {
+        cluster.awaitCaughtUp(1);
+      }
+    }
 
-assertThat(getFrom(1, last)).isEqualTo("precious");
-}
+    assertThat(getFrom(1, last)).isEqualTo("precious");
+  }
 
-@Test void aRolledBackDiskIsNotReadyUntilEveryPeerHasAnswered() {
+  @Test
+  void aRolledBackDiskIsNotReadyUntilEveryPeerHasAnswered() {
     SimulatedVolume old = cluster.disk(0).volume().copy();
     cluster.disk(2).kill();
     put(FIRST, "a");

@@ -1,5 +1,4 @@
 package io.tallow.procedure;
-import java.util.TreeSet;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated part of the framework: unfinished procedures, recent results and holds. */
@@ -30,12 +30,12 @@ public final class Ledger<P extends Step<P>> {
 
   private record Kind(String type, @Nullable String tenant) {}
 
-private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
+  private final TreeMap<Long, Procedure<P>> unfinished = new TreeMap<>();
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, Long> idsByKey = new HashMap<>();
   private final Map<Kind, TreeSet<Long>> unfinishedByKind = new HashMap<>();
-private final Map<Kind, Long> lastSuccessByKind = new HashMap<>();
-private final Map<Long, Long> unfinishedBytes = new HashMap<>();
+  private final Map<Kind, Long> lastSuccessByKind = new HashMap<>();
+  private final Map<Long, Long> unfinishedBytes = new HashMap<>();
   private final Charges<String> charges = new Charges<>();
   private List<Hold> holds;
   private long nextId;
@@ -91,14 +91,17 @@ private final Map<Long, Long> unfinishedBytes = new HashMap<>();
   }
 
   /** The id of a tenant's earliest unfinished procedure of a type, or 0. */
-public long firstUnfinished(String type, String tenant) {
-TreeSet<Long> ids = unfinishedByKind.get(new Kind(type, tenant));
-return ids == null ? 0 : ids.first(); }
+  public long firstUnfinished(String type, String tenant) {
+    TreeSet<Long> ids = unfinishedByKind.get(new Kind(type, tenant));
+    return ids == null ? 0 : ids.first();
+  }
 
-/** The id of the last such procedure that succeeded, or 0 once its result has expired. */
-public long lastSuccess(String type, String tenant) { return lastSuccessByKind.getOrDefault(new Kind(type, tenant), 0L); }
+  /** The id of the last such procedure that succeeded, or 0 once its result has expired. */
+  public long lastSuccess(String type, String tenant) {
+    return lastSuccessByKind.getOrDefault(new Kind(type, tenant), 0L);
+  }
 
-/** In submission order. */
+  /** In submission order. */
   public Collection<Procedure<P>> unfinished() {
     return Collections.unmodifiableCollection(unfinished.values());
   }
@@ -127,7 +130,9 @@ public long lastSuccess(String type, String tenant) { return lastSuccessByKind.g
 
   private void add(Procedure<P> procedure) {
     unfinished.put(procedure.id(), procedure);
-unfinishedByKind.computeIfAbsent(new Kind(procedure.type(), procedure.tenant()), _ -> new TreeSet<>()).add(procedure.id());
+    unfinishedByKind
+        .computeIfAbsent(new Kind(procedure.type(), procedure.tenant()), _ -> new TreeSet<>())
+        .add(procedure.id());
     remember(procedure.key(), procedure.id());
     if (procedure.tenant() != null) {
       long bytes =
@@ -142,7 +147,9 @@ unfinishedByKind.computeIfAbsent(new Kind(procedure.type(), procedure.tenant()),
 
   private void add(Result result) {
     results.put(result.id(), result);
-if (result.status() == Status.SUCCEEDED) { lastSuccessByKind.put(new Kind(result.type(), result.tenant()), result.id()); }
+    if (result.status() == Status.SUCCEEDED) {
+      lastSuccessByKind.put(new Kind(result.type(), result.tenant()), result.id());
+    }
     charge(result, 1);
   }
 
@@ -170,7 +177,9 @@ if (result.status() == Status.SUCCEEDED) { lastSuccessByKind.put(new Kind(result
   private void finish(Event.Finished<P> event) {
     Procedure<P> procedure = get(event.id());
     unfinished.remove(event.id());
-unfinishedByKind.computeIfPresent(new Kind(procedure.type(), procedure.tenant()), (_, ids) -> ids.remove(event.id()) && ids.isEmpty() ? null : ids);
+    unfinishedByKind.computeIfPresent(
+        new Kind(procedure.type(), procedure.tenant()),
+        (_, ids) -> ids.remove(event.id()) && ids.isEmpty() ? null : ids);
     if (procedure.tenant() != null) {
       charges.add(procedure.tenant(), -Objects.requireNonNull(unfinishedBytes.remove(event.id())));
     }
@@ -194,7 +203,7 @@ unfinishedByKind.computeIfPresent(new Kind(procedure.type(), procedure.tenant())
         && generation - results.firstEntry().getValue().generation() > GENERATIONS_KEPT) {
       Result expired = results.pollFirstEntry().getValue();
       charge(expired, -1);
-lastSuccessByKind.remove(new Kind(expired.type(), expired.tenant()), expired.id());
+      lastSuccessByKind.remove(new Kind(expired.type(), expired.tenant()), expired.id());
       if (expired.key() != null) {
         idsByKey.remove(expired.key(), expired.id());
       }

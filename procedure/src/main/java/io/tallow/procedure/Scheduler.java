@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scheduler<P extends Step<P>> {
   /** A backlog must not make the timer's work grow, or the backlog would feed itself. */
-private static final int TOPICS_A_RECHECK = 64;
+  private static final int TOPICS_A_RECHECK = 64;
 
-private final Ledger<P> ledger;
+  private final Ledger<P> ledger;
   private final LockTable locks = new LockTable();
   private final Admission admission;
   private final Map<Long, TreeSet<Long>> children = new HashMap<>();
@@ -26,11 +26,11 @@ private final Ledger<P> ledger;
   private final Map<Object, Set<Long>> sleepers = new LinkedHashMap<>();
 
   /** The topics on which the cluster's own work sleeps. */
-private final Set<Object> urgentTopics = new LinkedHashSet<>();
+  private final Set<Object> urgentTopics = new LinkedHashSet<>();
 
-private final SequencedSet<Long> first = new LinkedHashSet<>();
+  private final SequencedSet<Long> first = new LinkedHashSet<>();
 
-/** The cluster's own work goes next, so that no burst of schema changes delays it (S3). */
+  /** The cluster's own work goes next, so that no burst of schema changes delays it (S3). */
   private final SequencedSet<Long> urgent = new LinkedHashSet<>();
 
   private final SequencedSet<Long> ordinary = new LinkedHashSet<>();
@@ -68,34 +68,41 @@ private final SequencedSet<Long> first = new LinkedHashSet<>();
 
   void wake(long id) {
     Procedure<P> procedure = ledger.find(id);
-    if (procedure != null && procedure.step().goesFirst()) { first.add(id); } else if (procedure != null) { (procedure.tenant() == null ? urgent : ordinary).add(id);
+    if (procedure != null && procedure.step().goesFirst()) {
+      first.add(id);
+    } else if (procedure != null) {
+      (procedure.tenant() == null ? urgent : ordinary).add(id);
     }
   }
 
   void sleep(long id, Object topic) {
     sleepers.computeIfAbsent(topic, _ -> new LinkedHashSet<>()).add(id);
-if (ledger.get(id).tenant() == null) { urgentTopics.add(topic); } }
+    if (ledger.get(id).tenant() == null) {
+      urgentTopics.add(topic);
+    }
+  }
 
   /** Returns whether anything slept on the topic. */
   boolean signal(Object topic) {
     Set<Long> woken = sleepers.remove(topic);
     if (woken != null) {
       urgentTopics.remove(topic);
-woken.forEach(this::wake);
+      woken.forEach(this::wake);
     }
     return woken != null;
   }
 
   /** Wakes the cluster's own work, and those of the tenants' that have slept longest. */
-void recheck() { List.copyOf(urgentTopics).forEach(this::signal);
-sleepers.keySet().stream().limit(TOPICS_A_RECHECK).toList().forEach(this::signal);
+  void recheck() {
+    List.copyOf(urgentTopics).forEach(this::signal);
+    sleepers.keySet().stream().limit(TOPICS_A_RECHECK).toList().forEach(this::signal);
   }
 
   /** The next procedure that may run a step, or null if there is none. */
   @Nullable Procedure<P> next(boolean urgentOnly) {
     while (true) {
       SequencedSet<Long> own = first.isEmpty() ? urgent : first;
-Long id = own.isEmpty() ? nextOrdinary(urgentOnly) : own.removeFirst();
+      Long id = own.isEmpty() ? nextOrdinary(urgentOnly) : own.removeFirst();
       if (id == null) {
         return null;
       }

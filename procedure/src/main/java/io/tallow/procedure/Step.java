@@ -18,9 +18,11 @@ public interface Step<P> {
   }
 
   /** Whether it runs before all other steps that are ready, as a failover's do. */
-default boolean goesFirst() { return false; }
+  default boolean goesFirst() {
+    return false;
+  }
 
-/** About how much memory it holds. */
+  /** About how much memory it holds. */
   default long bytes() {
     return 0;
   }

@@ -59,34 +59,37 @@ class SchedulingTest {
   }
 
   @Test
-void aFailoverPassesTheClustersOtherWork() {
-ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
-host.script.put("failover", ScriptedHost::done);
-for (int i = 0; i < 1000; i++) { host.submit(null, "done"); }
-long failover = host.submit(null, "failover");
+  void aFailoverPassesTheClustersOtherWork() {
+    ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
+    host.script.put("failover", ScriptedHost::done);
+    for (int i = 0; i < 1000; i++) {
+      host.submit(null, "done");
+    }
+    long failover = host.submit(null, "failover");
 
-host.settle();
+    host.settle();
 
-assertThat(host.ran).hasSize(1001).startsWith(failover);
-}
+    assertThat(host.ran).hasSize(1001).startsWith(failover);
+  }
 
-@Test
-void theTimerWakesABacklogInTurnsAndTheClustersOwnWorkEachTime() {
-ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
-host.script.put("alone", () -> new Outcome.Wait<>(new Object(), "the test"));
-List<Long> backlog = IntStream.range(0, 1000).mapToObj(i -> host.submit("tenant " + i, "alone")).toList();
-long own = host.submit(null, "alone");
-host.settle();
-host.ran.clear();
+  @Test
+  void theTimerWakesABacklogInTurnsAndTheClustersOwnWorkEachTime() {
+    ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
+    host.script.put("alone", () -> new Outcome.Wait<>(new Object(), "the test"));
+    List<Long> backlog =
+        IntStream.range(0, 1000).mapToObj(i -> host.submit("tenant " + i, "alone")).toList();
+    long own = host.submit(null, "alone");
+    host.settle();
+    host.ran.clear();
 
-host.pass(Duration.ofMillis(250));
-assertThat(host.ran).hasSizeLessThan(100).contains(own);
+    host.pass(Duration.ofMillis(250));
+    assertThat(host.ran).hasSizeLessThan(100).contains(own);
 
-host.pass(Duration.ofSeconds(4));
-assertThat(host.ran).containsAll(backlog);
-}
+    host.pass(Duration.ofSeconds(4));
+    assertThat(host.ran).containsAll(backlog);
+  }
 
-/** Wake-ups alone must do it, so the clock never moves and the timer never helps. */
+  /** Wake-ups alone must do it, so the clock never moves and the timer never helps. */
   @Test
   void randomLockSetsNeverConflictAndAlwaysFinish() {
     for (int seed = 0; seed < 200; seed++) {

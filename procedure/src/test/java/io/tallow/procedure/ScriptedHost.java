@@ -13,9 +13,12 @@ import java.util.function.Supplier;
 final class ScriptedHost implements Host<ScriptedHost.TestStep, String> {
   /** A step that behaves as the test has scripted under its name. */
   record TestStep(String name, Undo<TestStep> undo) implements Step<TestStep> {
-    @Override public boolean goesFirst() { return name.equals("failover"); }
+    @Override
+    public boolean goesFirst() {
+      return name.equals("failover");
+    }
 
-static TestStep first(String name) {
+    static TestStep first(String name) {
       return new TestStep(name, new Undo.Nothing<>());
     }
 

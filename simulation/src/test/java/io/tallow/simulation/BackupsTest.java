@@ -1,5 +1,4 @@
 package io.tallow.simulation;
-import java.nio.file.attribute.FileTime;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -452,29 +452,30 @@ final class BackupsTest {
   }
 
   @Test
-void anUnchangedObjectIsReadBackOnlyOnce() throws IOException {
-Scene scene = new Scene(10, folders);
-scene.write("east", "t", 0, 100);
-assertThat(scene.run(scene.add("east", 1))).isEmpty();
-assertThat(scene.run(scene.add("east", 1))).isEmpty();
-List<Path> objects = scene.objects().keySet().stream().sorted().toList();
+  void anUnchangedObjectIsReadBackOnlyOnce() throws IOException {
+    Scene scene = new Scene(10, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    List<Path> objects = scene.objects().keySet().stream().sorted().toList();
 
-// Only a reading could find this damage, and would mend it.
-Path decayed = objects.getFirst();
-FileTime written = Files.getLastModifiedTime(decayed);
-flipABit(decayed);
-byte[] damaged = Files.readAllBytes(decayed);
-Files.setLastModifiedTime(decayed, written);
-assertThat(scene.run(scene.add("east", 1))).isEmpty();
-assertThat(decayed).hasBinaryContent(damaged);
+    // Only a reading could find this damage, and would mend it.
+    Path decayed = objects.getFirst();
+    FileTime written = Files.getLastModifiedTime(decayed);
+    flipABit(decayed);
+    byte[] damaged = Files.readAllBytes(decayed);
+    Files.setLastModifiedTime(decayed, written);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(decayed).hasBinaryContent(damaged);
 
-Files.write(decayed, damaged);
-Files.delete(objects.getLast());
-assertThat(scene.run(scene.add("east", 1))).isEmpty();
-assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
-}
+    Files.write(decayed, damaged);
+    Files.delete(objects.getLast());
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
+  }
 
-@Test void aDamagedHeaderCostsOnlyItsOwnBackup() throws IOException {
+  @Test
+  void aDamagedHeaderCostsOnlyItsOwnBackup() throws IOException {
     Scene scene = new Scene(11, folders);
     scene.write("east", "t", 0, 100);
     assertThat(scene.run(scene.add("east", 2))).isEmpty();

@@ -1,5 +1,4 @@
 package io.tallow.wire;
-import io.tallow.wire.RegionDuties;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -264,7 +263,8 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       String disk,
       List<Long> leases,
       @Nullable List<Long> regionIds,
-      @Since(value = 4, hint = true) @Nullable CatalogStamp stamp, @Since(value = 5, hint = true) RegionDuties.@Nullable Known known)
+      @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
+      @Since(value = 5, hint = true) RegionDuties.@Nullable Known known)
       implements CoordinatorRequest<DiskDuties> {
     public FetchDuties(String disk, List<Long> leases, @Nullable List<Long> regionIds) {
       this(disk, leases, regionIds, null, null);

@@ -15,10 +15,12 @@ public record DiskDuties(
     boolean draining,
     List<LogDuty> logs,
     List<RegionDuty> regions,
-    @Since(value = 4, hint = true) @Nullable CatalogStamp stamp, @Since(value = 5, hint = true) @Nullable List<Long> unchanged)
+    @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
+    @Since(value = 5, hint = true) @Nullable List<Long> unchanged)
     implements SharedReply {
   public DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions) {
-    this(draining, logs, regions, null, null); }
+    this(draining, logs, regions, null, null);
+  }
 
   public DiskDuties stamped(CatalogStamp with) {
     return new DiskDuties(draining, logs, regions, with, unchanged);

@@ -1,6 +1,5 @@
 package io.tallow.wire;
 
-import io.tallow.wire.NodeIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -107,7 +107,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       say("creating %,d regions", regions);
       long start = System.nanoTime();
       traffic.createTables();
-      figures.add("creating all tables, s", secondsSince(start));
+      note("creating all tables, s", secondsSince(start));
       say("starting %,d gateways", gatewayCount());
       fleet.startGateways(gatewayCount());
       traffic.start(changesAMinute);
@@ -139,15 +139,15 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     double cpu = ProcessUsage.cpuSeconds(leader);
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
-    figures.add("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
-    figures.add(
+    note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
+    note(
         "leader's loop, % busy",
         100 * (ProcessUsage.cpuSeconds(leader, LOOP_THREAD) - loopCpu) / secondsSince(start));
-    figures.add("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
+    note("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
     Histogram latencies = traffic.takeLatencies();
-    figures.add("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);
-    figures.add("schema change p99, ms", latencies.getValueAtPercentile(99) / 1000.0);
-    figures.add(
+    note("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);
+    note("schema change p99, ms", latencies.getValueAtPercentile(99) / 1000.0);
+    note(
         "request that a change affects p99, ms",
         fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
   }
@@ -157,11 +157,11 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     say("cutting the power of hosts");
     int victim = fleet.lastHostWithRegions();
     fleet.switchDisk(victim, false);
-    figures.add("one host silent until reassigned, s", secondsToReassign(fleet, victim, 1));
+    note("one host silent until reassigned, s", secondsToReassign(fleet, victim, 1));
     // Stand-ins never roll their logs, which could not be sealed with a second disk gone.
     fleet.switchDisk(victim, true);
     Pause.sleep(Duration.ofSeconds(2));
-    figures.add(
+    note(
         "a tenth of the hosts silent, but for their disk nodes, until reassigned, s",
         secondsToReassign(fleet, hosts / 2, hosts / 10));
   }
@@ -174,7 +174,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     coordinators.signal(host, "STOP");
     fleet.switchDisk(host, false);
     fleet.cutPowerOfGateway(host);
-    figures.add("the leader's host silent until reassigned, s", secondsToReassign(fleet, host, 1));
+    note("the leader's host silent until reassigned, s", secondsToReassign(fleet, host, 1));
     coordinators.signal(host, "CONT");
   }
 
@@ -200,10 +200,10 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long start = System.nanoTime();
     leader.destroyForcibly().onExit().join();
     traffic.addColumn(0).join();
-    figures.add("leader killed until a schema change is done, s", secondsSince(start));
+    note("leader killed until a schema change is done, s", secondsSince(start));
     poll("the backlog of schema changes to go", () -> traffic.hasNoBacklog(changesAMinute));
-    figures.add("leader killed until the backlog is gone, s", secondsSince(start));
-    figures.add("false failovers", falseFailovers(coordinators, fleet));
+    note("leader killed until the backlog is gone, s", secondsSince(start));
+    note("false failovers", falseFailovers(coordinators, fleet));
   }
 
   private void measureRestart(
@@ -213,8 +213,8 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long start = System.nanoTime();
     coordinators.launch(logs);
     traffic.addColumn(0).join();
-    figures.add("all coordinators killed until a schema change is done, s", secondsSince(start));
-    figures.add("false failovers by then", falseFailovers(coordinators, fleet));
+    note("all coordinators killed until a schema change is done, s", secondsSince(start));
+    note("false failovers by then", falseFailovers(coordinators, fleet));
   }
 
   /** A stand-in never asks for a second lease, so each one that was revoked stays missing. */
@@ -256,6 +256,12 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
               })
               .toList();
     }
+  }
+
+  /** Each figure is also printed at once, since a run that collapses may never end. */
+  private void note(String what, Object value) {
+    figures.add(what, value);
+    say("  %s: %s", what, value instanceof Double real ? "%.2f".formatted(real) : value);
   }
 
   private static void poll(String what, BooleanSupplier condition) throws IOException {

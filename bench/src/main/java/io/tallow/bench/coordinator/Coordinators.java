@@ -77,7 +77,10 @@ final class Coordinators implements AutoCloseable {
               "--coordinators=" + all);
       var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx3g -XX:+UseG1GC");
-      processes.add(process.redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile())).start());
+      processes.add(
+          process
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(own + ".log").toFile()))
+              .start());
     }
   }
 

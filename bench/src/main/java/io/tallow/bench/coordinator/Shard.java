@@ -1,5 +1,4 @@
 package io.tallow.bench.coordinator;
-import java.io.BufferedOutputStream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
+import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -51,9 +51,11 @@ public final class Shard implements Callable<Integer> {
       out.println("waited " + nanos / 1000);
     }
 
-    void flush() { out.flush(); }
+    void flush() {
+      out.flush();
+    }
 
-void closed(String node, long region) {
+    void closed(String node, long region) {
       out.println("closed " + node + " " + region);
     }
   }
@@ -77,7 +79,8 @@ void closed(String node, long region) {
   int storagePerHost;
 
   private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
-private final Events events = new Events(new PrintStream(new BufferedOutputStream(System.out), false, UTF_8));
+  private final Events events =
+      new Events(new PrintStream(new BufferedOutputStream(System.out), false, UTF_8));
 
   /** Ends with its input, and so with the benchmark, however that ends. */
   @Override

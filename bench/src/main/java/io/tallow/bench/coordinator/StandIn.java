@@ -49,7 +49,10 @@ abstract class StandIn {
   final CompletableFuture<?> handle(Request<?> request) {
 
     return request instanceof Probe probe
-        ? presence.answer(probe).thenApply(StandIn::withOwnCores).thenCompose(this::unlessPowerIsLost)
+        ? presence
+            .answer(probe)
+            .thenApply(StandIn::withOwnCores)
+            .thenCompose(this::unlessPowerIsLost)
         : CompletableFuture.completedFuture(answer(request));
   }
 
@@ -91,6 +94,8 @@ abstract class StandIn {
     return powered ? CompletableFuture.completedFuture(reply) : new CompletableFuture<>();
   }
 
-/** Hundreds share its loop, whose load would make the leader patient with them all. */
-private static Probe.Reply withOwnCores(Probe.Reply reply) { return reply.at(reply.wallNanos(), new Probe.Cores(10, 0, 10, 0)); }
+  /** Hundreds share its loop, whose load would make the leader patient with them all. */
+  private static Probe.Reply withOwnCores(Probe.Reply reply) {
+    return reply.at(reply.wallNanos(), new Probe.Cores(10, 0, 10, 0));
+  }
 }

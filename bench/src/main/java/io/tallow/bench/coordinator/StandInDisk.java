@@ -1,5 +1,4 @@
 package io.tallow.bench.coordinator;
-import io.tallow.wire.RegionDuties;
 
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
@@ -8,6 +7,7 @@ import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
+import io.tallow.wire.RegionDuties;
 import io.tallow.wire.Request;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
@@ -40,15 +40,19 @@ final class StandInDisk extends StandIn {
 
   private void fetchLogDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
-        .thenAccept(duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
+        .thenAccept(
+            duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());
   }
 
   private void fetchRegionDuties() {
     RegionDuties before = regions;
-RegionDuties.Known known = before.known();
-ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), known.regionIds(), null, known)).thenAccept(duties -> regions = before.after(duties)); }
+    RegionDuties.Known known = before.known();
+    ask(new CoordinatorRequest.FetchDuties(
+            identity.name(), List.of(), known.regionIds(), null, known))
+        .thenAccept(duties -> regions = before.after(duties));
+  }
 
-@Override
+  @Override
   Probe.Reply state() {
     return new Probe.Reply(identity.bootId(), 0, true, List.of(), HEALTH);
   }
@@ -58,7 +62,7 @@ ask(new CoordinatorRequest.FetchDuties(identity.name(), List.of(), known.regionI
     return switch (request) {
       case DiskRequest.FenceLog log -> emptyFrom(log.firstEntry());
       case DiskRequest.WitnessPact _ -> new DiskRequest.PactRecord(false);
-default -> Done.DONE;
+      default -> Done.DONE;
     };
   }
 

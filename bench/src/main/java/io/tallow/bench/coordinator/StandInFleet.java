@@ -102,7 +102,10 @@ final class StandInFleet implements AutoCloseable {
         });
   }
 
-  /** Starts gateways on the first hosts, a few at a time. Only the first few fetch the whole catalog, since one process would take minutes to decode it for all. */
+  /**
+   * Starts gateways on the first hosts, a few at a time. Only the first few fetch the whole
+   * catalog, since one process would take minutes to decode it for all.
+   */
   void startGateways(int count) throws IOException {
     for (int number = 0; number < count; number++) {
       NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
@@ -111,7 +114,9 @@ final class StandInFleet implements AutoCloseable {
           new StandInGateway(
               loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT),
               loop,
-              loopback.clientOf(number, loop), listener, number < GATEWAYS_A_WAVE ? 0 : routesIndex());
+              loopback.clientOf(number, loop),
+              listener,
+              number < GATEWAYS_A_WAVE ? 0 : routesIndex());
       loopback.listen(gateway, loop);
       loop.execute(gateway::start);
       gateways.add(gateway);

@@ -24,10 +24,11 @@ final class StandInGateway extends StandIn {
       NodeIdentity identity,
       Loop loop,
       CoordinatorClient coordinator,
-      Consumer<CatalogDelta> listener, long index) {
+      Consumer<CatalogDelta> listener,
+      long index) {
     super(identity, loop, coordinator);
     this.listener = listener;
-this.index = index;
+    this.index = index;
   }
 
   long index() {

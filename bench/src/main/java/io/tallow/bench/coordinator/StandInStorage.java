@@ -1,9 +1,7 @@
 package io.tallow.bench.coordinator;
-import io.tallow.wire.TableRevision;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
-import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -14,6 +12,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Request;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.TableRevision;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -71,7 +70,7 @@ final class StandInStorage extends StandIn {
                     new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
         .thenRun(() -> {
           events.ready(identity.name());
-events.flush();
+          events.flush();
           every(TRIM_PERIOD, this::flushAndTrim);
         });
   }
@@ -107,14 +106,13 @@ events.flush();
       }
     }
     List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
-    for (RegionSpec spec : orders.specs()) { if (isNews(spec.regionId(), spec.index()) && canComplete(spec, orders.revisions())) {
+    for (RegionSpec spec : orders.specs()) {
+      if (isNews(spec.regionId(), spec.index()) && canComplete(spec, orders.revisions())) {
         long version = spec.schema().version();
         regions.put(
             spec.regionId(),
             new Held(
-                spec.epoch(),
-                spec.index(), version, spec.placement().version(),
-                spec.manifest()));
+                spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
         noteMark(spec);
         events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
         StorageRequest.RegionState state =
@@ -127,16 +125,22 @@ events.flush();
       }
     }
     events.flush();
-return new StorageRequest.Applied(statuses);
+    return new StorageRequest.Applied(statuses);
   }
 
-  /** Like a real node, it ignores a revision of a version that it lacks (S2). It does not apply the others, since a few cores cannot do that for thousands of nodes. */
-private boolean canComplete(RegionSpec spec, @Nullable List<TableRevision> revisions) {
-Held held = regions.get(spec.regionId());
-return revisions == null || revisions.stream().filter(revision -> revision.outline().id() == spec.schema().id()).allMatch(revision -> held != null && held.version() >= revision.baseVersion());
-}
+  /**
+   * Like a real node, it ignores a revision of a version that it lacks (S2). It does not apply the
+   * others, since a few cores cannot do that for thousands of nodes.
+   */
+  private boolean canComplete(RegionSpec spec, @Nullable List<TableRevision> revisions) {
+    Held held = regions.get(spec.regionId());
+    return revisions == null
+        || revisions.stream()
+            .filter(revision -> revision.outline().id() == spec.schema().id())
+            .allMatch(revision -> held != null && held.version() >= revision.baseVersion());
+  }
 
-private void noteMark(RegionSpec spec) {
+  private void noteMark(RegionSpec spec) {
     var table = new CoordinatorRequest.TableVersion(spec.schema().id(), spec.schema().version());
     if (spec.mark() == RegionSpec.Mark.NONE) {
       marked.remove(spec.regionId());

@@ -1,8 +1,4 @@
 package io.tallow.coordinator.balance;
-import io.tallow.coordinator.procedures.CatalogLimits;
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.tallow.coordinator.procedures.CatalogRoom;
 
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
@@ -10,6 +6,7 @@ import io.tallow.coordinator.balance.MovePlanner.Move;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.TenantSpread;
+import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
@@ -22,7 +19,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * Every few seconds, splits the regions that are too much for a node, or else takes work off nodes
@@ -39,10 +38,10 @@ public final class Balancer {
 
   private static final int MOVES_A_ROUND = 512;
 
-/** How many regions a round considers for each purpose: a few milliseconds of the loop. */
-private static final int REGIONS_A_ROUND = 8192;
+  /** How many regions a round considers for each purpose: a few milliseconds of the loop. */
+  private static final int REGIONS_A_ROUND = 8192;
 
-private static final double GROWTH = 1.05;
+  private static final double GROWTH = 1.05;
 
   /** A node with more load gets regions only from one that is saturated. */
   private static final int ROOMY = 35;
@@ -58,9 +57,9 @@ private static final double GROWTH = 1.05;
 
   private final Map<Long, Long> restingUntil = new HashMap<>();
   private final RoundRobin givers = new RoundRobin(REGIONS_A_ROUND);
-private final RoundRobin tenants = new RoundRobin(REGIONS_A_ROUND);
-private int regionsLastRound;
-private boolean splitLastRound;
+  private final RoundRobin tenants = new RoundRobin(REGIONS_A_ROUND);
+  private int regionsLastRound;
+  private boolean splitLastRound;
 
   public Balancer(Term term, ClusterState state, Liveness liveness, RebalanceBudget cures) {
     this.term = term;
@@ -102,12 +101,15 @@ private boolean splitLastRound;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
     // Splits may all fail, so moves come first after a round of them.
-List<Region> due = dueForSplit(leases, totalRate);
-if (due.isEmpty() || splitLastRound) { move(leases, totalRate); }
-splitLastRound = !due.isEmpty() && !cures.isBusy();
-if (splitLastRound) { due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id()))); }
-
-}
+    List<Region> due = dueForSplit(leases, totalRate);
+    if (due.isEmpty() || splitLastRound) {
+      move(leases, totalRate);
+    }
+    splitLastRound = !due.isEmpty() && !cures.isBusy();
+    if (splitLastRound) {
+      due.forEach(region -> begin(region.id(), region.lease(), SplitRegion.of(region.id())));
+    }
+  }
 
   /**
    * A region that is busier than the average node cannot be balanced by moving it. Only writes
@@ -117,15 +119,16 @@ if (splitLastRound) { due.forEach(region -> begin(region.id(), region.lease(), S
     double hot =
         leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
     return leases.stream()
-            .filter(lease -> cures.admits(lease.id()))
-            .filter(l ->
-                survey.of(l).highestWriteRate() > hot
-                    || survey.of(l).mostStoredBytes() > LARGE_BYTES)
-            .flatMap(lease -> state.regions().ownedBy(lease.id()).stream())
-            .filter(region ->
-                survey.writeRate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
-            .filter(region -> isMovable(region) && region.range().first() < region.range().last())
-            .filter(region -> state.regions().countOfTable(region.tableId()) < CatalogLimits.REGIONS).limit(SPLITS_A_ROUND).toList();
+        .filter(lease -> cures.admits(lease.id()))
+        .filter(l ->
+            survey.of(l).highestWriteRate() > hot || survey.of(l).mostStoredBytes() > LARGE_BYTES)
+        .flatMap(lease -> state.regions().ownedBy(lease.id()).stream())
+        .filter(
+            region -> survey.writeRate(region) > hot || survey.storedBytes(region) > LARGE_BYTES)
+        .filter(region -> isMovable(region) && region.range().first() < region.range().last())
+        .filter(region -> state.regions().countOfTable(region.tableId()) < CatalogLimits.REGIONS)
+        .limit(SPLITS_A_ROUND)
+        .toList();
   }
 
   private void move(List<Lease> leases, double totalRate) {
@@ -139,14 +142,20 @@ if (splitLastRound) { due.forEach(region -> begin(region.id(), region.lease(), S
     TenantSpread spread = new TenantSpread(state.regions());
     List<Carrier> byWork = leases.stream().map(l -> byWork(l, load.applyAsDouble(l))).toList();
     int mostMoves = Math.min(MOVES_A_ROUND, cures.free());
-List<Move> moves = MovePlanner.plan(byWork, mostMoves, spread, List.of());
+    List<Move> moves = MovePlanner.plan(byWork, mostMoves, spread, List.of());
     if (moves.isEmpty()) {
-      Set<Long> due = givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream().map(Lease::id).collect(Collectors.toSet());
-List<Carrier> byCount = leases.stream().map(l -> byCount(l, due.contains(l.id()), load.applyAsDouble(l))).toList();
-moves = MovePlanner.plan(byCount, mostMoves, spread, tenantsToGather(spread));
-}
+      Set<Long> due =
+          givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream()
+              .map(Lease::id)
+              .collect(Collectors.toSet());
+      List<Carrier> byCount =
+          leases.stream()
+              .map(l -> byCount(l, due.contains(l.id()), load.applyAsDouble(l)))
+              .toList();
+      moves = MovePlanner.plan(byCount, mostMoves, spread, tenantsToGather(spread));
+    }
 
-for (Move move : moves) {
+    for (Move move : moves) {
       String target = state.leases().get(move.target()).node().name();
       begin(
           move.regionId(),
@@ -156,11 +165,15 @@ for (Move move : moves) {
   }
 
   private List<Long> tenantsToGather(TenantSpread spread) {
-return tenants.next(state.catalog().databases().stream().map(Database::id).toList(),
-tenant -> spread.excess(tenant) == 0 ? spread.leases(tenant).size() : spread.leases(tenant).stream().mapToInt(state.regions()::countOwnedBy).sum());
-}
+    return tenants.next(
+        state.catalog().databases().stream().map(Database::id).toList(),
+        tenant ->
+            spread.excess(tenant) == 0
+                ? spread.leases(tenant).size()
+                : spread.leases(tenant).stream().mapToInt(state.regions()::countOwnedBy).sum());
+  }
 
-private Carrier byWork(Lease lease, double load) {
+  private Carrier byWork(Lease lease, double load) {
     double rate = survey.of(lease).rate();
     boolean gives = load > Liveness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     return carrier(
@@ -173,11 +186,17 @@ private Carrier byWork(Lease lease, double load) {
   }
 
   private Carrier carrier(
-      Lease lease, boolean mayGive, boolean mayReceive, double weight, ToDoubleFunction<Region> weigh) {
+      Lease lease,
+      boolean mayGive,
+      boolean mayReceive,
+      double weight,
+      ToDoubleFunction<Region> weigh) {
     return new Carrier(
         lease.id(),
         state.cellOf(lease.node().name()),
-        mayGive, mayReceive, weight,
+        mayGive,
+        mayReceive,
+        weight,
         () ->
             state.regions().ownedBy(lease.id()).stream()
                 .map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))

@@ -30,9 +30,9 @@ final class LoadSurvey {
   private static final double STALE_SHARE = 0.2;
 
   /** A larger cluster's nodes are asked in turns. */
-private static final int REGIONS_A_PERIOD = 50_000;
+  private static final int REGIONS_A_PERIOD = 50_000;
 
-private record Reading(
+  private record Reading(
       RegionRequest.RegionLoad counters, long at, double writeRate, double rate, int intervals) {}
 
   /**
@@ -46,7 +46,7 @@ private record Reading(
   private final ClusterState state;
   private final Map<Long, Reading> readings = new HashMap<>();
   private final Map<Long, Summary> summaries = new HashMap<>();
-private final RoundRobin turns = new RoundRobin(REGIONS_A_PERIOD);
+  private final RoundRobin turns = new RoundRobin(REGIONS_A_PERIOD);
 
   LoadSurvey(Term term, ClusterState state) {
     this.term = term;
@@ -71,7 +71,9 @@ private final RoundRobin turns = new RoundRobin(REGIONS_A_PERIOD);
       return new Summary(regions, 0, 0, 0);
     }
     // While nodes are asked in turns, adding them all up again would undo the saving.
-return known.regions() == regions || state.regions().countOwned() > REGIONS_A_PERIOD ? known : summarize(lease);
+    return known.regions() == regions || state.regions().countOwned() > REGIONS_A_PERIOD
+        ? known
+        : summarize(lease);
   }
 
   /** The region's recent work, in bytes a second. */

@@ -34,12 +34,17 @@ final class MovePlanner {
   }
 
   /**
- * A storage node. Its regions are listed only if some may have to leave it.
- *
- * @param mayGive whether it may be relieved in this round
- */
+   * A storage node. Its regions are listed only if some may have to leave it.
+   *
+   * @param mayGive whether it may be relieved in this round
+   */
   record Carrier(
-      long lease, int cell, boolean mayGive, boolean mayReceive, double weight, Supplier<List<Item>> items) {}
+      long lease,
+      int cell,
+      boolean mayGive,
+      boolean mayReceive,
+      double weight,
+      Supplier<List<Item>> items) {}
 
   record Move(long regionId, long target) {}
 
@@ -83,7 +88,9 @@ final class MovePlanner {
   private boolean level(List<Carrier> carriers) {
     int before = moves.size();
     for (Carrier heavy : carriers.reversed()) {
-if (!heavy.mayGive()) { continue; }
+      if (!heavy.mayGive()) {
+        continue;
+      }
       List<Carrier> receivers =
           carriers.stream()
               .takeWhile(light -> isWorthMoving(heavy, light))

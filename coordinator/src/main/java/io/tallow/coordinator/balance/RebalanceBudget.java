@@ -23,7 +23,7 @@ import java.util.Set;
  */
 public final class RebalanceBudget {
   private static final Duration SHORTEST_PERIOD = Duration.ofMillis(100);
-private static final int LEASES_A_PERIOD = 700;
+  private static final int LEASES_A_PERIOD = 700;
 
   /** The requests that waited for it go first. */
   private static final Duration AFTER_A_FAILOVER = Duration.ofSeconds(1);
@@ -32,8 +32,8 @@ private static final int LEASES_A_PERIOD = 700;
   private static final int PLACES_FOR_EACH_NODE_AT_EASE = 4;
   private static final int FEWEST_PLACES = 32;
 
-/** More would keep the leader's own loop from failovers. */
-private static final int MOST_PLACES = 2048;
+  /** More would keep the leader's own loop from failovers. */
+  private static final int MOST_PLACES = 2048;
 
   /** A move that is stuck must not keep others from starting. */
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
@@ -67,14 +67,20 @@ private static final int MOST_PLACES = 2048;
     this.executor = executor;
   }
 
-  /** How often counts are renewed, which looks at every lease. The leader never learns when an heir is full. */
-Duration period() { return SHORTEST_PERIOD.multipliedBy(1 + state.regions().countOwners() / LEASES_A_PERIOD); }
+  /**
+   * How often counts are renewed, which looks at every lease. The leader never learns when an heir
+   * is full.
+   */
+  Duration period() {
+    return SHORTEST_PERIOD.multipliedBy(1 + state.regions().countOwners() / LEASES_A_PERIOD);
+  }
 
-/** Takes stock. A node is not at ease while it opens regions that were not its cures. */
+  /** Takes stock. A node is not at ease while it opens regions that were not its cures. */
   void renew() {
     byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
     Set<Long> opening = new HashSet<>();
-    for (Region region : state.regions().opening()) { if (!includes(region)) {
+    for (Region region : state.regions().opening()) {
+      if (!includes(region)) {
         opening.add(region.lease());
       }
     }
@@ -89,7 +95,8 @@ Duration period() { return SHORTEST_PERIOD.multipliedBy(1 + state.regions().coun
     free =
         freeOn.isEmpty() || liveness.isRecovering(AFTER_A_FAILOVER)
             ? 0
-            : Math.clamp((long) PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size(), FEWEST_PLACES, MOST_PLACES);
+            : Math.clamp(
+                (long) PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size(), FEWEST_PLACES, MOST_PLACES);
     long now = term.nanoTime();
     givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
     for (Cure cure : byRegion.values()) {
@@ -135,6 +142,9 @@ Duration period() { return SHORTEST_PERIOD.multipliedBy(1 + state.regions().coun
     return byRegion.size();
   }
 
-/** Whether any work is under way that is not stuck. */
-boolean isBusy() { return byRegion.values().stream().anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS); }
+  /** Whether any work is under way that is not stuck. */
+  boolean isBusy() {
+    return byRegion.values().stream()
+        .anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS);
+  }
 }

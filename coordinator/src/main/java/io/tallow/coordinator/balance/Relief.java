@@ -51,7 +51,7 @@ public final class Relief {
 
   private void round() {
     start();
-cures.renew();
+    cures.renew();
     moveUnopened();
     for (Lease lease : List.copyOf(state.leases().all())) {
       if (lease.isLive() && liveness.shouldStandAside(lease.node().name())) {

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * Spreads a periodic job over its rounds, so that the cost of a round does not grow with the cluster. A small cluster's items all fit in each round.
+ * Spreads a periodic job over its rounds, so that the cost of a round does not grow with the
+ * cluster. A small cluster's items all fit in each round.
  */
 public final class RoundRobin {
   private final int budget;

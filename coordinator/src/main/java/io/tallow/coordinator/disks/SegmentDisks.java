@@ -195,8 +195,7 @@ public final class SegmentDisks {
   }
 
   private int logsOn(String disk) {
-    long open = state.leases().onDisk(disk).stream().filter(log -> isOpenOn(log, disk)).count();
-    return (int) open + offers.getOrDefault(disk, 0);
+    return state.leases().countOpenOn(disk) + offers.getOrDefault(disk, 0);
   }
 
   private static boolean isOpenOn(Lease lease, String disk) {

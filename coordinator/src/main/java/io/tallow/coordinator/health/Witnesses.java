@@ -21,8 +21,9 @@ final class Witnesses {
   private static final int OTHERS = 1;
 
   private static final int DRAWS = 8;
+
   /** Or an eighth of all nodes, so that a lost tenth of the hosts needs only one round. */
-private static final int MOST_INQUIRIES_AT_ONCE = 256;
+  private static final int MOST_INQUIRIES_AT_ONCE = 256;
 
   private final Term term;
   private final ClusterState state;

@@ -34,7 +34,7 @@ final class EntryWriter {
     @Nullable Entry entry;
     byte[] encoded = {};
     int touched;
-boolean isWanted;
+    boolean isWanted;
     Loop.@Nullable Timer lingering;
 
     int size() {
@@ -79,10 +79,17 @@ boolean isWanted;
   }
 
   /** Counts a region or a lease that a change has affected. */
-void touched() { open.touched++; }
+  void touched() {
+    open.touched++;
+  }
 
-/** Tenants' steps wait while this holds. One small change can send orders to all of a table's regions, and a failover would queue behind those, so they count too. */
-boolean isFull() { return Math.max(open.size(), open.touched) >= FULL; }
+  /**
+   * Tenants' steps wait while this holds. One small change can send orders to all of a table's
+   * regions, and a failover would queue behind those, so they count too.
+   */
+  boolean isFull() {
+    return Math.max(open.size(), open.touched) >= FULL;
+  }
 
   /** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {

@@ -29,7 +29,7 @@ final class FailoverHistory {
 
   /** Any region that is opening may stem from a failover that an earlier leader began. */
   void start() {
-List<Region> opening = state.regions().opening();
+    List<Region> opening = state.regions().opening();
     for (Failover failover : state.failovers()) {
       if (failover.finishedAtMillis() == 0) {
         List<Region> regions = new ArrayList<>(state.regions().ownedBy(failover.lease()));

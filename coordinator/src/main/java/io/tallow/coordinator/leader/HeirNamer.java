@@ -1,7 +1,7 @@
 package io.tallow.coordinator.leader;
-import io.tallow.coordinator.balance.RoundRobin;
 
 import io.tallow.coordinator.balance.RebalanceBudget;
+import io.tallow.coordinator.balance.RoundRobin;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -26,13 +26,13 @@ final class HeirNamer {
   private static final int ROUNDS_BETWEEN_REVIEWS = 40;
 
   private static final int SLACK = 16;
-private static final int REVIEWED_A_ROUND = 2048;
+  private static final int REVIEWED_A_ROUND = 2048;
 
   private final Workspace workspace;
   private final ClusterState state;
   private final RebalanceBudget cures;
   private final RoundRobin reviews = new RoundRobin(REVIEWED_A_ROUND);
-private int rounds;
+  private int rounds;
 
   /**
    * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
@@ -80,7 +80,10 @@ private int rounds;
    * has too many, which may have nowhere to go.
    */
   private Stream<Region> misplaced(HeirChooser chooser) {
-    List<Long> heirs = reviews.next(state.regions().heirs(), state.regions()::countLeftTo).stream().filter(this::stays).toList();
+    List<Long> heirs =
+        reviews.next(state.regions().heirs(), state.regions()::countLeftTo).stream()
+            .filter(this::stays)
+            .toList();
     Leases leases = state.leases();
     return Stream.concat(
             heirs.stream()

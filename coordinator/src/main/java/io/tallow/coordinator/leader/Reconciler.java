@@ -62,7 +62,9 @@ final class Reconciler {
 
   void touched(long id) {
     Region region = committed.regions().find(id);
-if (region == null || !region.tenure().isConfirmed()) { changed.add(id); }
+    if (region == null || !region.tenure().isConfirmed()) {
+      changed.add(id);
+    }
     if (region == null || region.tenure().confirmedAt() != 0) {
       workspace.context().stalledOpenings().forget(id);
     }

@@ -7,8 +7,6 @@ import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Ledger;
-import io.tallow.procedure.Result;
-import io.tallow.procedure.Status;
 
 /**
  * Tells a database from earlier ones of its name. Procedures know it by name, but take its lock in
@@ -20,9 +18,10 @@ final class Tenancies {
 
   /** The id of that drop, or 0. Results expire in the order in which they came. */
   static long lastDrop(Ledger<Task> ledger, String database) {
-    return ledger.lastSuccess(SchemaChanges.DROP_DATABASE, database); }
+    return ledger.lastSuccess(SchemaChanges.DROP_DATABASE, database);
+  }
 
-/** Refuses a request that was allowed for one database only, if that has lost the name. */
+  /** Refuses a request that was allowed for one database only, if that has lost the name. */
   static void requireSame(Catalog catalog, String name, long id) {
     Database present = catalog.findDatabase(name);
     if (id != 0 && (present == null || present.id() != id)) {
@@ -33,6 +32,9 @@ final class Tenancies {
   /** Refuses what would be queued for one tenant, and might run on the next. */
   static void requireNoDrop(Ledger<Task> ledger, String database) {
     long drop = ledger.firstUnfinished(SchemaChanges.DROP_DATABASE, database);
-if (drop != 0) { throw new TallowException(ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + drop); } }
-
+    if (drop != 0) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + drop);
+    }
+  }
 }

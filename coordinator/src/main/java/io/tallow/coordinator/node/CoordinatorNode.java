@@ -175,7 +175,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         "leading term {} with {} unfinished procedures",
         term,
         committed.ledger().unfinished().size());
-    Committed copy = spare != null && spare.isReady() ? spare.state() : new Committed(committed.snapshot());
+    Committed copy =
+        spare != null && spare.isReady() ? spare.state() : new Committed(committed.snapshot());
     spare = null;
     Leader elected =
         new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);

@@ -94,7 +94,9 @@ public final class HeirChooser {
     private Circle(Lease owner, LongPredicate stays) {
       this.owner = owner;
       Map<Long, Boolean> kept = new HashMap<>();
-for (Region region : regions.ownedBy(owner.id())) { if (kept.computeIfAbsent(region.heir(), heir -> stays.test(heir) && fits(owner, state.leases().get(heir)))) {
+      for (Region region : regions.ownedBy(owner.id())) {
+        if (kept.computeIfAbsent(
+            region.heir(), heir -> stays.test(heir) && fits(owner, state.leases().get(heir)))) {
           admit(region.group(), region.heir());
         }
       }

@@ -89,10 +89,12 @@ public final class Heirs {
     Predicate<Lease> trusted = wanted.and(lease -> liveness.isTrusted(lease.node().name()));
     Predicate<Lease> warm = trusted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
     Predicate<Lease> able = trusted.and(liveness::canServe);
-long needed = WARM_FOR_EACH_COLD * state.regions().ownersOfNothing().map(state.leases()::get).filter(able).count();
-OwnerChooser chooser = state.leases().all().stream().filter(able.and(warm)).limit(needed).count() == needed
-
-? OwnerChooser.among(state, liveness, warm, count)
+    long needed =
+        WARM_FOR_EACH_COLD
+            * state.regions().ownersOfNothing().map(state.leases()::get).filter(able).count();
+    OwnerChooser chooser =
+        state.leases().all().stream().filter(able.and(warm)).limit(needed).count() == needed
+            ? OwnerChooser.among(state, liveness, warm, count)
             : null;
     return chooser != null ? chooser : OwnerChooser.among(state, liveness, wanted, count);
   }

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.wire.Role;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
@@ -20,6 +19,7 @@ import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.node.SettledClock;
 import io.tallow.wire.runtime.Environment;
@@ -149,9 +149,12 @@ public final class Context {
    */
   List<NodeIdentity> spareFor(Segment segment) {
     int cell = state.cellOf(segment.replicas().getFirst().name());
-List<Node> good = state.sites().inCell(cell, Role.DISK).stream().filter(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name())).toList();
-List<NodeIdentity> near = apartFrom(segment, good);
-List<NodeIdentity> best = near.isEmpty() ? apartFrom(segment, liveness.bestDisks()) : near;
+    List<Node> good =
+        state.sites().inCell(cell, Role.DISK).stream()
+            .filter(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()))
+            .toList();
+    List<NodeIdentity> near = apartFrom(segment, good);
+    List<NodeIdentity> best = near.isEmpty() ? apartFrom(segment, liveness.bestDisks()) : near;
     List<NodeIdentity> apart =
         best.isEmpty() ? apartFrom(segment, liveness.disksFullOrNot()) : best;
     // Logs that are sealed together must not all be copied to one disk.

@@ -28,9 +28,12 @@ public sealed interface Failover extends Task {
     return Submission.system(TYPE, subject, List.of(), new Fence(lease.id()));
   }
 
-  @Override default boolean goesFirst() { return true; }
+  @Override
+  default boolean goesFirst() {
+    return true;
+  }
 
-record Fence(long leaseId) implements Failover, Final {
+  record Fence(long leaseId) implements Failover, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Lease lease = context.state().leases().find(leaseId);

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.wire.CatalogBytes;
 
 import io.tallow.coordinator.placement.OwnerChooser;
 import io.tallow.coordinator.state.Change;
@@ -14,6 +13,7 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
+import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Codec;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.runtime.Loop;
@@ -41,14 +41,13 @@ public sealed interface SplitRegion extends Task {
         TYPE, "region " + regionId, Locks.region(regionId), new ChooseKey(regionId));
   }
 
-  
+  private static void requireRoom(CatalogRoom room, Region region) {
+    int siblings = room.state().regions().countOfTable(region.tableId());
+    CatalogLimits.checkCount("regions in a table", siblings + 1L, CatalogLimits.REGIONS);
+    room.require(region.databaseId(), CatalogBytes.REGION);
+  }
 
-private static void requireRoom(CatalogRoom room, Region region) {
-int siblings = room.state().regions().countOfTable(region.tableId());
-CatalogLimits.checkCount("regions in a table", siblings + 1L, CatalogLimits.REGIONS);
-room.require(region.databaseId(), CatalogBytes.REGION); }
-
-/** A parent at one epoch, and its two hidden children. */
+  /** A parent at one epoch, and its two hidden children. */
   record Family(long parentId, long epoch, List<Long> children) {
     /** The parent, unless a failover or a schema change has taken it since. */
     @Nullable Region findParent(Context context) {
@@ -70,7 +69,7 @@ room.require(region.databaseId(), CatalogBytes.REGION); }
     public Outcome<Task, Change> run(Context context) {
       Region region = RegionSteps.visible(context, regionId);
       requireRoom(context.room(), region);
-return RegionSteps.ask(
+      return RegionSteps.ask(
           context,
           region,
           "keys",
@@ -96,8 +95,8 @@ return RegionSteps.ask(
       Family family = new Family(regionId, epoch, List.of(id, id + 1));
       Region parent = family.parent(context);
       // Other splits may have used the room since this one began.
-requireRoom(context.room(), parent);
-long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
+      requireRoom(context.room(), parent);
+      long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
       List<Change> changes = new ArrayList<>();
       for (KeyRange half : halves) {
         changes.add(

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Values in the order of their ids. They are kept in short sorted arrays, since a tree would take four times the memory, and a cache miss for each value that is listed.
+ * Values in the order of their ids. They are kept in short sorted arrays, since a tree would take
+ * four times the memory, and a cache miss for each value that is listed.
  */
 final class IdMap<V> {
   private static final int LONGEST_RUN = 256;

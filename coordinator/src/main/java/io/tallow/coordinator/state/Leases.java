@@ -1,10 +1,10 @@
 package io.tallow.coordinator.state;
-import io.tallow.wire.Segment;
-import java.util.HashMap;
 
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Segment;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ public final class Leases {
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
 
   private final IdIndex<String, Lease> byDisk = new IdIndex<>();
-private final Map<String, Integer> openLogsByDisk = new HashMap<>();
+  private final Map<String, Integer> openLogsByDisk = new HashMap<>();
 
   public @Nullable Lease find(long id) {
     return byId.get(id);
@@ -44,10 +44,13 @@ private final Map<String, Integer> openLogsByDisk = new HashMap<>();
 
   /** Those with a segment on a disk node. */
   public List<Lease> onDisk(String disk) {
-    return byDisk.list(disk, lease -> lease); }
+    return byDisk.list(disk, lease -> lease);
+  }
 
-/** How many live leases write to a disk node. */
-public int countOpenOn(String disk) { return openLogsByDisk.getOrDefault(disk, 0); }
+  /** How many live leases write to a disk node. */
+  public int countOpenOn(String disk) {
+    return openLogsByDisk.getOrDefault(disk, 0);
+  }
 
   public List<Closure> closures() {
     return closures.values().stream().flatMap(ofLease -> ofLease.values().stream()).toList();
@@ -59,25 +62,36 @@ public int countOpenOn(String disk) { return openLogsByDisk.getOrDefault(disk, 0
 
   void put(Lease lease) {
     Lease old = byId.put(lease.id(), lease);
-    if (old != null) { unfile(old); }
-disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), lease));
-countOpen(lease, 1);
+    if (old != null) {
+      unfile(old);
+    }
+    disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), lease));
+    countOpen(lease, 1);
 
-if (!lease.isLive()) {
+    if (!lease.isLive()) {
       closures.remove(lease.id());
     }
   }
 
   void remove(long id) {
-    unfile(get(id)); byId.remove(id); }
+    unfile(get(id));
+    byId.remove(id);
+  }
 
-private void unfile(Lease lease) { disksOf(lease).forEach(disk -> byDisk.remove(disk, lease.id())); countOpen(lease, -1); }
+  private void unfile(Lease lease) {
+    disksOf(lease).forEach(disk -> byDisk.remove(disk, lease.id()));
+    countOpen(lease, -1);
+  }
 
-private void countOpen(Lease lease, int step) {
-Segment last = lease.lastSegment();
-if (lease.isLive() && last != null) {
-for (NodeIdentity disk : last.replicas()) { openLogsByDisk.merge(disk.name(), step, (count, _) -> count + step == 0 ? null : count + step); }
-} }
+  private void countOpen(Lease lease, int step) {
+    Segment last = lease.lastSegment();
+    if (lease.isLive() && last != null) {
+      for (NodeIdentity disk : last.replicas()) {
+        openLogsByDisk.merge(
+            disk.name(), step, (count, _) -> count + step == 0 ? null : count + step);
+      }
+    }
+  }
 
   private static Stream<String> disksOf(Lease lease) {
     return lease.segments().stream().flatMap(s -> s.replicas().stream()).map(NodeIdentity::name);

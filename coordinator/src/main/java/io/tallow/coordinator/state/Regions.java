@@ -1,11 +1,9 @@
 package io.tallow.coordinator.state;
-import java.util.function.Function;
-import java.util.AbstractCollection;
 
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
+import java.util.AbstractCollection;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +21,28 @@ public final class Regions {
   private record Owner(int regions, long lease) {}
 
   /** The indexes refer to this, so listing needs no look-ups and most changes touch no index. */
-private static final class Slot { Region region; Slot(Region region) { this.region = region; } Region region() { return region; } }
+  private static final class Slot {
+    Region region;
 
-private final Map<Long, Slot> byId = new LinkedHashMap<>();
-private final IdIndex<Long, Slot> byTable = new IdIndex<>();
-private final IdIndex<Long, Slot> byOwner = new IdIndex<>();
-private final IdIndex<Long, Slot> openingByOwner = new IdIndex<>();
-private final IdIndex<Long, Slot> byHeir = new IdIndex<>();
-private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
-private final IdIndex<String, Slot> byHome = new IdIndex<>();
-private final IdIndex<String, Slot> byDisk = new IdIndex<>();
+    Slot(Region region) {
+      this.region = region;
+    }
 
-private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
+    Region region() {
+      return region;
+    }
+  }
+
+  private final Map<Long, Slot> byId = new LinkedHashMap<>();
+  private final IdIndex<Long, Slot> byTable = new IdIndex<>();
+  private final IdIndex<Long, Slot> byOwner = new IdIndex<>();
+  private final IdIndex<Long, Slot> openingByOwner = new IdIndex<>();
+  private final IdIndex<Long, Slot> byHeir = new IdIndex<>();
+  private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
+  private final IdIndex<String, Slot> byHome = new IdIndex<>();
+  private final IdIndex<String, Slot> byDisk = new IdIndex<>();
+
+  private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdMap<Slot> unconfirmed = new IdMap<>();
 
@@ -48,7 +57,7 @@ private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
 
   public @Nullable Region find(long id) {
     Slot slot = byId.get(id);
-return slot == null ? null : slot.region;
+    return slot == null ? null : slot.region;
   }
 
   public Region get(long id) {
@@ -61,9 +70,18 @@ return slot == null ? null : slot.region;
   }
 
   /** A view, so its size costs nothing. */
-public Collection<Region> all() { return new AbstractCollection<>() {
-@Override public Iterator<Region> iterator() { return byId.values().stream().map(Slot::region).iterator(); }
-@Override public int size() { return byId.size(); } };
+  public Collection<Region> all() {
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<Region> iterator() {
+        return byId.values().stream().map(Slot::region).iterator();
+      }
+
+      @Override
+      public int size() {
+        return byId.size();
+      }
+    };
   }
 
   public int countOwned() {
@@ -75,9 +93,11 @@ public Collection<Region> all() { return new AbstractCollection<>() {
     return byTable.list(tableId, Slot::region);
   }
 
-  public int countOfTable(long tableId) { return byTable.count(tableId); }
+  public int countOfTable(long tableId) {
+    return byTable.count(tableId);
+  }
 
-public int countOwnedOfDatabase(long databaseId) {
+  public int countOwnedOfDatabase(long databaseId) {
     return ownersByDatabase.count(databaseId);
   }
 
@@ -117,9 +137,11 @@ public int countOwnedOfDatabase(long databaseId) {
   }
 
   /** The live leases that have no regions. */
-public Stream<Long> ownersOfNothing() { return liveOwners.stream().takeWhile(owner -> owner.regions() == 0).map(Owner::lease); }
+  public Stream<Long> ownersOfNothing() {
+    return liveOwners.stream().takeWhile(owner -> owner.regions() == 0).map(Owner::lease);
+  }
 
-public int countOwners() {
+  public int countOwners() {
     return liveOwners.size();
   }
 
@@ -148,13 +170,21 @@ public int countOwners() {
 
   /** Those whose owners have yet to confirm their current orders. */
   public List<Region> unconfirmed() {
-    return unconfirmed.list(Slot::region); }
+    return unconfirmed.list(Slot::region);
+  }
 
-/** Those that a lease has been given, and has yet to confirm for the first time. */
-public List<Region> openingOn(long lease) { return openingByOwner.list(lease, Slot::region); }
+  /** Those that a lease has been given, and has yet to confirm for the first time. */
+  public List<Region> openingOn(long lease) {
+    return openingByOwner.list(lease, Slot::region);
+  }
 
-/** The same for all leases, in their order. */
-public List<Region> opening() { return openingByOwner.keys().stream().sorted().flatMap(lease -> openingOn(lease).stream()).toList(); }
+  /** The same for all leases, in their order. */
+  public List<Region> opening() {
+    return openingByOwner.keys().stream()
+        .sorted()
+        .flatMap(lease -> openingOn(lease).stream())
+        .toList();
+  }
 
   void setLive(long lease, boolean live) {
     Owner owner = new Owner(countOwnedBy(lease), lease);
@@ -166,31 +196,37 @@ public List<Region> opening() { return openingByOwner.keys().stream().sorted().f
   }
 
   void put(Region region) {
-Slot slot = byId.get(region.id());
-Region old = slot == null ? null : slot.region;
-if (slot == null) {
-slot = new Slot(region);
-byId.put(region.id(), slot);
-charges.add(region.databaseId(), CatalogBytes.REGION);
-}
-slot.region = region;
-if (old == null || !isFiledAlike(old, region)) { refile(slot, old, region); }
-boolean wasConfirmed = old == null || old.tenure().isConfirmed();
-if (wasConfirmed && !region.tenure().isConfirmed()) { unconfirmed.put(region.id(), slot); }
-else if (!wasConfirmed && region.tenure().isConfirmed()) { unconfirmed.remove(region.id()); }
-}
+    Slot slot = byId.get(region.id());
+    Region old = slot == null ? null : slot.region;
+    if (slot == null) {
+      slot = new Slot(region);
+      byId.put(region.id(), slot);
+      charges.add(region.databaseId(), CatalogBytes.REGION);
+    }
+    slot.region = region;
+    if (old == null || !isFiledAlike(old, region)) {
+      refile(slot, old, region);
+    }
+    boolean wasConfirmed = old == null || old.tenure().isConfirmed();
+    if (wasConfirmed && !region.tenure().isConfirmed()) {
+      unconfirmed.put(region.id(), slot);
+    } else if (!wasConfirmed && region.tenure().isConfirmed()) {
+      unconfirmed.remove(region.id());
+    }
+  }
 
-void remove(Region region) {
-Slot slot = Objects.requireNonNull(byId.remove(region.id()), "no such region");
-charges.add(region.databaseId(), -CatalogBytes.REGION);
-unconfirmed.remove(region.id());
-refile(slot, slot.region, null);
-}
+  void remove(Region region) {
+    Slot slot = Objects.requireNonNull(byId.remove(region.id()), "no such region");
+    charges.add(region.databaseId(), -CatalogBytes.REGION);
+    unconfirmed.remove(region.id());
+    refile(slot, slot.region, null);
+  }
 
-/** Most changes are orders and their confirmations, which no index is about. */
+  /** Most changes are orders and their confirmations, which no index is about. */
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
-        && isOpening(old) == isOpening(now) && old.heir() == now.heir()
+        && isOpening(old) == isOpening(now)
+        && old.heir() == now.heir()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
         && Objects.equals(old.contents(), now.contents());
@@ -198,16 +234,16 @@ refile(slot, slot.region, null);
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
   private void refile(Slot slot, @Nullable Region old, @Nullable Region now) {
-long id = slot.region.id();
-var change = new Refiling(slot, old, now);
-change.in(byTable, region -> List.of(region.tableId()));
-change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
-change.in(byHeir, region -> List.of(region.heir()));
-change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
-change.in(byDisk, region -> region.contents().disks());
-change.in(byReplayedLease, Regions::replayedLeases);
+    long id = slot.region.id();
+    var change = new Refiling(slot, old, now);
+    change.in(byTable, region -> List.of(region.tableId()));
+    change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
+    change.in(byHeir, region -> List.of(region.heir()));
+    change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
+    change.in(byDisk, region -> region.contents().disks());
+    change.in(byReplayedLease, Regions::replayedLeases);
 
-if (old != null && now != null && old.lease() == now.lease()) {
+    if (old != null && now != null && old.lease() == now.lease()) {
       return;
     }
     if (old != null) {
@@ -237,16 +273,19 @@ if (old != null && now != null && old.lease() == now.lease()) {
     setLive(lease, live);
   }
 
-  private static boolean isOpening(Region region) { return region.tenure().confirmedAt() == 0 && !region.tenure().isConfirmed(); }
+  private static boolean isOpening(Region region) {
+    return region.tenure().confirmedAt() == 0 && !region.tenure().isConfirmed();
+  }
 
-/** Files a region under the keys of its new value in place of the old. Either may be absent. */
-private record Refiling(Slot slot, @Nullable Region old, @Nullable Region now) {
-<K> void in(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
-List<K> before = old == null ? List.of() : keysOf.apply(old);
-List<K> after = now == null ? List.of() : keysOf.apply(now);
-if (!before.equals(after)) {
-before.forEach(key -> index.remove(key, slot.region.id()));
-after.forEach(key -> index.put(key, slot.region.id(), slot));
-} } }
-
+  /** Files a region under the keys of its new value in place of the old. Either may be absent. */
+  private record Refiling(Slot slot, @Nullable Region old, @Nullable Region now) {
+    <K> void in(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
+      List<K> before = old == null ? List.of() : keysOf.apply(old);
+      List<K> after = now == null ? List.of() : keysOf.apply(now);
+      if (!before.equals(after)) {
+        before.forEach(key -> index.remove(key, slot.region.id()));
+        after.forEach(key -> index.put(key, slot.region.id(), slot));
+      }
+    }
+  }
 }

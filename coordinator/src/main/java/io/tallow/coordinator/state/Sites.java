@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the nodes are: in which cells, and in how many racks. */
 public final class Sites {
+  private record Kind(int cell, Role role) {}
+
   private final NavigableMap<Integer, Map<String, Node>> byCell = new TreeMap<>();
   private final Map<String, Integer> disksByRack = new HashMap<>();
   private final Map<String, Integer> disksByHost = new HashMap<>();
   private final Map<String, Integer> unlabelledDisksByHost = new HashMap<>();
+  private final Map<Kind, List<Node>> listed = new HashMap<>();
   private long changes;
 
   public int countCells() {
@@ -22,9 +25,12 @@ public final class Sites {
   }
 
   public List<Node> inCell(int cell, Role role) {
-    return byCell.getOrDefault(cell, Map.of()).values().stream()
-        .filter(node -> node.role() == role)
-        .toList();
+    return listed.computeIfAbsent(
+        new Kind(cell, role),
+        _ ->
+            byCell.getOrDefault(cell, Map.of()).values().stream()
+                .filter(node -> node.role() == role)
+                .toList());
   }
 
   /** Those with a disk node. */
@@ -46,6 +52,7 @@ public final class Sites {
   }
 
   void refile(@Nullable Node old, @Nullable Node now) {
+    listed.clear();
     int racks = countRacks();
     if (old != null) {
       count(old, -1);

@@ -1,44 +1,55 @@
 package io.tallow.coordinator.placement;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.model.SchemaChange;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.RegionDuties;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class LeaderChoresTest {
-@Test
-void regionsThatCannotSplitDoNotKeepANewHostEmpty() {
-PaperFleet fleet = new PaperFleet(1, 3, _ -> null);
-fleet.storedBytesARegion = 5L << 30;
-fleet.addTable("tenant", "large", 400);
+  @Test
+  void regionsThatCannotSplitDoNotKeepANewHostEmpty() {
+    PaperFleet fleet = new PaperFleet(1, 3, _ -> null);
+    fleet.storedBytesARegion = 5L << 30;
+    fleet.addTable("tenant", "large", 400);
 
-fleet.addHosts(1);
+    fleet.addHosts(1);
 
-long newcomer = fleet.state().node("STORAGE-3").lease();
-fleet.within(120, () -> assertThat(fleet.state().regions().countOwnedBy(newcomer)).isGreaterThan(40));
-}
+    long newcomer = fleet.state().node("STORAGE-3").lease();
+    fleet.within(
+        120, () -> assertThat(fleet.state().regions().countOwnedBy(newcomer)).isGreaterThan(40));
+  }
 
-@Test
-void aDiskNodeIsSentOnlyThePlacementsThatHaveChanged() {
-PaperFleet fleet = new PaperFleet(1, 4, _ -> null);
-fleet.addTable("tenant", "first", 40);
-RegionDuties duties = RegionDuties.NONE.after(fetch(fleet, RegionDuties.NONE));
-assertThat(duties.all()).isNotEmpty();
-assertThat(fetch(fleet, duties).regions()).isEmpty();
+  @Test
+  void aDiskNodeIsSentOnlyThePlacementsThatHaveChanged() {
+    PaperFleet fleet = new PaperFleet(1, 4, _ -> null);
+    fleet.addTable("tenant", "first", 40);
+    RegionDuties duties = RegionDuties.NONE.after(fetch(fleet, RegionDuties.NONE));
+    assertThat(duties.all()).isNotEmpty();
+    assertThat(fetch(fleet, duties).regions()).isEmpty();
 
-List<Runnable> changes = List.of(() -> fleet.addTable("other", "second", 8), () -> fleet.restart(1), () -> fleet.addHosts(3),
-() -> fleet.change(new SchemaChange.DropDatabase("other", false)));
-for (Runnable change : changes) {
-change.run();
-fleet.run(60);
-RegionDuties before = duties;
-duties = before.after(fetch(fleet, before));
-assertThat(duties).isNotEqualTo(before).isEqualTo(RegionDuties.NONE.after(fetch(fleet, RegionDuties.NONE)));
-} }
+    List<Runnable> changes =
+        List.of(
+            () -> fleet.addTable("other", "second", 8),
+            () -> fleet.restart(1),
+            () -> fleet.addHosts(3),
+            () -> fleet.change(new SchemaChange.DropDatabase("other", false)));
+    for (Runnable change : changes) {
+      change.run();
+      fleet.run(60);
+      RegionDuties before = duties;
+      duties = before.after(fetch(fleet, before));
+      assertThat(duties)
+          .isNotEqualTo(before)
+          .isEqualTo(RegionDuties.NONE.after(fetch(fleet, RegionDuties.NONE)));
+    }
+  }
 
-private static DiskDuties fetch(PaperFleet fleet, RegionDuties last) {
-return fleet.await(new CoordinatorRequest.FetchDuties("DISK-0", List.of(), List.of(), null, last.known())); }
+  private static DiskDuties fetch(PaperFleet fleet, RegionDuties last) {
+    return fleet.await(
+        new CoordinatorRequest.FetchDuties("DISK-0", List.of(), List.of(), null, last.known()));
+  }
 }

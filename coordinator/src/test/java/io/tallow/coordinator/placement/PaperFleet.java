@@ -1,6 +1,4 @@
 package io.tallow.coordinator.placement;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +15,9 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CallFailure;
@@ -80,7 +80,7 @@ final class PaperFleet implements Network {
 
   final World world;
   boolean hostsTellTime;
-long storedBytesARegion;
+  long storedBytesARegion;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -237,8 +237,9 @@ long storedBytesARegion;
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
-      case RegionRequest.SampleKeys _ -> throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
-case RegionRequest.ReportLoad _ -> load(host);
+      case RegionRequest.SampleKeys _ ->
+          throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
+      case RegionRequest.ReportLoad _ -> load(host);
       default -> Done.DONE;
     };
   }
@@ -266,7 +267,8 @@ case RegionRequest.ReportLoad _ -> load(host);
     for (Region region : state().regions().ownedBy(host.lease)) {
       double size = Math.exp(0.7 * new SplittableRandom(region.group().hashCode()).nextGaussian());
       long bytes = writtenBytes.merge(region.id(), (long) (usual * size), Long::sum);
-      loads.add(new RegionRequest.RegionLoad(region.id(), region.epoch(), bytes, 0, storedBytesARegion));
+      loads.add(
+          new RegionRequest.RegionLoad(region.id(), region.epoch(), bytes, 0, storedBytesARegion));
     }
     return new RegionRequest.Load(loads);
   }

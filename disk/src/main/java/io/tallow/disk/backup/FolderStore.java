@@ -1,5 +1,4 @@
 package io.tallow.disk.backup;
-import java.nio.file.attribute.BasicFileAttributes;
 
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.runtime.Volume;
@@ -11,6 +10,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 
 /**
@@ -40,11 +40,13 @@ record FolderStore(Path root, long writer) implements Store {
     return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && Files.size(file) == 0;
   }
 
-  @Override public String stamp(String file) throws IOException {
-var about = Files.readAttributes(existing().resolve(file), BasicFileAttributes.class);
-return about.size() + " " + about.lastModifiedTime() + " " + about.fileKey(); }
+  @Override
+  public String stamp(String file) throws IOException {
+    var about = Files.readAttributes(existing().resolve(file), BasicFileAttributes.class);
+    return about.size() + " " + about.lastModifiedTime() + " " + about.fileKey();
+  }
 
-/** It needs no right to write, so a backup can be restored from read-only media. */
+  /** It needs no right to write, so a backup can be restored from read-only media. */
   @Override
   public byte[] read(String file, Parcel through) throws IOException {
     Path path = existing().resolve(file);

@@ -28,7 +28,7 @@ final class Folder {
   CompletableFuture<?> lastChange = CompletableFuture.completedFuture(Done.DONE);
 
   private @Nullable Retention retention;
-private @Nullable ObjectName lastSample;
+  private @Nullable ObjectName lastSample;
 
   @Nullable Retention retention() {
     return retention;
@@ -67,9 +67,10 @@ private @Nullable ObjectName lastSample;
     return digest;
   }
 
-/** Each intact object in turn, or null if there is none. */
-@Nullable ObjectName nextSample() {
-ObjectName next = lastSample == null ? null : intact.higher(lastSample);
-lastSample = next != null || intact.isEmpty() ? next : intact.first();
-return lastSample; }
+  /** Each intact object in turn, or null if there is none. */
+  @Nullable ObjectName nextSample() {
+    ObjectName next = lastSample == null ? null : intact.higher(lastSample);
+    lastSample = next != null || intact.isEmpty() ? next : intact.first();
+    return lastSample;
+  }
 }

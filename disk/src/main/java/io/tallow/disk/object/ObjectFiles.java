@@ -1,5 +1,4 @@
 package io.tallow.disk.object;
-import java.util.Set;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,13 +51,18 @@ final class ObjectFiles {
   }
 
   /** Leaves those of the names that have no file, without listing the folder. */
-void removePresent(long regionId, Set<ObjectName> names) throws IOException {
-for (ObjectName name : List.copyOf(names)) {
-try { var _ = volume.identity(path(regionId, name)); names.remove(name); } catch (NoSuchFileException _) {
-// It stays among the names.
-} } }
+  void removePresent(long regionId, Set<ObjectName> names) throws IOException {
+    for (ObjectName name : List.copyOf(names)) {
+      try {
+        var _ = volume.identity(path(regionId, name));
+        names.remove(name);
+      } catch (NoSuchFileException _) {
+        // It stays among the names.
+      }
+    }
+  }
 
-/** An object gets its name only once it is whole and synced. One region writes one at a time. */
+  /** An object gets its name only once it is whole and synced. One region writes one at a time. */
   void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
     String temporary = INCOMING + "/" + regionId;
     try {

@@ -1,5 +1,4 @@
 package io.tallow.disk.object;
-import java.util.Objects;
 
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.WorkLimit;
@@ -18,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,7 +35,7 @@ public final class ObjectFolders {
   private static final int MOST_CHANGES = 6;
   private static final int MOST_WAITING = 50_000;
   private static final int FOLDERS_A_CHECK = 256;
-private static final int SAMPLES_A_CHECK = 16;
+  private static final int SAMPLES_A_CHECK = 16;
 
   private interface FileWork {
     void run() throws IOException;
@@ -53,8 +53,8 @@ private static final int SAMPLES_A_CHECK = 16;
   private int damagedObjects;
   private long lastChecked = -1;
   private long lastSampled = -1;
-private boolean checking;
-private boolean listingAll;
+  private boolean checking;
+  private boolean listingAll;
 
   private ObjectFolders(
       Loop loop, DiskCondition condition, ObjectFiles files, long mostQueuedBytes) {
@@ -125,27 +125,43 @@ private boolean listingAll;
         });
   }
 
-  /** Looks for a few files, of one folder after another. Files are seldom lost alone, so if one is gone, the next calls list all folders. A file that is gone counts as damaged. */
-public void checkSomeFolders() {
-if (!checking && !folders.isEmpty()) {
-checking = true;
-(listingAll ? listSomeFolders() : sampleSomeFiles()).whenComplete((_, _) -> checking = false);
-} }
+  /**
+   * Looks for a few files, of one folder after another. Files are seldom lost alone, so if one is
+   * gone, the next calls list all folders. A file that is gone counts as damaged.
+   */
+  public void checkSomeFolders() {
+    if (!checking && !folders.isEmpty()) {
+      checking = true;
+      (listingAll ? listSomeFolders() : sampleSomeFiles()).whenComplete((_, _) -> checking = false);
+    }
+  }
 
-private CompletableFuture<?> sampleSomeFiles() {
-Map<Long, Set<ObjectName>> samples = new TreeMap<>();
-for (int i = 0; i < SAMPLES_A_CHECK; i++) {
-var next = Objects.requireNonNullElse(folders.higherEntry(lastSampled), folders.firstEntry());
-lastSampled = next.getKey();
-ObjectName name = next.getValue().nextSample();
-if (name != null) { samples.computeIfAbsent(lastSampled, _ -> new TreeSet<>()).add(name); }
-}
-return loop.offload(() -> { for (var region : samples.entrySet()) { files.removePresent(region.getKey(), region.getValue()); } return samples; })
-.thenAccept(absent -> { int before = damagedObjects; absent.forEach(this::noteAbsence); listingAll = damagedObjects > before; });
-}
+  private CompletableFuture<?> sampleSomeFiles() {
+    Map<Long, Set<ObjectName>> samples = new TreeMap<>();
+    for (int i = 0; i < SAMPLES_A_CHECK; i++) {
+      var next = Objects.requireNonNullElse(folders.higherEntry(lastSampled), folders.firstEntry());
+      lastSampled = next.getKey();
+      ObjectName name = next.getValue().nextSample();
+      if (name != null) {
+        samples.computeIfAbsent(lastSampled, _ -> new TreeSet<>()).add(name);
+      }
+    }
+    return loop.offload(
+            () -> {
+              for (var region : samples.entrySet()) {
+                files.removePresent(region.getKey(), region.getValue());
+              }
+              return samples;
+            })
+        .thenAccept(absent -> {
+          int before = damagedObjects;
+          absent.forEach(this::noteAbsence);
+          listingAll = damagedObjects > before;
+        });
+  }
 
-private CompletableFuture<?> listSomeFolders() {
-Map<Long, Set<ObjectName>> expected = new TreeMap<>();
+  private CompletableFuture<?> listSomeFolders() {
+    Map<Long, Set<ObjectName>> expected = new TreeMap<>();
     folders.tailMap(lastChecked, false).entrySet().stream()
         .limit(FOLDERS_A_CHECK)
         .forEach(next -> {
@@ -153,8 +169,11 @@ Map<Long, Set<ObjectName>> expected = new TreeMap<>();
           lastChecked = next.getKey();
         });
     if (lastChecked >= folders.lastKey()) {
-      lastChecked = -1; listingAll = false; }
-return loop.offload(() -> withoutPresent(expected)).thenAccept(absent -> absent.forEach(this::noteAbsence));
+      lastChecked = -1;
+      listingAll = false;
+    }
+    return loop.offload(() -> withoutPresent(expected))
+        .thenAccept(absent -> absent.forEach(this::noteAbsence));
   }
 
   /**

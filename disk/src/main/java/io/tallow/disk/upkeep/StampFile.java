@@ -1,21 +1,15 @@
 package io.tallow.disk.upkeep;
 
-import io.tallow.disk.io.Checksums;
-import io.tallow.disk.io.FileBytes;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** How far a lone coordinator has got, kept where an older copy of its folder does not reach. */
 public final class StampFile {
-  
 
-private final Loop loop;
+  private final Loop loop;
   private final NumbersFile file;
   private @Nullable CatalogStamp latest;
   private @Nullable CatalogStamp stored;
@@ -25,8 +19,8 @@ private final Loop loop;
   public StampFile(Loop loop, Volume volume) throws IOException {
     this.loop = loop;
     file = new NumbersFile(volume, "catalog-stamp");
-// A damaged one proves nothing.
-stored = file.read(2).map(numbers -> new CatalogStamp(numbers[0], numbers[1])).orElse(null);
+    // A damaged one proves nothing.
+    stored = file.read(2).map(numbers -> new CatalogStamp(numbers[0], numbers[1])).orElse(null);
     latest = stored;
   }
 
@@ -52,6 +46,7 @@ stored = file.read(2).map(numbers -> new CatalogStamp(numbers[0], numbers[1])).o
   }
 
   private CatalogStamp write(CatalogStamp stamp) throws IOException {
-    file.write(stamp.bootId(), stamp.index()); return stamp; }
-
+    file.write(stamp.bootId(), stamp.index());
+    return stamp;
+  }
 }

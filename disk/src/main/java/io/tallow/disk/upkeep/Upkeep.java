@@ -1,5 +1,4 @@
 package io.tallow.disk.upkeep;
-import io.tallow.wire.RegionDuties;
 
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.HedgedReads;
@@ -15,6 +14,7 @@ import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RegionDuties;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
@@ -46,12 +46,12 @@ public final class Upkeep {
   private final WriterGate gate;
   private final ObjectFolders folders;
   private final StampFile stamp;
-private final Scrubber scrubber;
+  private final Scrubber scrubber;
   private final LogRepair logRepair;
   private final ObjectRepair objectRepair;
 
   private RegionDuties regionDuties = RegionDuties.NONE;
-private boolean logsChecked;
+  private boolean logsChecked;
   private boolean restoringLogs;
   private int missingSegments;
   private boolean objectsChecked;
@@ -79,7 +79,7 @@ private boolean logsChecked;
     this.gate = gate;
     this.folders = folders;
     this.stamp = stamp;
-this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
+    this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
     Throttle throttle = new Throttle(loop, settings.repairBytesPerSecond());
     this.logRepair = new LogRepair(loop, self, logs, reads, throttle);
@@ -127,7 +127,10 @@ this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings
   private CompletableFuture<DiskDuties> fetchDuties(
       List<Long> leases, @Nullable List<Long> regionIds) {
     RegionDuties.Known known = regionIds == null ? null : regionDuties.known();
-return coordinator.call(new FetchDuties(self.name(), leases, regionIds, stamp.latest(), known), COORDINATOR_LIMIT)
+    return coordinator
+        .call(
+            new FetchDuties(self.name(), leases, regionIds, stamp.latest(), known),
+            COORDINATOR_LIMIT)
         .thenApply(duties -> {
           stamp.note(duties.stamp());
           return duties;
@@ -183,7 +186,10 @@ return coordinator.call(new FetchDuties(self.name(), leases, regionIds, stamp.la
     List<Long> held = folders.regionIds();
     long moment = folders.now();
     fetchDuties(List.of(), held)
-        .thenCompose(duties -> { regionDuties = regionDuties.after(duties); return applyRegionDuties(held, moment, regionDuties.all()); })
+        .thenCompose(duties -> {
+          regionDuties = regionDuties.after(duties);
+          return applyRegionDuties(held, moment, regionDuties.all());
+        })
         .whenComplete((settled, failure) -> {
           comparing = false;
           unsettledComparisons = failure == null && settled ? 0 : unsettledComparisons + 1;

@@ -34,7 +34,7 @@ public final class BackupCopies {
   private final Services services;
   private final CopyMemory memory;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
-private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
+  private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
   private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
@@ -101,11 +101,11 @@ private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
     List<ObjectName> objects =
         region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
     comparedOf(region).retain(Set.copyOf(objects));
-var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
+    var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
     CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
     for (ObjectName object : objects) {
       var file = new ComparedFiles.File(folder.path(), request.filedUnder(), object);
-copied = copied.thenCompose(_ -> copy(region, folder, file, request.backupId()));
+      copied = copied.thenCompose(_ -> copy(region, folder, file, request.backupId()));
     }
     return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
   }
@@ -122,23 +122,43 @@ copied = copied.thenCompose(_ -> copy(region, folder, file, request.backupId()))
       return CompletableFuture.completedFuture(Done.DONE);
     }
     ComparedFiles earlier = comparedOf(region);
-return to.stamp(file.name()).thenCompose(stamp -> stamp.isPresent() && earlier.isUnchanged(file, stamp.get()) ? CompletableFuture.completedFuture(Done.DONE)
-: compareOrWrite(region, to, file, backupId, () -> stamp.ifPresent(seen -> earlier.add(file, seen))))
-.thenApply(done -> { known.add(file.name()); return done; });
-}
+    return to.stamp(file.name())
+        .thenCompose(stamp ->
+            stamp.isPresent() && earlier.isUnchanged(file, stamp.get())
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : compareOrWrite(
+                    region,
+                    to,
+                    file,
+                    backupId,
+                    () -> stamp.ifPresent(seen -> earlier.add(file, seen))))
+        .thenApply(done -> {
+          known.add(file.name());
+          return done;
+        });
+  }
 
-private CompletableFuture<Done> compareOrWrite(Region region, BackupFolder to, ComparedFiles.File file, String backupId, Runnable ifEqual) {
-return memory.toFolder(to.path(), () -> region.folder().read(file.object(), 0, -1),
-parcel -> to.holds(file.name(), parcel).thenCompose(held -> {
-if (!held) { return to.checkClaim(backupId).thenCompose(_ -> to.write(file.name(), parcel)); }
-ifEqual.run();
-return CompletableFuture.completedFuture(Done.DONE);
-}));
-}
+  private CompletableFuture<Done> compareOrWrite(
+      Region region, BackupFolder to, ComparedFiles.File file, String backupId, Runnable ifEqual) {
+    return memory.toFolder(
+        to.path(),
+        () -> region.folder().read(file.object(), 0, -1),
+        parcel ->
+            to.holds(file.name(), parcel)
+                .thenCompose(held -> {
+                  if (!held) {
+                    return to.checkClaim(backupId).thenCompose(_ -> to.write(file.name(), parcel));
+                  }
+                  ifEqual.run();
+                  return CompletableFuture.completedFuture(Done.DONE);
+                }));
+  }
 
-private ComparedFiles comparedOf(Region region) { return compared.computeIfAbsent(region, _ -> new ComparedFiles(services.loop())); }
+  private ComparedFiles comparedOf(Region region) {
+    return compared.computeIfAbsent(region, _ -> new ComparedFiles(services.loop()));
+  }
 
-private Set<String> checkedFor(Region region, String backupId) {
+  private Set<String> checkedFor(Region region, String backupId) {
     return checked
         .compute(
             region,

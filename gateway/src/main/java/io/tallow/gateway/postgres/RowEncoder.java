@@ -43,7 +43,8 @@ final class RowEncoder implements RowWriter {
     binaryVectors = new @Nullable PgType[types.length];
     times = new @Nullable TimeWriter[types.length];
     for (int i = 0; i < binary.length; i++) {
-      binaryVectors[i] = Message.isBinary(formats, i) ? columns.get(i).vector() : null;
+      binaryVectors[i] =
+          Message.isBinary(formats, i) ? PgType.withOid(columns.get(i).vectorOid()) : null;
       times[i] = types[i] == ValueType.TIMESTAMP ? new TimeWriter(zone) : null;
       // Text is the same in both formats.
       binary[i] =

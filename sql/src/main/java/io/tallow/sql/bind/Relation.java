@@ -127,7 +127,9 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
 
   public List<ResultColumn> resultColumns() {
     return columns.stream()
-        .map(each -> new ResultColumn(each.name, each.value.type(), each.vector))
+        .map(each ->
+            new ResultColumn(
+                each.name, each.value.type(), each.vector == null ? 0 : each.vector.oid))
         .toList();
   }
 

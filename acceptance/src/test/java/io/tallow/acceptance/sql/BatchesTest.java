@@ -141,7 +141,7 @@ class BatchesTest extends InDatabase {
   @Test
   void aBatchWhoseRowsAreTooManyToCheckIsRefusedWhole() throws SQLException {
     assertThatThrownBy(() ->
-            batch(MANY.replace("100000", "20000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
+            batch(MANY.replace("100000", "1000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
         .hasMessageContainingAll("memory", "no INSERT");
 
     expect("SELECT count(*) FROM readings", "[[0]]");

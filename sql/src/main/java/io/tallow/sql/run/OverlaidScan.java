@@ -1,4 +1,6 @@
 package io.tallow.sql.run;
+import java.util.Comparator;
+import java.util.stream.Gatherers;
 
 import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TEXT_ARRAY;
@@ -47,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverlaidScan implements Pages {
   private static final int LOOKUP_PAGE_ROWS = 1000;
+private static final int KEYS_IN_A_LOOKUP = 5000;
 
   private final Execution execution;
   private final WaitingRows waiting;
@@ -104,9 +107,17 @@ final class OverlaidScan implements Pages {
 
   /** Finds the stored rows that these would merge with. */
   private CompletableFuture<?> lookUp(List<Row> rows) {
-    if (rows.isEmpty()) {
-      return completedFuture(rows);
+    // In the order of time, so that each part reads only its own stretch.
+    List<List<Row>> parts =
+        rows.stream().sorted(Comparator.comparingLong(this::timeOf)).gather(Gatherers.windowFixed(KEYS_IN_A_LOOKUP)).toList();
+    CompletableFuture<?> done = completedFuture(rows);
+    for (List<Row> part : parts) {
+      done = done.thenCompose(_ -> lookUpPart(part));
     }
+    return done;
+  }
+
+  private CompletableFuture<?> lookUpPart(List<Row> rows) {
     List<Column> columns = table.visibleColumns();
     List<Expression.Column> read =
         columns.stream().map(each -> new Expression.Column(each.id(), typeOf(each))).toList();

@@ -1,6 +1,7 @@
 package io.tallow.simulation;
 
 import io.tallow.model.Column;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.World;
@@ -114,7 +115,7 @@ final class RowHistory {
     CommittedCatalog.Version current = catalog.at(schema.id(), start);
     violations.check(
         Invariant.CURRENT_SCHEMA,
-        !current.dropped() && schema.version() >= current.schema().version(),
+        !current.dropped() && differsAtMostInLimits(schema, current.schema()),
         () ->
             "a query of version "
                 + schema.version()
@@ -166,5 +167,15 @@ final class RowHistory {
   private Map<Cell, List<Put>> cellsOf(TableSchema schema) {
     return tables.computeIfAbsent(
         new Contents(schema.id(), catalog.generationOf(schema)), _ -> new LinkedHashMap<>());
+  }
+
+  /**
+   * A change of the database's limits spares every query until its regions have heard of it (S6).
+   */
+  private static boolean differsAtMostInLimits(TableSchema planned, TableSchema current) {
+    return planned.version() >= current.version()
+        || (planned.version() + 1 == current.version()
+            && current.changes() != null
+            && current.changes().getFirst().kinds().equals(List.of(TableChange.Kind.LIMITS)));
   }
 }

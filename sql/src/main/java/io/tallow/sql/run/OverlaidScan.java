@@ -1,6 +1,4 @@
 package io.tallow.sql.run;
-import java.util.Comparator;
-import java.util.stream.Gatherers;
 
 import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TEXT_ARRAY;
@@ -33,6 +31,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +39,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverlaidScan implements Pages {
   private static final int LOOKUP_PAGE_ROWS = 1000;
-private static final int KEYS_IN_A_LOOKUP = 5000;
+  private static final int KEYS_IN_A_LOOKUP = 5000;
 
   private final Execution execution;
   private final WaitingRows waiting;
@@ -109,7 +109,10 @@ private static final int KEYS_IN_A_LOOKUP = 5000;
   private CompletableFuture<?> lookUp(List<Row> rows) {
     // In the order of time, so that each part reads only its own stretch.
     List<List<Row>> parts =
-        rows.stream().sorted(Comparator.comparingLong(this::timeOf)).gather(Gatherers.windowFixed(KEYS_IN_A_LOOKUP)).toList();
+        rows.stream()
+            .sorted(Comparator.comparingLong(this::timeOf))
+            .gather(Gatherers.windowFixed(KEYS_IN_A_LOOKUP))
+            .toList();
     CompletableFuture<?> done = completedFuture(rows);
     for (List<Row> part : parts) {
       done = done.thenCompose(_ -> lookUpPart(part));

@@ -175,6 +175,13 @@ final class HeirTest {
               && reply instanceof DiskRequest.Page page
               && !page.items().isEmpty()) {
             reads.add(read);
+          } else if (request instanceof DiskRequest.ReadRecordsTogether(var each)
+              && reply instanceof DiskRequest.Pages(var pages)) {
+            for (int i = 0; i < pages.size(); i++) {
+              if (each.get(i).regionId() == region.id() && !pages.get(i).items().isEmpty()) {
+                reads.add(each.get(i));
+              }
+            }
           }
         });
   }

@@ -17,7 +17,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   @Override
   default boolean cancellable() {
-    return this instanceof ReadRecords || this instanceof ReadEntries || this instanceof GetObject;
+    return this instanceof ReadRecords || this instanceof ReadRecordsTogether || this instanceof ReadEntries || this instanceof GetObject;
   }
 
   /**
@@ -85,6 +85,14 @@ public sealed interface DiskRequest<R> extends Request<R> {
   record ReadRecords(
       long lease, long regionId, long epoch, long firstEntry, long endEntry, int bytes)
       implements DiskRequest<Page> {}
+
+  /** Several regions' reads in one call, since small regions fail over by the thousand. */
+  @Since(5)
+  record ReadRecordsTogether(List<ReadRecords> reads) implements DiskRequest<Pages> {}
+
+  /** The pages of the first reads, at least one. The caller asks again for the others. */
+  @Since(5)
+  record Pages(List<Page> pages) {}
 
   /** Reads whole entries, for another replica. */
   record ReadEntries(long lease, long firstEntry, long endEntry) implements DiskRequest<Page> {}

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import java.util.HashMap;
 import io.tallow.coordinator.balance.RebalanceBudget;
 import io.tallow.coordinator.balance.RoundRobin;
 import io.tallow.coordinator.placement.HeirChooser;
@@ -27,6 +28,10 @@ final class HeirNamer {
 
   private static final int SLACK = 16;
   private static final int REVIEWED_A_ROUND = 2048;
+  private static final double PLACES_FOR_AN_OWNER = 128;
+
+  /** Keeps a round to a few milliseconds of the leader's loop. */
+  private static final int MOST_IN_A_ROUND = 1024;
 
   private final Workspace workspace;
   private final ClusterState state;
@@ -100,9 +105,12 @@ final class HeirNamer {
 
   private void name(HeirChooser chooser, Stream<Region> regions) {
     Map<Long, List<Region>> byOwner = new TreeMap<>();
+    double[] places = {0};
+    Map<Long, Double> placesByHeir = new HashMap<>();
     regions
         .filter(this::isSettled)
-        .limit(cures.free())
+        .takeWhile(region -> (places[0] += placesFor(region.lease())) <= cures.free())
+        .limit(MOST_IN_A_ROUND)
         .forEach(
             region -> byOwner.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region));
     byOwner.forEach((owner, due) -> {
@@ -113,11 +121,22 @@ final class HeirNamer {
           reviewing |=
               stays(region.heir())
                   && !chooser.fits(state.leases().get(owner), state.leases().get(region.heir()));
-          cures.take(heir);
+          if (placesByHeir.merge(heir, placesFor(owner), Double::sum) >= 1) {
+            placesByHeir.merge(heir, -1.0, Double::sum);
+            cures.take(heir);
+          }
           workspace.change(new Change.HeirNamed(region.id(), heir));
         }
       }
     });
+  }
+
+  /**
+   * What filling one heir takes from the budget. A node's memory is bounded, so the more regions it
+   * has, the smaller each is.
+   */
+  private double placesFor(long owner) {
+    return Math.min(1, PLACES_FOR_AN_OWNER / state.regions().countOwnedBy(owner));
   }
 
   private boolean isSettled(Region region) {

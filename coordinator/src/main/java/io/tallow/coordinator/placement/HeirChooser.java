@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class HeirChooser {
   public static final int MOST_HEIRS_OF_AN_OWNER = 8;
 
+  private static final int MOST_KEPT_TOGETHER = 512;
+
   /** A new heir is the best of so many, drawn at random. */
   private static final int DRAWS = 24;
 
@@ -103,10 +105,13 @@ public final class HeirChooser {
       hostShares = sharesByHost.computeIfAbsent(owner.node().host(), HeirChooser.this::sharesOf);
     }
 
-    /** Regions of a group share an heir, so that one request still reaches one node. */
+    /**
+     * Regions of a group share an heir, so that one request still reaches one node. An heir that
+     * would inherit very many from this host shares further ones with the others.
+     */
     public @Nullable Long choose(Region.Group group) {
       Long heir = byGroup.get(group);
-      if (heir == null || !suits(heir)) {
+      if (heir == null || !suits(heir) || hostShares.getOrDefault(heir, 0) >= MOST_KEPT_TOGETHER) {
         Stream<Long> strangers =
             members.size() < MOST_HEIRS_OF_AN_OWNER ? draw(owner) : Stream.empty();
         heir =

@@ -20,21 +20,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** Logs on disk nodes, each entry on at least two. */
 public final class QuorumLog implements SharedLog {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
   private static final long MOST_LAG_BYTES = 64 << 20;
-
-  /**
-   * After a blackout every region reads at once. Reads that queued on the disks would be hedged,
-   * time out and be repeated, so they queue here, where their time has not begun.
-   */
-  private static final int MOST_READS = 4;
 
   private final Loop loop;
   private final Network network;
   private final CoordinatorClient coordinator;
-  private final HedgedReads reads;
-  private final WorkLimit turns;
+  private final RecordReads reads;
   private final long mostLagBytes;
 
   public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator) {
@@ -47,8 +39,7 @@ public final class QuorumLog implements SharedLog {
     this.loop = loop;
     this.network = network;
     this.coordinator = coordinator;
-    this.reads = new HedgedReads(loop, network);
-    this.turns = new WorkLimit(loop, MOST_READS, Integer.MAX_VALUE);
+    this.reads = new RecordReads(loop, new HedgedReads(loop, network), () -> coordinator.isVersionOn(5));
   }
 
   @Override
@@ -68,8 +59,7 @@ public final class QuorumLog implements SharedLog {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
         var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
-        return turns
-            .run(() -> reads.read(sourcesOf(segment, regionId), request, READ_TIMEOUT))
+        return reads.read(sourcesOf(segment, regionId), request)
             .thenApply(page -> new Page(page.items(), page.entries(), span.from(page.endEntry())));
       }
     }

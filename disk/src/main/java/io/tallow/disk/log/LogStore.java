@@ -1,5 +1,7 @@
 package io.tallow.disk.log;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.stream.IntStream;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
@@ -43,6 +45,8 @@ public final class LogStore {
   }
 
   private record Wanted(long entry, Location location) {}
+
+  private record PagePlan(long lease, List<Wanted> wanted, long first, long end, int mostBytes, Extractor extractor) {}
 
   private record Reading(Page page, @Nullable Wanted damaged) {}
 
@@ -133,17 +137,20 @@ public final class LogStore {
   }
 
   public CompletableFuture<Page> read(ReadRecords request) {
-    long lease = request.lease();
+    return read(List.of(request)).thenApply(List::getFirst);
+  }
+
+  /** Gives the pages of the first requests, as far as they are about one page's work together. */
+  public CompletableFuture<List<Page>> read(List<ReadRecords> requests) {
     return reads.run(() -> {
-      long end = servableEnd(lease, request.firstEntry(), request.endEntry());
-      return readPage(
-          lease,
-          copy(lease).entriesOf(request.regionId(), request.firstEntry(), end).iterator(),
-          request.firstEntry(),
-          end,
-          Math.clamp(request.bytes(), 1, PAGE_BYTES),
-          (entry, location) ->
-              EntryReader.payloads(lease, entry, location, request.regionId(), request.epoch()));
+      var reader =
+          new RecordReader(LongOpenHashSet.toSet(requests.stream().mapToLong(ReadRecords::regionId)));
+      List<PagePlan> plans = new ArrayList<>();
+      for (int entries = 0; plans.size() < requests.size() && entries < PAGE_ENTRIES; ) {
+        plans.add(plan(requests.get(plans.size()), reader));
+        entries += plans.getLast().wanted().size();
+      }
+      return readPages(plans);
     });
   }
 
@@ -151,14 +158,29 @@ public final class LogStore {
     long lease = request.lease();
     return reads.run(() -> {
       long end = servableEnd(lease, request.firstEntry(), request.endEntry());
-      return readPage(
-          lease,
-          LongStream.range(request.firstEntry(), end).iterator(),
-          request.firstEntry(),
-          end,
-          PAGE_BYTES,
-          (entry, location) -> List.of(EntryReader.entry(lease, entry, location)));
+      PagePlan plan =
+          plan(
+              lease,
+              LongStream.range(request.firstEntry(), end).iterator(),
+              request.firstEntry(),
+              end,
+              PAGE_BYTES,
+              (entry, location) -> List.of(EntryReader.entry(lease, entry, location)));
+      return readPages(List.of(plan)).thenApply(List::getFirst);
     });
+  }
+
+  private PagePlan plan(ReadRecords request, RecordReader reader) {
+    long lease = request.lease();
+    long end = servableEnd(lease, request.firstEntry(), request.endEntry());
+    return plan(
+        lease,
+        copy(lease).entriesOf(request.regionId(), request.firstEntry(), end).iterator(),
+        request.firstEntry(),
+        end,
+        Math.clamp(request.bytes(), 1, PAGE_BYTES),
+        (entry, location) ->
+            reader.payloads(lease, entry, location, request.regionId(), request.epoch()));
   }
 
   /** A page must not pass over an absent entry, which may hold a record that the reader needs. */
@@ -171,7 +193,7 @@ public final class LogStore {
     return end;
   }
 
-  private CompletableFuture<Page> readPage(
+  private PagePlan plan(
       long lease,
       PrimitiveIterator.OfLong entries,
       long first,
@@ -184,22 +206,43 @@ public final class LogStore {
       long entry = entries.nextLong();
       wanted.add(new Wanted(entry, copy.location(entry)));
     }
-    if (wanted.isEmpty()) {
-      return CompletableFuture.completedFuture(new Page(List.of(), new long[0], end));
-    }
     long pageEnd = entries.hasNext() ? entries.nextLong() : end;
-    return loop.offload(() -> extractAll(wanted, pageEnd, mostBytes, extractor))
-        .thenApply(reading -> {
-          Wanted damaged = reading.damaged();
-          if (damaged != null && copy.markDamaged(damaged.entry(), damaged.location())) {
-            LOG.error("entry {} of lease {} is damaged on this disk", damaged.entry(), lease);
-          }
-          if (reading.page().endEntry() == first) {
-            throw new TallowException(
-                ErrorCode.CORRUPT, "entry " + first + " of lease " + lease + " is damaged");
-          }
-          return reading.page();
-        });
+    return new PagePlan(lease, wanted, first, pageEnd, mostBytes, extractor);
+  }
+
+  private CompletableFuture<List<Page>> readPages(List<PagePlan> plans) {
+    CompletableFuture<List<Reading>> read =
+        plans.stream().allMatch(plan -> plan.wanted().isEmpty())
+            ? CompletableFuture.completedFuture(extractFirst(plans))
+            : loop.offload(() -> extractFirst(plans));
+    return read.thenApply(readings ->
+        IntStream.range(0, readings.size())
+            .mapToObj(i -> checked(plans.get(i), readings.get(i)))
+            .toList());
+  }
+
+  private Page checked(PagePlan plan, Reading reading) {
+    long lease = plan.lease();
+    Wanted damaged = reading.damaged();
+    LogCopy copy = copies.get(lease);
+    if (damaged != null && copy != null && copy.markDamaged(damaged.entry(), damaged.location())) {
+      LOG.error("entry {} of lease {} is damaged on this disk", damaged.entry(), lease);
+    }
+    if (reading.page().endEntry() == plan.first()) {
+      throw new TallowException(
+          ErrorCode.CORRUPT, "entry " + plan.first() + " of lease " + lease + " is damaged");
+    }
+    return reading.page();
+  }
+
+  private static List<Reading> extractFirst(List<PagePlan> plans) {
+    List<Reading> readings = new ArrayList<>();
+    for (long bytes = 0; readings.size() < plans.size() && bytes < PAGE_BYTES; ) {
+      PagePlan plan = plans.get(readings.size());
+      readings.add(extractAll(plan.wanted(), plan.end(), plan.mostBytes(), plan.extractor()));
+      bytes += readings.getLast().page().items().stream().mapToLong(item -> item.length).sum();
+    }
+    return readings;
   }
 
   private static Reading extractAll(

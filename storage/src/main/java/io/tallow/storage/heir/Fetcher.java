@@ -1,5 +1,6 @@
 package io.tallow.storage.heir;
 
+import io.tallow.storage.pace.SpareTime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.ObjectStore;
@@ -23,10 +24,16 @@ final class Fetcher {
 
   private static final int LOG_BYTES_A_READ = 512 << 10;
 
+  /** Very many regions are small ones, whose reads are cheap and can share calls. */
+  private static final int WAITING_FOR_EACH_READ = 128;
+
+  private static final int MOST_READS_A_TURN = 32;
+
   private final Loop loop;
   private final ObjectStore objects;
   private final SharedLog log;
   private final Allowance memory;
+  private final SpareTime spareTime;
   private final Set<Inheritance> waiting = new LinkedHashSet<>();
   private boolean isRunning;
 
@@ -35,6 +42,7 @@ final class Fetcher {
     this.loop = loop;
     this.objects = objects;
     this.memory = memory;
+    spareTime = new SpareTime(loop);
   }
 
   /** Queues it. What fails, or finds no room, waits for the next briefing. */
@@ -53,15 +61,21 @@ final class Fetcher {
   private void takeTurn() {
     isRunning = !waiting.isEmpty();
     if (isRunning) {
-      Inheritance first = waiting.iterator().next();
-      fetchSome(first)
-          .thenAccept(more -> {
-            if (!more) {
-              waiting.remove(first);
-            }
-            loop.schedule(PAUSE, this::takeTurn);
-          });
+      long began = loop.nanoTime();
+      List<Inheritance> next =
+          waiting.stream().limit(Math.clamp(waiting.size() / WAITING_FOR_EACH_READ, 1, MOST_READS_A_TURN)).toList();
+      CompletableFuture.allOf(next.stream().map(this::takeStep).toArray(CompletableFuture<?>[]::new))
+          .thenRun(() -> loop.schedule(PAUSE.plus(spareTime.restAfter(began)), this::takeTurn));
     }
+  }
+
+  private CompletableFuture<?> takeStep(Inheritance inheritance) {
+    return fetchSome(inheritance)
+        .thenAccept(more -> {
+          if (!more) {
+            waiting.remove(inheritance);
+          }
+        });
   }
 
   /** Makes one read, and gives true if another should follow. */

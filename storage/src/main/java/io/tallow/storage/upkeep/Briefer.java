@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.storage.pace.SpareTime;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
@@ -31,10 +32,12 @@ public final class Briefer {
 
   private final Services services;
   private final Regions regions;
+  private final SpareTime spareTime;
   private final Map<Region, HeirProgress> bequests = new HashMap<>();
   private final Map<Address, Heir> heirs = new LinkedHashMap<>();
   private Loop.Timer nextTick;
   private long untoldBytes;
+  private int firstBriefings;
   private List<Segment> ownLog = List.of();
 
   private static final class Heir {
@@ -43,16 +46,12 @@ public final class Briefer {
     boolean isBusy;
     boolean hasFailed;
 
-    /** A flush is told at once, but not to an heir that does not answer. */
-    boolean isDue(long now) {
-      return !isBusy
-          && (now >= dueAt || (!hasFailed && bequests.stream().anyMatch(HeirProgress::isOutdated)));
-    }
   }
 
   public Briefer(Services services, Regions regions) {
     this.services = services;
     this.regions = regions;
+    spareTime = new SpareTime(services.loop());
     regions.tell(this::changed);
     nextTick = services.loop().schedule(TICK, this::tick);
   }
@@ -109,17 +108,38 @@ public final class Briefer {
     nextTick = services.loop().schedule(TICK, this::tick);
     long now = services.loop().nanoTime();
     heirs.values().removeIf(heir -> heir.bequests.isEmpty());
+    firstBriefings = 0;
     heirs.forEach((address, heir) -> {
-      if (heir.isDue(now)) {
+      List<HeirProgress> due = heir.isBusy ? List.of() : dueFor(heir, now);
+      if (!due.isEmpty()) {
         heir.isBusy = true;
-        heir.dueAt = now + (long) (PERIOD.toNanos() * Housekeeper.jitter(services.loop()));
-        send(address, List.copyOf(heir.bequests), false)
+        send(address, due, false)
             .thenAccept(answered -> {
               heir.isBusy = false;
               heir.hasFailed = !answered;
             });
       }
     });
+  }
+
+  /** Between periods only flushes and new regions are told, and only to an heir that answers. */
+  private List<HeirProgress> dueFor(Heir heir, long now) {
+    boolean all = now >= heir.dueAt;
+    if (all) {
+      heir.dueAt = now + (long) (PERIOD.toNanos() * Housekeeper.jitter(services.loop()));
+    }
+    List<HeirProgress> due = new ArrayList<>();
+    for (HeirProgress region : heir.bequests) {
+      if ((all || (!heir.hasFailed && region.isOutdated())) && (region.hasBegun() || mayBegin())) {
+        due.add(region);
+      }
+    }
+    return due;
+  }
+
+  /** An idle host begins half of its regions in a tick, and a full one a hundredth. */
+  private boolean mayBegin() {
+    return firstBriefings++ < spareTime.share() * regions.all().size() / 2;
   }
 
   private CompletableFuture<Boolean> send(Address heir, List<HeirProgress> due, boolean urgent) {

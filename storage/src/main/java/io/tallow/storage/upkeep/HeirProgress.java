@@ -39,6 +39,7 @@ final class HeirProgress {
   private final LongArrayList entries = new LongArrayList();
   private long firstUntold = Long.MAX_VALUE;
   private long bytes;
+  private boolean hasBegun;
 
   private record Basis(@Nullable ObjectName manifest, Placement placement, BitSet fields) {}
 
@@ -55,6 +56,11 @@ final class HeirProgress {
   /** Whether the heir would have to read objects that it does not know of. */
   boolean isOutdated() {
     return told == null || !Objects.equals(told.manifest, region.folder().manifest());
+  }
+
+  /** Whether any briefing was made. The first has the owner load the indexes of all hot objects. */
+  boolean hasBegun() {
+    return hasBegun;
   }
 
   void forget() {
@@ -87,6 +93,7 @@ final class HeirProgress {
 
   /** Must not be called inside an append's completion, when an entry may be half applied. */
   CompletableFuture<Briefing> next(long logEnd, List<Segment> ownLog) {
+    hasBegun = true;
     RegionSpec spec = region.spec();
     LogTail tail = region.tail();
     var flushed = new Briefing.Flushed(tail.isInherited() ? 0 : spec.epoch(), tail.flushedBefore());

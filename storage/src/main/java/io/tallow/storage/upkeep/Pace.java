@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.storage.pace.SpareTime;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 
@@ -10,27 +11,25 @@ import io.tallow.wire.runtime.Loop;
 final class Pace {
   private static final long ROUND_NANOS = Housekeeper.PERIOD.toNanos();
 
-  /** A loop that waits this long for a core in one round shares a host that is full. */
-  private static final long CROWDED_WAIT_NANOS = ROUND_NANOS / 4;
+  /** The {@linkplain SpareTime#crowding crowding} of a host that is full. */
+  private static final double FULL = 1.5;
 
   /** A host that is always full still gets one round in four. */
   private static final int MOST_RESTS = 3;
 
   private final Loop loop;
-  private CoreTimes lastRound;
+  private final SpareTime spareTime;
   private int rests;
   private long nextFlush;
 
   Pace(Loop loop) {
     this.loop = loop;
-    lastRound = loop.coreTimes();
+    spareTime = new SpareTime(loop);
     nextFlush = loop.nanoTime();
   }
 
   void beginRound() {
-    CoreTimes total = loop.coreTimes();
-    boolean crowded = total.since(lastRound).waitedNanos() > CROWDED_WAIT_NANOS;
-    lastRound = total;
+    boolean crowded = spareTime.crowding() > FULL;
     rests = crowded && rests < MOST_RESTS ? rests + 1 : 0;
   }
 

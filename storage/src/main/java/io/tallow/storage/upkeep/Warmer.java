@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.storage.pace.SpareTime;
 import io.tallow.storage.region.Region;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.runtime.Loop;
@@ -17,6 +18,7 @@ final class Warmer {
   private static final Duration DELAY = Duration.ofSeconds(3);
 
   private final Loop loop;
+  private final SpareTime spareTime;
   private final Deque<Cold> waiting = new ArrayDeque<>();
   private boolean isRunning;
 
@@ -24,6 +26,7 @@ final class Warmer {
 
   Warmer(Loop loop) {
     this.loop = loop;
+    spareTime = new SpareTime(loop);
   }
 
   void add(Region region) {
@@ -42,12 +45,13 @@ final class Warmer {
   private void await(CompletableFuture<?> loaded) {
     if (!loaded.isDone()) {
       isRunning = true;
-      loaded.whenCompleteAsync(
-          (_, _) -> {
-            isRunning = false;
-            startNext();
-          },
-          loop);
+      long began = loop.nanoTime();
+      loaded.whenCompleteAsync((_, _) -> loop.schedule(spareTime.restAfter(began), this::goOn), loop);
     }
+  }
+
+  private void goOn() {
+    isRunning = false;
+    startNext();
   }
 }

@@ -6,7 +6,6 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.wire.DiskRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

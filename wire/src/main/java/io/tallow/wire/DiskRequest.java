@@ -17,7 +17,10 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   @Override
   default boolean cancellable() {
-    return this instanceof ReadRecords || this instanceof ReadRecordsTogether || this instanceof ReadEntries || this instanceof GetObject;
+    return this instanceof ReadRecords
+        || this instanceof ReadRecordsTogether
+        || this instanceof ReadEntries
+        || this instanceof GetObject;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import java.util.HashMap;
 import io.tallow.coordinator.balance.RebalanceBudget;
 import io.tallow.coordinator.balance.RoundRobin;
 import io.tallow.coordinator.placement.HeirChooser;
@@ -12,6 +11,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.wire.RegionSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -24,7 +24,8 @@ final class SmallRegionsHeirsTest {
 
     Regions regions = fleet.state().regions();
     List<Lease> live = fleet.state().leases().all().stream().filter(Lease::isLive).toList();
-    assertThat(live.stream().mapToInt(heir -> regions.countLeftTo(heir.id())).sum()).isEqualTo(5000);
+    assertThat(live.stream().mapToInt(heir -> regions.countLeftTo(heir.id())).sum())
+        .isEqualTo(5000);
     for (Lease owner : live) {
       List<Region> owned = regions.ownedBy(owner.id());
       assertThat(owned.stream().collect(groupingBy(Region::heir, counting())).values())

@@ -2,7 +2,6 @@ package io.tallow.disk.client;
 
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
-import io.tallow.disk.io.WorkLimit;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
@@ -12,7 +11,6 @@ import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +37,8 @@ public final class QuorumLog implements SharedLog {
     this.loop = loop;
     this.network = network;
     this.coordinator = coordinator;
-    this.reads = new RecordReads(loop, new HedgedReads(loop, network), () -> coordinator.isVersionOn(5));
+    this.reads =
+        new RecordReads(loop, new HedgedReads(loop, network), () -> coordinator.isVersionOn(5));
   }
 
   @Override
@@ -59,7 +58,8 @@ public final class QuorumLog implements SharedLog {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
         var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
-        return reads.read(sourcesOf(segment, regionId), request)
+        return reads
+            .read(sourcesOf(segment, regionId), request)
             .thenApply(page -> new Page(page.items(), page.entries(), span.from(page.endEntry())));
       }
     }

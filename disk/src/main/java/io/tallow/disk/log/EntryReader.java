@@ -1,13 +1,8 @@
 package io.tallow.disk.log;
 
-import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.log.EntryFormat.Directory;
-import io.tallow.disk.log.EntryFormat.Slot;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /** Reads stored entries, and returns only bytes that it has verified. It blocks. */
 final class EntryReader {

@@ -1,7 +1,5 @@
 package io.tallow.disk.log;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.stream.IntStream;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
@@ -18,6 +16,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +46,8 @@ public final class LogStore {
 
   private record Wanted(long entry, Location location) {}
 
-  private record PagePlan(long lease, List<Wanted> wanted, long first, long end, int mostBytes, Extractor extractor) {}
+  private record PagePlan(
+      long lease, List<Wanted> wanted, long first, long end, int mostBytes, Extractor extractor) {}
 
   private record Reading(Page page, @Nullable Wanted damaged) {}
 
@@ -144,7 +145,8 @@ public final class LogStore {
   public CompletableFuture<List<Page>> read(List<ReadRecords> requests) {
     return reads.run(() -> {
       var reader =
-          new RecordReader(LongOpenHashSet.toSet(requests.stream().mapToLong(ReadRecords::regionId)));
+          new RecordReader(
+              LongOpenHashSet.toSet(requests.stream().mapToLong(ReadRecords::regionId)));
       List<PagePlan> plans = new ArrayList<>();
       for (int entries = 0; plans.size() < requests.size() && entries < PAGE_ENTRIES; ) {
         plans.add(plan(requests.get(plans.size()), reader));

@@ -60,7 +60,9 @@ final class RecordReader {
       opened =
           new Opened(
               start,
-              directory.slots().stream().filter(slot -> regionIds.contains(slot.regionId())).toList());
+              directory.slots().stream()
+                  .filter(slot -> regionIds.contains(slot.regionId()))
+                  .toList());
       if (opened.slots.size() > 1 && kept.size() < MOST_ENTRIES_KEPT) {
         kept.put(location, opened);
       }

@@ -211,7 +211,8 @@ public final class DiskNode {
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);
-        case DiskRequest.ReadRecordsTogether(var reads) -> logs.read(reads).thenApply(DiskRequest.Pages::new);
+        case DiskRequest.ReadRecordsTogether(var reads) ->
+            logs.read(reads).thenApply(DiskRequest.Pages::new);
         case ReadEntries read -> logs.read(read);
         case CopyLog copy -> upkeep.logRepair().copy(copy);
         case PutObject put -> objects.put(put.regionId(), put.name(), put.bytes());

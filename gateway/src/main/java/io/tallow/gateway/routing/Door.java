@@ -53,6 +53,7 @@ public final class Door {
 
   private static final double LEAST_BULK = 0.25;
 
+  private static final int LIVE_FOR_EACH_BULK = 8;
   private static final int ADMIN_PLACES = 32;
 
   /** Bulk work gives way once this share of the last few dozen live requests was late. */
@@ -68,6 +69,10 @@ public final class Door {
   private final Quickest quickestWrite = new Quickest();
   private final Quickest quickestQuery = new Quickest();
   private double lateShare;
+
+  /** How many live requests have lately been under way together. */
+  private double liveAtOnce;
+
   private long strainedUntil;
   private long lastTimelyEntry;
 
@@ -152,6 +157,7 @@ public final class Door {
     }
 
     private void finishLive(long took) {
+      liveAtOnce += ((double) live.window.held() - liveAtOnce) / (8 * RECENT_REQUESTS);
       long delay = took - (kind == Kind.WRITE ? quickestWrite : quickestQuery).after(took);
       lateShare += ((waitedNanos + delay > DELAY_NANOS ? 1 : 0) - lateShare) / RECENT_REQUESTS;
       if (lateShare > TOLERATED_LATE_SHARE) {
@@ -176,7 +182,11 @@ public final class Door {
       if (lane.limit < needed) {
         lane.setLimit(lane.limit + 1);
       } else if (strainedUntil - now > 0 || live.window.hasWaiters()) {
-        lane.setLimit(Math.max((double) needed, lane.limit * 0.75));
+        // A lane that is not full, or is small beside the live one, is not what makes requests
+        // late.
+        double least =
+            Math.max((double) needed, Math.min(BULK_PLACES, liveAtOnce / LIVE_FOR_EACH_BULK));
+        lane.setLimit(Math.max(least, lane.limit * (place.hasWaited() ? 0.75 : 1)));
       } else if (place.hasWaited() || lane.limit < BULK_PLACES) {
         // Beside live requests it widens by a place a second, since they pay for any overshoot.
         boolean alone = now - lastTimelyEntry > BULK_STAY_NANOS;

@@ -142,6 +142,24 @@ class DoorTest {
     assertThat(wide[0]).as("of 166 that there is time for").isGreaterThan(20);
   }
 
+  /** The cluster is 70% busy, and the writes on the clock's tick are late in every second. */
+  @Test
+  void aTenantsUsualWideQueriesDoNotPayForBurstsOfWrites() {
+    List<CompletableFuture<Long>> wide = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      offer(140, Duration.ZERO, () -> write("north"));
+      world.runFor(Duration.ofMillis(300));
+      wide.addAll(
+          offer(
+              second == 59 ? 6 : 2,
+              Duration.ZERO,
+              () -> ask("north", Kind.WIDE_QUERY, () -> loop.sleep(Duration.ofMillis(40)))));
+      world.runFor(Duration.ofMillis(700));
+    }
+
+    assertThat(served(wide).filter(millis -> millis < 300)).hasSameSizeAs(wide);
+  }
+
   @Test
   void manyTenantsThatAreBehindShareWakeUps() {
     int[] inside = new int[2];

@@ -1,11 +1,11 @@
 package io.tallow.storage.heir;
 
-import io.tallow.storage.pace.SpareTime;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.disk.ObjectStore;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ObjectPart;
+import io.tallow.storage.pace.SpareTime;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
@@ -63,8 +63,11 @@ final class Fetcher {
     if (isRunning) {
       long began = loop.nanoTime();
       List<Inheritance> next =
-          waiting.stream().limit(Math.clamp(waiting.size() / WAITING_FOR_EACH_READ, 1, MOST_READS_A_TURN)).toList();
-      CompletableFuture.allOf(next.stream().map(this::takeStep).toArray(CompletableFuture<?>[]::new))
+          waiting.stream()
+              .limit(Math.clamp(waiting.size() / WAITING_FOR_EACH_READ, 1, MOST_READS_A_TURN))
+              .toList();
+      CompletableFuture.allOf(
+              next.stream().map(this::takeStep).toArray(CompletableFuture<?>[]::new))
           .thenRun(() -> loop.schedule(PAUSE.plus(spareTime.restAfter(began)), this::takeTurn));
     }
   }

@@ -8,9 +8,9 @@ import java.time.Duration;
  * Paces a background task by the processor time that its host has to spare.
  *
  * <p>The measure is crowding: how long the node's loop waits for a core, for each second that it
- * runs. It is near 0 on an idle host, about 1 on a host at its peak, and 3 or more on a host that is
- * behind. Being a ratio, it means the same for one large node as for each of eighty small ones. Use
- * it on the loop.
+ * runs. It is near 0 on an idle host, about 1 on a host at its peak, and 3 or more on a host that
+ * is behind. Being a ratio, it means the same for one large node as for each of eighty small ones.
+ * Use it on the loop.
  */
 public final class SpareTime {
   private static final long SAMPLE_NANOS = Duration.ofMillis(250).toNanos();

@@ -45,7 +45,6 @@ public final class Briefer {
     long dueAt = Long.MIN_VALUE;
     boolean isBusy;
     boolean hasFailed;
-
   }
 
   public Briefer(Services services, Regions regions) {

@@ -46,7 +46,8 @@ final class Warmer {
     if (!loaded.isDone()) {
       isRunning = true;
       long began = loop.nanoTime();
-      loaded.whenCompleteAsync((_, _) -> loop.schedule(spareTime.restAfter(began), this::goOn), loop);
+      loaded.whenCompleteAsync(
+          (_, _) -> loop.schedule(spareTime.restAfter(began), this::goOn), loop);
     }
   }
 

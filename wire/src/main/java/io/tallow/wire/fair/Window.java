@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds the work that is under way. The rest waits here, where waiting costs nothing.
  *
  * <p>Each tenant has one line for each kind of work. The lines take turns, and none holds more than
- * is left free. Use it on its loop.
+ * is left free. When many lines wait, that leaves each only a place or two, and the longest would
+ * catch up last. So a line may also hold half of its share of all who wait. Use it on its loop.
  */
 public final class Window {
   /** A line of queries that is this far behind serves its newest, since old ones get given up. */
@@ -94,6 +95,7 @@ public final class Window {
 
   private long capacity;
   private long held;
+  private int waiters;
   private boolean dispatching;
 
   /** {@code shortage} tells a request that gave up what it waited for. */
@@ -116,6 +118,7 @@ public final class Window {
     }
     place.waited = true;
     line.waiting.add(place);
+    waiters++;
     round.add(line);
     Loop.Timer limit =
         loop.schedule(
@@ -178,7 +181,7 @@ public final class Window {
   }
 
   public int waiters() {
-    return round.stream().mapToInt(line -> line.waiting.size()).sum();
+    return waiters;
   }
 
   public long held() {
@@ -199,22 +202,32 @@ public final class Window {
   }
 
   private @Nullable Place next() {
+    Place aboveItsShare = null;
     if (held < capacity) {
       for (Line line : round) {
         Place oldest = line.waiting.getFirst();
         boolean isLong = loop.nanoTime() - oldest.askedAt > LONG_LINE_NANOS;
         Place place = isLong && line.name.kind().isQuery() ? line.waiting.getLast() : oldest;
         if (fits(place)) {
-          return place;
+          if (line.held == 0 || line.held + place.amount <= shareOf(line)) {
+            return place;
+          }
+          aboveItsShare = aboveItsShare == null ? place : aboveItsShare;
         }
       }
     }
-    return null;
+    return aboveItsShare;
   }
 
   private boolean fits(Place place) {
     long left = capacity - held - place.amount;
-    return left >= 0 && (place.line.held == 0 || place.line.held + place.amount <= left);
+    Line line = place.line;
+    return left >= 0
+        && (line.held == 0 || line.held + place.amount <= Math.max(left, shareOf(line)));
+  }
+
+  private long shareOf(Line line) {
+    return line.waiting.isEmpty() ? 0 : capacity / 2 * line.waiting.size() / waiters;
   }
 
   private void grant(Place place) {
@@ -225,7 +238,7 @@ public final class Window {
   }
 
   private void leaveLine(Place place) {
-    place.line.waiting.remove(place);
+    waiters -= place.line.waiting.remove(place) ? 1 : 0;
     if (place.line.waiting.isEmpty()) {
       round.remove(place.line);
     }

@@ -12,6 +12,7 @@ import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,17 @@ class WindowTest {
     assertThat(enter("flood", Kind.BACKLOG, 20)).filteredOn(CompletableFuture::isDone).hasSize(4);
     assertThat(enter("flood", Kind.WRITE)).isCompleted();
     assertThat(enter("newcomer", Kind.BACKLOG)).isCompleted();
+  }
+
+  @Test
+  void theLongestOfManyLinesGetsMorePlaces() {
+    window.resize(0);
+    var large = enter("large", Kind.WRITE, 400);
+    var small = IntStream.range(0, 20).mapToObj(i -> enter("small " + i, Kind.WRITE, 5)).toList();
+    window.resize(40);
+
+    assertThat(large).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan(10);
+    assertThat(small).allMatch(line -> line.getFirst().isDone());
   }
 
   @Test

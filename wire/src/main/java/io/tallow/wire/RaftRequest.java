@@ -45,6 +45,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param pact the one that it holds
    * @param promise the id of the peer's pact that it keeps, or 0
    * @param reaches the peers that answer it
+   * @param fourVoters whether it has applied the entry that made the arbiter a voter
+   * @param arbiterAt where the arbiter last answered it
    */
   record Standing(
       long bootId,
@@ -57,7 +59,10 @@ public sealed interface RaftRequest<R> extends Request<R> {
       boolean leaderLost,
       @Nullable Pact pact,
       long promise,
-      List<String> reaches) {}
+      List<String> reaches,
+      @Since(value = 5, hint = true) boolean fourVoters,
+      @Since(value = 5, hint = true) boolean isArbiter,
+      @Since(value = 5, hint = true) @Nullable Address arbiterAt) {}
 
   /**
    * A member's request that its partner have no dealings with the third (S15).

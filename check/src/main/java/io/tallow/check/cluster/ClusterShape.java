@@ -17,6 +17,11 @@ public record ClusterShape(
     return coordinators + disks + storage + gateways;
   }
 
+  /** As {@code tallow cluster up} decides. */
+  public boolean hasArbiter() {
+    return coordinators == 3 && hosts >= 4 && racks != 3;
+  }
+
   List<String> arguments() {
     var arguments =
         new ArrayList<>(

@@ -10,6 +10,7 @@ import java.util.Locale;
 public record Node(String name, Role role, String host, int slot) {
   public enum Role {
     COORDINATOR,
+    ARBITER,
     DISK,
     STORAGE,
     GATEWAY;

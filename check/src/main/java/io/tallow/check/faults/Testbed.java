@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_NODE = 4;
-  private static final int SPARE_SLOTS = 11;
+  private static final int SPARE_SLOTS = 12;
   private static final String COPY = "copy-of-";
   // Many short-lived nodes share a machine, where the optimising compiler costs more than it saves.
   private static final String JAVA_OPTIONS =
@@ -86,6 +86,10 @@ public final class Testbed implements AutoCloseable {
     enlist(Role.DISK, shape.disks(), 1);
     enlist(Role.STORAGE, shape.storage(), 2);
     enlist(Role.GATEWAY, shape.gateways(), 3);
+    // Mixed builds keep the cluster at a version that may have no arbiter.
+    if (shape.hasArbiter() && setup.otherBuilds().isEmpty()) {
+      nodes.add(new Node(Role.ARBITER.label(), Role.ARBITER, "host-4", nextSlot++));
+    }
     for (Node node : nodes) {
       launch(node);
     }

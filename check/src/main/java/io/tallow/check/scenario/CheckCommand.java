@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       DiskTurnover.class,
       CoordinatorsDown.class,
       Blackout.class,
+      SecondFailure.class,
       BackupUnderFaults.class,
       CopiedBackups.class,
       Soak.class,

@@ -4,6 +4,7 @@ import io.tallow.cli.common.Output;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
+import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
@@ -63,11 +64,18 @@ public final class CoordinatorsCommand {
   void status(@Mixin Target target, @Mixin Output output) throws IOException {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     try (NodeClient client = target.connect()) {
-      for (Address address : target.coordinators) {
+      List<Address> voters = new ArrayList<>(target.coordinators);
+      while (rows.size() < voters.size()) {
+        Address address = voters.get(rows.size());
         Optional<Standing> standing = standing(client, address);
+        if (voters.size() == target.coordinators.size()) {
+          standing.map(Standing::arbiterAt).map(RaftPort::coordinatorAt).ifPresent(voters::add);
+        }
         rows.add(
             Arrays.asList(
-                NodeKind.coordinatorName(rows.size()),
+                rows.size() < target.coordinators.size()
+                    ? NodeKind.coordinatorName(rows.size())
+                    : RaftConfig.ARBITER,
                 address.toString(),
                 standing.map(CoordinatorsCommand::state).orElse("absent"),
                 standing.map(Standing::term).orElse(null),
@@ -111,6 +119,11 @@ public final class CoordinatorsCommand {
           target.coordinators.stream()
               .filter(address -> standing(client, address).isPresent())
               .toList();
+      if (present.stream()
+          .anyMatch(address -> standing(client, address).map(Standing::fourVoters).orElse(false))) {
+        throw new IOException(
+            "this cluster has an arbiter, and needs no force: start each lost voter again on an empty folder");
+      }
       if (!accepted || present.size() != 2) {
         throw new IOException(
             "forcing needs --accept-loss and exactly two running coordinators, and "

@@ -125,7 +125,7 @@ public final class ClusterCommand {
         throw new IOException(
             name + " does not answer (see " + folder.log(layout.node(name)) + ")");
       }
-      if (layout.node(name).kind() == NodeKind.COORDINATOR) {
+      if (layout.node(name).kind().isVoter()) {
         var _ = health.await(started, health::answersItsPeers, READY_PATIENCE);
       }
       Duration patience =

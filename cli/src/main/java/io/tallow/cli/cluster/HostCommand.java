@@ -73,6 +73,12 @@ public final class HostCommand implements Callable<Integer> {
   @Nullable Integer gateways;
 
   @Option(
+      names = "--arbiter",
+      description =
+          "Run the cluster's arbiter here. Give it to one host that shares no rack with a coordinator.")
+  boolean arbiter;
+
+  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = Units.ToMegabytes.class,
@@ -165,6 +171,13 @@ public final class HostCommand implements Callable<Integer> {
     grow(planner, NodeKind.GATEWAY, gateways, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.DISK, disks, existing.isEmpty() ? 1 : 0);
     grow(planner, NodeKind.STORAGE, storage, existing.isEmpty() ? standardStorage : 0);
+    if (arbiter) {
+      if (coordinators.size() != 3 || planner.count(NodeKind.COORDINATOR) > 0) {
+        throw new IllegalArgumentException(
+            "--arbiter needs three coordinators, all on other hosts");
+      }
+      planner.addArbiter(network.host());
+    }
     planner.setHost(network.host());
     planner.setRacks(_ -> network.rack());
     List<Member> nodes = planner.nodes();

@@ -126,7 +126,7 @@ final class JvmSizing {
     return switch (kind) {
       case STORAGE -> 4;
       case DISK -> 3;
-      case COORDINATOR -> 4;
+      case COORDINATOR, ARBITER -> 4;
       case GATEWAY, ALL -> 6;
     };
   }
@@ -134,7 +134,7 @@ final class JvmSizing {
   private static long maxHeapMegabytes(NodeKind kind) {
     return switch (kind) {
       case STORAGE, ALL -> 30 << 10;
-      case COORDINATOR, GATEWAY -> 4 << 10;
+      case COORDINATOR, ARBITER, GATEWAY -> 4 << 10;
       case DISK -> 1 << 10;
     };
   }

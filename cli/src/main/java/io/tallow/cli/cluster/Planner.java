@@ -1,6 +1,7 @@
 package io.tallow.cli.cluster;
 
 import io.tallow.cli.server.NodeKind;
+import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.wire.Address;
 import java.io.IOException;
 import java.net.BindException;
@@ -53,11 +54,22 @@ final class Planner {
               .formatted(count(kind), kind));
     }
     for (int index = count(kind); index < wanted; index++) {
-      while (isTaken(nextPort, kind.ports())) {
-        nextPort++;
-      }
-      add(prefix + kind + "-" + (index + 1), kind, host.apply(index), nextPort);
+      add(prefix + kind + "-" + (index + 1), kind, host.apply(index), freePort(kind));
     }
+  }
+
+  /** Does nothing if there is one. */
+  void addArbiter(String host) {
+    if (count(NodeKind.ARBITER) == 0) {
+      add(RaftConfig.ARBITER, NodeKind.ARBITER, host, freePort(NodeKind.ARBITER));
+    }
+  }
+
+  private int freePort(NodeKind kind) {
+    while (isTaken(nextPort, kind.ports())) {
+      nextPort++;
+    }
+    return nextPort;
   }
 
   /** A node that is running takes its label at its next start. */

@@ -6,6 +6,7 @@ import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.disk.DiskSettings;
+import io.tallow.wire.Role;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,6 +58,13 @@ final class UpCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Coordinators: 1 or 3. Default: 3.")
   @Nullable Integer coordinators;
+
+  @Option(
+      names = "--arbiter",
+      negatable = true,
+      description =
+          "A fourth voter beside three coordinators. Default: in a new cluster of four or more hosts, or racks if it has any.")
+  @Nullable Boolean arbiter;
 
   @Option(
       names = "--hosts",
@@ -116,6 +124,11 @@ final class UpCommand implements Callable<Integer> {
                   }
                 }
                 Layout planned = plan(current);
+                if (current.isPresent()
+                    && planned.withRole(NodeKind.ARBITER).size()
+                        > current.get().withRole(NodeKind.ARBITER).size()) {
+                  requireVersionForArbiter(current.get());
+                }
                 if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
                   OptimizeCommand.buildIfPossible();
                 }
@@ -210,7 +223,20 @@ final class UpCommand implements Callable<Integer> {
     planner.grow(NodeKind.COORDINATOR, coordinatorCount, "", host);
     planner.grow(NodeKind.DISK, diskCount, "", host);
     planner.grow(NodeKind.STORAGE, wanted(planner, NodeKind.STORAGE, storage, 3), "", host);
+    boolean hasRoom = coordinatorCount == 3 && hostCount >= 4 && rackCount(existing) != 3;
+    if (arbiter != null && arbiter && !hasRoom) {
+      throw new IllegalArgumentException(
+          "an arbiter needs three coordinators, and a fourth host or rack");
+    }
+    if (arbiter != null && !arbiter && planner.count(NodeKind.ARBITER) > 0) {
+      throw new IllegalArgumentException(
+          "this cluster has an arbiter, and the coordinators count on its vote");
+    }
+    if (arbiter != null ? arbiter : hasRoom && existing.isEmpty()) {
+      planner.addArbiter(hostName(3));
+    }
     spreadOverRacks(planner, existing, hostCount);
+
     List<Member> nodes = planner.nodes();
 
     int mostCopies = hostsOf(nodes.stream().filter(node -> node.kind() == NodeKind.DISK).toList());
@@ -242,8 +268,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void spreadOverRacks(Planner planner, List<Member> existing, int hostCount) {
-    long present = existing.stream().map(Member::rack).filter(Objects::nonNull).distinct().count();
-    long count = racks == null ? present : racks;
+    long count = rackCount(existing);
     if (racks != null && (racks < 0 || racks > hostCount)) {
       throw new IllegalArgumentException("--racks must be from 0 to the " + hostCount + " hosts");
     }
@@ -252,6 +277,27 @@ final class UpCommand implements Callable<Integer> {
       byHost.put(hostName(index), "rack-" + (index % count + 1));
     }
     planner.setRacks(node -> byHost.get(node.host()));
+  }
+
+  private long rackCount(List<Member> existing) {
+    return racks != null
+        ? racks
+        : existing.stream().map(Member::rack).filter(Objects::nonNull).distinct().count();
+  }
+
+  /**
+   * An earlier release cannot read a folder that lists an arbiter, so going back must be ruled out
+   * first.
+   */
+  private void requireVersionForArbiter(Layout layout) throws IOException {
+    try (var health = new Health(folder, layout)) {
+      if (layout.nodes().stream().noneMatch(Member::running)
+          || health.raiseVersion(0).version() < Role.ARBITER_SINCE) {
+        throw new IOException(
+            "an arbiter joins only a running cluster at version %d or later; see `tallow cluster version`"
+                .formatted(Role.ARBITER_SINCE));
+      }
+    }
   }
 
   private static String hostName(int index) {

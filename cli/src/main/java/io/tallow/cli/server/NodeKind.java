@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum NodeKind {
   /** Other nodes, then other coordinators. */
   COORDINATOR(2, 0),
+  /** The same. */
+  ARBITER(2, 0),
   STORAGE(1, 0),
   DISK(1, 0),
   /** HTTP, PostgreSQL, then other nodes. */
@@ -30,6 +32,10 @@ public enum NodeKind {
     return firstPort + internalOffset;
   }
 
+  public boolean isVoter() {
+    return this == COORDINATOR || this == ARBITER;
+  }
+
   public static String coordinatorName(int position) {
     return "coordinator-" + (position + 1);
   }
@@ -44,7 +50,7 @@ public enum NodeKind {
     return switch (this) {
       case STORAGE -> 160;
       case ALL -> 256;
-      case COORDINATOR, DISK, GATEWAY -> 0;
+      case COORDINATOR, ARBITER, DISK, GATEWAY -> 0;
     };
   }
 }

@@ -39,7 +39,7 @@ final class NodeProcess {
     this.options = options;
     this.name = options.nodeName();
     this.folder = new NodeFolder(options.folder, options.role, name);
-    if (options.role == NodeKind.COORDINATOR || options.role == NodeKind.ALL) {
+    if (options.role.isVoter() || options.role == NodeKind.ALL) {
       new SpareRoom(options.folder).manage();
     }
     NativeLibraries.load(
@@ -83,7 +83,7 @@ final class NodeProcess {
     var roles = new Roles(options, clusterId, transport, coordinators, failure::complete);
     if (whole) {
       List<RunningNode> nodes = new ArrayList<>();
-      for (Role role : Role.values()) {
+      for (Role role : List.of(Role.COORDINATOR, Role.STORAGE, Role.DISK, Role.GATEWAY)) {
         nodes.add(startInProcess(roles, role));
       }
       monitoring.watch(nodes);
@@ -175,6 +175,7 @@ final class NodeProcess {
           case STORAGE -> 3;
           case DISK -> 4;
           case GATEWAY -> 5;
+          case ARBITER -> throw new IllegalArgumentException("one process has no arbiter");
         };
     return new Address(Transport.IN_PROCESS, port);
   }

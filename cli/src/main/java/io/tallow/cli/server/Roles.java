@@ -3,6 +3,7 @@ package io.tallow.cli.server;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.node.ArbiterNode;
 import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
@@ -82,6 +83,7 @@ final class Roles {
     var environment = new Environment(loop, network, new FileVolume(folder));
     return switch (self.role()) {
       case COORDINATOR -> coordinator(self, environment, folder);
+      case ARBITER -> arbiter(self, environment, folder);
       case STORAGE -> storage(self, environment);
       case DISK -> disk(self, environment);
       case GATEWAY -> gateway(self, loop, network);
@@ -107,19 +109,7 @@ final class Roles {
 
   private RunningNode coordinator(NodeIdentity self, Environment environment, Path folder)
       throws IOException {
-    var peerLoop = new NettyLoop("raft");
-    NettyNetwork peerNetwork = transport.network(peerLoop, RaftPort.of(self.address()));
-    if (!whole) {
-      peerNetwork.listen(options.network.listen());
-    }
-    List<Peer> members =
-        IntStream.range(0, coordinators.size())
-            .mapToObj(i -> new Peer(NodeKind.coordinatorName(i), RaftPort.of(coordinators.get(i))))
-            .toList();
-    var raft =
-        new RaftConfig(
-            self.name(), members, folder.resolve("raft"), RaftConfig.DEFAULT_SNAPSHOT_ENTRIES);
-    var consensus = new RatisConsensus(raft, environment.loop(), peerLoop, peerNetwork, onFailure);
+    RatisConsensus consensus = consensus(self, environment, folder);
     var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
     node.failure().thenAccept(onFailure);
     if (!whole) {
@@ -131,6 +121,33 @@ final class Roles {
     begin(environment.loop(), node::start);
     return new RunningNode(
         environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
+  }
+
+  private RunningNode arbiter(NodeIdentity self, Environment environment, Path folder)
+      throws IOException {
+    RatisConsensus consensus = consensus(self, environment, folder);
+    begin(environment.loop(), new ArbiterNode(environment, self, coordinators, consensus)::start);
+    return new RunningNode(environment.loop(), consensus::isAdmitted, List::of);
+  }
+
+  private RatisConsensus consensus(NodeIdentity self, Environment environment, Path folder)
+      throws IOException {
+    var peerLoop = new NettyLoop("raft");
+    NettyNetwork peerNetwork = transport.network(peerLoop, RaftPort.of(self.address()));
+    if (!whole) {
+      peerNetwork.listen(options.network.listen());
+    }
+    List<Peer> members =
+        IntStream.range(0, coordinators.size())
+            .mapToObj(i -> new Peer(NodeKind.coordinatorName(i), RaftPort.of(coordinators.get(i))))
+            .toList();
+    Path log = folder.resolve("raft");
+    int snapshotEntries = RaftConfig.DEFAULT_SNAPSHOT_ENTRIES;
+    RaftConfig raft =
+        self.role() == Role.ARBITER
+            ? RaftConfig.ofArbiter(RaftPort.of(self.address()), members, log, snapshotEntries)
+            : new RaftConfig(self.name(), members, log, snapshotEntries);
+    return new RatisConsensus(raft, environment.loop(), peerLoop, peerNetwork, onFailure);
   }
 
   private CoordinatorConfig coordinatorConfig(NodeIdentity self) {

@@ -1,6 +1,7 @@
 package io.tallow.cli.server;
 
 import io.tallow.cli.common.ConfigFile;
+import io.tallow.coordinator.raft.RaftConfig;
 import io.tallow.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       description =
-          "A name that no other node has. Default: ROLE-ADDRESS-PORT. Coordinators are named by their place in --coordinators.")
+          "A name that no other node has. Default: ROLE-ADDRESS-PORT. Coordinators are named by their place in --coordinators, and the arbiter by its role.")
   @Nullable String name;
 
   @Mixin NetworkOptions network = new NetworkOptions();
@@ -62,6 +63,13 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   String nodeName() {
+    if (role == NodeKind.ARBITER) {
+      if (network.coordinators().size() != 3 || network.coordinators().contains(address())) {
+        throw new IllegalArgumentException(
+            "an arbiter needs three --coordinators, and is not one of them");
+      }
+      return RaftConfig.ARBITER;
+    }
     if (role != NodeKind.COORDINATOR) {
       String standard =
           role == NodeKind.ALL ? "all" : role + "-" + network.address() + "-" + network.port();

@@ -31,4 +31,9 @@ public interface Replica {
 
   /** The disk nodes that can witness a pact between members, in a steady order (S15). */
   List<NodeIdentity> witnesses();
+
+  /** Whether an arbiter has registered that would not fail together with any coordinator. */
+  default boolean mayAddArbiter() {
+    return false;
+  }
 }

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.LogQuorum;
+import io.tallow.coordinator.placement.ArbiterSite;
 import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Lease;
@@ -33,6 +34,7 @@ public final class SecondFailureRisks {
           "%d of %d logs acknowledge a write on two disks, since %s"
               .formatted(weak, open.size(), whyOnlyTwo(context)));
     }
+    ArbiterSite.advice(context.domains()).ifPresent(risks::add);
     return risks;
   }
 

@@ -29,6 +29,11 @@ public sealed interface RemoveNode extends Task {
             name
                 + " is a coordinator, and the others count on its vote; start it on another host instead");
       }
+      if (context.state().node(name).role() == Role.ARBITER) {
+        throw new TallowException(
+            ErrorCode.INVALID_VALUE,
+            "the coordinators count on the arbiter's vote; start it on another host instead");
+      }
       requireDown(context, name);
       return new Outcome.Next<>(
           List.of(new Change.NodeDraining(name, true)), new Forget(name), List.of(Drain.of(name)));

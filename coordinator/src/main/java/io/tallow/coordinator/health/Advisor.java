@@ -54,6 +54,7 @@ final class Advisor {
               node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
               liveness.load(name) > crowdedFrom,
               gateways);
+      case ARBITER -> Probe.Advice.NONE;
       case COORDINATOR ->
           name.equals(self.name())
               ? Probe.Advice.NONE

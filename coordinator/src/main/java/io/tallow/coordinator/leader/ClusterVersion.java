@@ -98,6 +98,7 @@ final class ClusterVersion {
       }
       throw new TallowException(ErrorCode.NOT_SUPPORTED, reason);
     }
+    check(node.inRack(null));
     if (state.versionsOf(node) == null) {
       workspace.change(
           new Change.BuildReported(new Build(node.name(), node.bootId(), versions, heapBytes)));

@@ -155,7 +155,7 @@ public final class Relocation {
   private static int turn(Node node) {
     return switch (node.role()) {
       case DISK -> 0;
-      case STORAGE, GATEWAY -> 1;
+      case STORAGE, GATEWAY, ARBITER -> 1;
       case COORDINATOR -> 2;
     };
   }

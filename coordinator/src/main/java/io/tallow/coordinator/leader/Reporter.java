@@ -264,7 +264,7 @@ final class Reporter {
         reply != null
             && !liveness.isUnheard(node.name())
             && switch (node.role()) {
-              case COORDINATOR ->
+              case COORDINATOR, ARBITER ->
                   consensus.members().contains(new Consensus.Member(node.name(), true));
               case STORAGE -> lease != null && liveness.canServe(lease);
               case DISK -> reply.disk() != null && reply.disk().caughtUp() && !soleHolder;

@@ -9,6 +9,8 @@ import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.ProbeGaps;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;
+import io.tallow.coordinator.placement.ArbiterSite;
+import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.replica.CatalogHistory;
 import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Committed;
@@ -147,6 +149,11 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   @Override
+  public boolean mayAddArbiter() {
+    return ArbiterSite.isWellPlaced(new FailureDomains(committed.cluster(), config.copies()));
+  }
+
+  @Override
   public void apply(byte[] bytes) {
     Leader current = leader;
     // The leader's two copies of the state thus share their schemas.
@@ -161,7 +168,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       // A proposal of an earlier term got in first, so the working state is out of date.
       lead(term);
     }
-    checkVersion();
+    committed.requireSpokenBy(config.versions());
   }
 
   @Override
@@ -202,25 +209,13 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     spare = null;
     committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
     pages = new CatalogPages(environment.loop(), committed.history());
-    checkVersion();
+    committed.requireSpokenBy(config.versions());
   }
 
   @Override
   public void close() {
     environment.loop().execute(this::resign);
     consensus.close();
-  }
-
-  /** An older build would drop the components that it does not know from its next snapshot. */
-  private void checkVersion() {
-    int version = committed.cluster().version();
-    if (version > config.versions().newest()) {
-      throw new IllegalStateException(
-          "the cluster runs at version "
-              + version
-              + ", and this build speaks "
-              + config.versions());
-    }
   }
 
   /** Checks on a timer, so that the replay of a cold start is not done twice. */

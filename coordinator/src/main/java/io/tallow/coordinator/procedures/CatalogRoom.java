@@ -81,7 +81,10 @@ public record CatalogRoom(ClusterState state, CoordinatorConfig config) {
   }
 
   private long coordinatorShare() {
-    return Math.min(config.heapBytes(), state.smallestHeap(Role.COORDINATOR)) / PARTS_OF_A_HEAP;
+    return Math.min(
+            config.heapBytes(),
+            Math.min(state.smallestHeap(Role.COORDINATOR), state.smallestHeap(Role.ARBITER)))
+        / PARTS_OF_A_HEAP;
   }
 
   /** A database may use half of what the others leave. One storage node may hold all its tables. */

@@ -1,8 +1,12 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +17,11 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -28,13 +34,20 @@ import org.jspecify.annotations.Nullable;
 final class LocalMember {
   private static final long HAND_OVER_MILLIS = 1_000;
 
+  private static final RaftPeerId ARBITER = RaftPeerId.valueOf(RaftConfig.ARBITER);
+
+  private final RaftConfig config;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
   private final RatisInbox inbox;
   private final ClientId client = ClientId.randomId();
 
-  LocalMember(RaftServer server, ReplicaFeed feed) throws IOException {
+  private volatile boolean fourVoters;
+
+  LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
+    this.config = config;
+    this.fourVoters = Files.exists(fourVotersFile(config));
     this.server = server;
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
@@ -53,9 +66,52 @@ final class LocalMember {
     return division.getInfo();
   }
 
-  /** The stored configuration wins over the one that Ratis was started with. */
+  /**
+   * Counts coordinators. The stored configuration wins over the one that Ratis was started with.
+   */
   int groupSize() {
-    return division.getRaftConf().getAllPeers().size();
+    return division.getRaftConf().getAllPeers().size() - (listsArbiter() ? 1 : 0);
+  }
+
+  /** Whether the log names the arbiter as a voter, if only in an entry that has yet to commit. */
+  boolean listsArbiter() {
+    return division.getRaftConf().getPeer(ARBITER) != null;
+  }
+
+  boolean hasAppliedArbiter() {
+    long applied = feed.getLastAppliedTermIndex().getIndex();
+    RaftConfiguration voters = division.getRaftConf();
+    return voters.getPeer(ARBITER) != null
+        && voters.getLogEntryIndex() >= 0
+        && voters.getLogEntryIndex() <= applied;
+  }
+
+  /**
+   * Ratis forgets what was committed when it restarts, so a file records {@link
+   * #hasAppliedArbiter}.
+   */
+  static Path fourVotersFile(RaftConfig config) {
+    return config.folder().resolve("four-voters");
+  }
+
+  boolean hasFourVoters() {
+    return fourVoters;
+  }
+
+  void recordFourVoters() throws IOException {
+    DurableFiles.replace(fourVotersFile(config), "");
+    fourVoters = true;
+  }
+
+  CompletableFuture<RaftClientReply> addArbiter() throws IOException {
+    var change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setServersInNewConf(List.of(RatisSettings.peer(RaftConfig.ARBITER)))
+            .setMode(SetConfigurationRequest.Mode.ADD)
+            .build();
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            client, server.getId(), RatisSettings.GROUP, CallId.getAndIncrement(), change));
   }
 
   Optional<String> leader() {
@@ -70,7 +126,13 @@ final class LocalMember {
     return feed.isAdmitted();
   }
 
-  Standing standing(boolean leaderLost, @Nullable Pact pact, long promise, List<String> reaches) {
+  Standing standing(
+      boolean leaderLost,
+      @Nullable Pact pact,
+      long promise,
+      List<String> reaches,
+      @Nullable Address arbiterAt) {
+    boolean four = fourVoters;
     TermIndex last = lastEntry();
     return new Standing(
         feed.bootId(),
@@ -84,7 +146,10 @@ final class LocalMember {
         leaderLost,
         pact,
         promise,
-        reaches);
+        reaches,
+        four,
+        config.isArbiter(),
+        arbiterAt);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * third that is absent once its partner has promised to have no dealings with that third, and it
  * has caught up with the partner. From then on nothing can be decided without it, unless the
  * partner has first voided the pact. So its word counts only if {@link PactWitnesses} uphold it.
+ *
+ * <p>With an arbiter, the word of any two peers is enough, and no pacts are made: see {@link
+ * FourVoters}.
  */
 final class OldDiskGuard {
   static final Comparator<TermIndex> LOG_ORDER = Comparator.naturalOrder();
@@ -90,6 +93,24 @@ final class OldDiskGuard {
     }
   }
 
+  /** Takes the peers' latest answers, in a group that they know to have four voters. */
+  void reportedAmongFour(Collection<Standing> answers, Standing self) {
+    if (floor == UNKNOWN && FourVoters.areEnough(self, answers)) {
+      floor = answers.stream().map(Standing::term).reduce(self.term(), Math::max);
+    }
+  }
+
+  /**
+   * Once the log names the arbiter, a member holds no pact, and only keeps a promise that it has
+   * given.
+   */
+  void windUpPacts(String peer, Standing theirs) {
+    own = null;
+    Pact held = theirs.pact();
+    honoured.computeIfPresent(
+        peer, (_, promised) -> held != null && held.id() == promised.id() ? held : null);
+  }
+
   /** Asks the other peer to leave this one out. Only an admitted member may, with a fresh id. */
   void leaveOut(String absent, long id, @Nullable List<NodeIdentity> witnesses) {
     own = new Pact(absent, id, false, witnesses);
@@ -110,7 +131,9 @@ final class OldDiskGuard {
 
   /** Whether no vote, entry or acknowledgement may pass between this member and a peer. */
   boolean shuns(String peer) {
-    return honoured.values().stream().anyMatch(pact -> pact.leftOut().equals(peer));
+    // With the arbiter's help, this member and the absent one could decide without the holder.
+    return honoured.values().stream()
+        .anyMatch(pact -> pact.leftOut().equals(peer) || peer.equals(RaftConfig.ARBITER));
   }
 
   /** The holder's pact, if it keeps this member from dealing with that peer. */
@@ -152,7 +175,19 @@ final class OldDiskGuard {
   boolean isBestOfAll(
       TermIndex candidateLastEntry, Collection<Standing> answers, boolean vouchedFor) {
     return (answers.size() == peers || vouchedFor || forced)
-        && answers.stream()
-            .allMatch(peer -> LOG_ORDER.compare(lastEntry(peer), candidateLastEntry) <= 0);
+        && isBehindNone(candidateLastEntry, answers);
+  }
+
+  /** The same without pacts, from the answers of coordinators and the arbiter alike. */
+  boolean isBestOfEnough(
+      TermIndex candidateLastEntry, Collection<Standing> answers, Standing self) {
+    return FourVoters.areInForce(answers)
+        ? FourVoters.areEnough(self, answers) && isBehindNone(candidateLastEntry, answers)
+        : isBestOfAll(
+            candidateLastEntry, answers.stream().filter(peer -> !peer.isArbiter()).toList(), false);
+  }
+
+  private static boolean isBehindNone(TermIndex lastEntry, Collection<Standing> answers) {
+    return answers.stream().allMatch(peer -> LOG_ORDER.compare(lastEntry(peer), lastEntry) <= 0);
   }
 }

@@ -37,19 +37,34 @@ final class PeerAddresses {
     return Optional.ofNullable(addresses.get(member));
   }
 
+  /** The other coordinators. */
   List<Address> all() {
-    return List.copyOf(addresses.values());
+    return names().stream().filter(name -> !name.equals(RaftConfig.ARBITER)).map(this::of).toList();
+  }
+
+  Set<String> names() {
+    return addresses.keySet();
+  }
+
+  /** Takes a peer's word, since the arbiter does not know where a coordinator has moved to. */
+  void arbiterSeenAt(Address address) {
+    addresses.putIfAbsent(RaftConfig.ARBITER, address);
   }
 
   /** Returns false for a process whose member has moved on, since it would have a second vote. */
   boolean accept(Sender sender) {
+    if (sender.name().equals(RaftConfig.ARBITER)) {
+      addresses.putIfAbsent(sender.name(), sender.address());
+    }
     if (!addresses.containsKey(sender.name()) || replaced.contains(sender.bootId())) {
       return false;
     }
     Long earlier = bootIds.put(sender.name(), sender.bootId());
     if (!sender.address().equals(addresses.put(sender.name(), sender.address()))) {
-      LOG.warn("{} is now at {}; put that in --coordinators", sender.name(), sender.address());
-      if (earlier != null) {
+      String advice =
+          sender.name().equals(RaftConfig.ARBITER) ? "" : "; put that in --coordinators";
+      LOG.warn("{} is now at {}{}", sender.name(), sender.address(), advice);
+      if (earlier != null && earlier != sender.bootId()) {
         replaced.add(earlier);
       }
     }

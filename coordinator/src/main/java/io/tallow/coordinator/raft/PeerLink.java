@@ -8,8 +8,10 @@ import io.tallow.wire.RaftRequest.Kind;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,6 +36,7 @@ final class PeerLink {
   private final OldDiskGuard guard;
   private volatile @Nullable PeerWatch peers;
   private volatile boolean closed;
+  private final CompletableFuture<Boolean> isVoter = new CompletableFuture<>();
   private @Nullable LocalMember self;
   private boolean diskStalled;
 
@@ -42,6 +45,16 @@ final class PeerLink {
     this.loop = loop;
     this.network = network;
     this.guard = new OldDiskGuard(config.others().size());
+  }
+
+  /** Gives false for an arbiter that has yet to be added to the group. */
+  CompletableFuture<Boolean> isVoter() {
+    if (config.isArbiter() && Files.notExists(LocalMember.fourVotersFile(config))) {
+      loop.execute(() -> ArbiterStart.isVoter(config, loop, network).thenAccept(isVoter::complete));
+    } else {
+      isVoter.complete(true);
+    }
+    return isVoter;
   }
 
   void open(LocalMember member) {
@@ -57,6 +70,7 @@ final class PeerLink {
 
   void close() {
     closed = true;
+    isVoter.cancel(false);
   }
 
   boolean isClosed() {
@@ -81,7 +95,9 @@ final class PeerLink {
 
   CompletableFuture<Delivered> askForVote(String peer, RequestVoteRequestProto request) {
     BooleanSupplier allowed =
-        () -> guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote());
+        () ->
+            guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())
+                && Objects.requireNonNull(peers).shouldStand();
     return sendIf(allowed, peer, Kind.VOTE, request.toByteArray());
   }
 

@@ -6,6 +6,7 @@ import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.AskStanding;
 import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.RaftRequest.Standing;
@@ -15,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -36,7 +39,7 @@ final class PeerWatch {
   /** Between members that are in order, neither of which waits for the other to lead. */
   private static final Duration CALM_PERIOD = Duration.ofMillis(250);
 
-  /** While two followers agree on a successor. */
+  /** While the followers agree on a successor. */
   private static final Duration URGENT_PERIOD = Duration.ofMillis(10);
 
   /** With a period, it is shorter than Ratis's election time-out, which could split the vote. */
@@ -46,6 +49,7 @@ final class PeerWatch {
   private static final long CAUGHT_UP_ENTRIES = 256;
   private static final Comparator<Standing> RANK =
       Comparator.comparing(OldDiskGuard::lastEntry, OldDiskGuard.LOG_ORDER)
+          .thenComparing(member -> !member.isArbiter())
           .thenComparingLong(Standing::bootId);
 
   private final RaftConfig config;
@@ -57,11 +61,13 @@ final class PeerWatch {
   private final PeerAddresses addresses;
   private final PactWitnesses witnesses;
   private final Absences absences;
+  private final ArbiterSeat seat;
+  private final Set<String> polled = new HashSet<>();
 
   /** The peers that answered the last time that they were asked. Read on any thread. */
   private final Map<String, Standing> present = new ConcurrentHashMap<>();
 
-  private final Map<Peer, Loop.Timer> nextPolls = new HashMap<>();
+  private final Map<String, Loop.Timer> nextPolls = new HashMap<>();
   private @Nullable String lastLeader;
   private long lastLeadersTerm;
   private boolean admitting;
@@ -77,11 +83,40 @@ final class PeerWatch {
     addresses = new PeerAddresses(config);
     witnesses = new PactWitnesses(network);
     absences = new Absences(config, loop, guard, witnesses, self.feed()::witnesses);
+    seat = new ArbiterSeat(config, loop, self, present);
   }
 
   void start() {
-    config.others().forEach(this::poll);
+    pollNewPeers();
     loop.schedule(REMINDER_PERIOD, this::explainWait);
+  }
+
+  private void pollNewPeers() {
+    addresses.names().stream().filter(polled::add).forEach(this::poll);
+  }
+
+  /** Returns false for a process that would give its member a second vote. */
+  boolean accept(Sender caller) {
+    boolean isSecondArbiter =
+        caller.name().equals(RaftConfig.ARBITER)
+            && isPresent(caller.name())
+            && !addresses.of(caller.name()).equals(caller.address());
+    if (isSecondArbiter || !addresses.accept(caller)) {
+      return false;
+    }
+    pollNewPeers();
+    return true;
+  }
+
+  boolean areFourVoters() {
+    return FourVoters.areInForce(present.values());
+  }
+
+  /** The arbiter leaves an election to any coordinator whose log is as good. */
+  boolean shouldStand() {
+    Standing own = ownStanding();
+    return !own.isArbiter()
+        || present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
   }
 
   boolean isPresent(String peer) {
@@ -107,7 +142,12 @@ final class PeerWatch {
   Standing ownStanding() {
     // The promise is read first, so that the log that is reported has all that came before it.
     long promise = absences.promise(self.isAdmitted());
-    return self.standing(isLeaderLost(), guard.pact(), promise, List.copyOf(present.keySet()));
+    return self.standing(
+        isLeaderLost(),
+        guard.pact(),
+        promise,
+        List.copyOf(present.keySet()),
+        isPresent(RaftConfig.ARBITER) ? addresses.of(RaftConfig.ARBITER) : null);
   }
 
   /** Ratis forgets the leader as soon as it asks whether it could win, and even if it could not. */
@@ -119,15 +159,20 @@ final class PeerWatch {
   }
 
   List<Member> members() {
-    Standing own = self.standing(false, null, 0, List.of());
+    Standing own = self.standing(false, null, 0, List.of(), null);
     List<Member> members = new ArrayList<>();
-    for (Peer member : config.members()) {
-      Standing standing = member.name().equals(config.name()) ? own : present.get(member.name());
+    List<String> names = new ArrayList<>(config.members().stream().map(Peer::name).toList());
+    if (self.listsArbiter()) {
+      names.add(RaftConfig.ARBITER);
+    }
+    for (String name : names) {
+      Standing standing = name.equals(config.name()) ? own : present.get(name);
       boolean caughtUp =
           standing != null
               && standing.admitted()
+              && standing.fourVoters() == self.listsArbiter()
               && standing.appliedIndex() + CAUGHT_UP_ENTRIES >= own.appliedIndex();
-      members.add(new Member(member.name(), caughtUp));
+      members.add(new Member(name, caughtUp));
     }
     return members;
   }
@@ -136,8 +181,9 @@ final class PeerWatch {
   CompletableFuture<Boolean> isBestOfAll(TermIndex candidate) {
     return askAll()
         .thenCompose(answers -> {
-          if (guard.isBestOfAll(candidate, answers, false)) {
-            return completedFuture(true);
+          boolean isBest = guard.isBestOfEnough(candidate, answers, ownStanding());
+          if (isBest || FourVoters.areInForce(answers)) {
+            return completedFuture(isBest);
           }
           CompletableFuture<Boolean> vouched = witnesses.uphold(guard.pact());
           for (Standing peer : answers) {
@@ -152,33 +198,33 @@ final class PeerWatch {
     List<Standing> answers = new ArrayList<>();
     // A forced start has to be decided within one election time-out, despite a silent member.
     return CompletableFuture.allOf(
-            config.others().stream()
-                .map(peer -> ask(peer, isPresent(peer.name()) ? PATIENCE : PERIOD))
+            addresses.names().stream()
+                .map(peer -> ask(peer, isPresent(peer) ? PATIENCE : PERIOD))
                 .map(answer -> answer.thenAccept(answers::add))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> answers);
   }
 
-  private CompletableFuture<Standing> ask(Peer peer, Duration patience) {
-    return network.call(addresses.of(peer.name()), new AskStanding(sender), patience);
+  private CompletableFuture<Standing> ask(String peer, Duration patience) {
+    return network.call(addresses.of(peer), new AskStanding(sender), patience);
   }
 
-  private void poll(Peer peer) {
+  private void poll(String peer) {
     nextPolls.remove(peer);
     ask(peer, PATIENCE)
         .thenCompose(standing ->
             witnesses
                 .uphold(guard.knowsFloor() ? null : standing.pact())
-                .thenAccept(upheld -> answered(peer.name(), standing, upheld)))
+                .thenAccept(upheld -> answered(peer, standing, upheld)))
         .whenComplete((_, failure) -> {
-          if (failure != null && present.remove(peer.name()) != null) {
+          if (failure != null && present.remove(peer) != null) {
             List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));
           }
-          pollAfter(periodFor(peer.name()), peer);
+          pollAfter(periodFor(peer), peer);
         });
   }
 
-  private void pollAfter(Duration pause, Peer peer) {
+  private void pollAfter(Duration pause, String peer) {
     Loop.Timer replaced = nextPolls.put(peer, loop.schedule(pause, () -> poll(peer)));
     if (replaced != null) {
       replaced.cancel();
@@ -190,7 +236,7 @@ final class PeerWatch {
     if (standing == null || !standing.admitted() || !self.isAdmitted()) {
       return PERIOD;
     }
-    if (isLeaderLost()) {
+    if (isLeaderLost() || RaftConfig.ARBITER.equals(lastLeader)) {
       return URGENT_PERIOD;
     }
     return lastLeader == null || lastLeader.equals(peer) ? PERIOD : CALM_PERIOD;
@@ -198,10 +244,36 @@ final class PeerWatch {
 
   private void answered(String peer, Standing standing, boolean upheld) {
     present.put(peer, standing);
-    guard.reported(peer, standing, ownStanding(), upheld);
-    absences.answered(peer, standing, self.isAdmitted(), present.keySet());
+    Address arbiter = standing.arbiterAt();
+    if (arbiter != null && !config.isArbiter() && !isPresent(RaftConfig.ARBITER)) {
+      addresses.arbiterSeenAt(arbiter);
+      pollNewPeers();
+    }
+    if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
+      guard.reportedAmongFour(present.values(), ownStanding());
+      guard.windUpPacts(peer, standing);
+    } else if (!standing.isArbiter()) {
+      guard.reported(peer, standing, ownStanding(), upheld);
+    }
+    if (!standing.isArbiter()
+        && !config.isArbiter()
+        && (!self.listsArbiter() || guard.shuns(peer))) {
+      Set<String> coordinators = new HashSet<>(present.keySet());
+      coordinators.remove(RaftConfig.ARBITER);
+      absences.answered(peer, standing, self.isAdmitted(), coordinators);
+    }
     admitNewcomers();
-    considerSucceeding(standing);
+    seat.tend();
+    if (standing.leaderLost()) {
+      considerSucceeding();
+    }
+  }
+
+  /** The present peers, but for an arbiter that has yet to be added. */
+  private List<Standing> voters() {
+    return present.values().stream()
+        .filter(peer -> !peer.isArbiter() || self.listsArbiter())
+        .toList();
   }
 
   /** An entry that holds a member's boot id was certainly proposed after that member started. */
@@ -209,7 +281,7 @@ final class PeerWatch {
     if (admitting || !self.info().isLeaderReady()) {
       return;
     }
-    List<Standing> everyone = new ArrayList<>(present.values());
+    List<Standing> everyone = new ArrayList<>(voters());
     everyone.add(ownStanding());
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
@@ -223,18 +295,17 @@ final class PeerWatch {
   }
 
   /**
-   * When both followers have lost the leader, the one with the better log stands at once. That is
+   * When all followers have lost the leader, the one with the best log stands at once. That is
    * sooner than a random time-out, and cannot split the vote.
    */
-  private void considerSucceeding(Standing rival) {
-    if (!rival.leaderLost()) {
-      return;
-    }
+  private void considerSucceeding() {
     Standing own = ownStanding();
     if (own.leaderLost()
-        && own.term() == rival.term()
         && own.term() > lastSuccessionTerm
-        && RANK.compare(own, rival) > 0) {
+        && voters().size() >= (self.listsArbiter() ? 2 : 1)
+        && voters().stream()
+            .allMatch(rival ->
+                rival.leaderLost() && own.term() == rival.term() && RANK.compare(own, rival) > 0)) {
       lastSuccessionTerm = own.term();
       self.leader().ifPresent(leader -> loop.offload(() -> self.succeed(leader)));
     }
@@ -248,7 +319,7 @@ final class PeerWatch {
         config.others().stream().map(Peer::name).filter(name -> !isPresent(name)).toList();
     if (!absent.isEmpty()) {
       LOG.warn(
-          "waiting for {} before taking part, since this coordinator's disk may be out of date;"
+          "waiting for {} before taking part, since this member's disk may be out of date;"
               + " see `tallow coordinators --help` if it will not return",
           String.join(" and ", absent));
     }

@@ -8,16 +8,37 @@ import java.util.List;
 /**
  * One member's settings.
  *
- * @param members one or three, this one included. Only their names are stored in the log.
+ * @param members the one or three coordinators. Only their names are stored in the log. The arbiter
+ *     is not among them: it makes itself known by calling them.
  * @param snapshotEntries how many entries are applied between snapshots
  * @param leaveOutAfter how long a member is absent before the others arrange to restart without it
  */
 public record RaftConfig(
-    String name, List<Peer> members, Path folder, int snapshotEntries, Duration leaveOutAfter) {
+    String name,
+    Address address,
+    List<Peer> members,
+    Path folder,
+    int snapshotEntries,
+    Duration leaveOutAfter) {
   public static final int DEFAULT_SNAPSHOT_ENTRIES = 4096;
 
+  /** The name of the fourth voter. */
+  public static final String ARBITER = "arbiter";
+
+  private static final Duration LEAVE_OUT_AFTER = Duration.ofSeconds(45);
+
   public RaftConfig(String name, List<Peer> members, Path folder, int snapshotEntries) {
-    this(name, members, folder, snapshotEntries, Duration.ofSeconds(45));
+    this(name, members, folder, snapshotEntries, LEAVE_OUT_AFTER);
+  }
+
+  RaftConfig(
+      String name, List<Peer> members, Path folder, int snapshotEntries, Duration leaveOutAfter) {
+    this(name, addressOf(name, members), members, folder, snapshotEntries, leaveOutAfter);
+  }
+
+  public static RaftConfig ofArbiter(
+      Address address, List<Peer> coordinators, Path folder, int snapshotEntries) {
+    return new RaftConfig(ARBITER, address, coordinators, folder, snapshotEntries, LEAVE_OUT_AFTER);
   }
 
   /** A member, and the address at which it answers the others. */
@@ -27,12 +48,16 @@ public record RaftConfig(
     return members.stream().filter(member -> !member.name().equals(name)).toList();
   }
 
-  Address address() {
+  private static Address addressOf(String name, List<Peer> members) {
     return members.stream()
         .filter(member -> member.name().equals(name))
         .findAny()
         .orElseThrow()
         .address();
+  }
+
+  boolean isArbiter() {
+    return name.equals(ARBITER);
   }
 
   boolean isAlone() {

@@ -25,7 +25,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Consensus among one or three coordinators, on Apache Ratis. */
+/** Consensus among one or three coordinators and perhaps an arbiter, on Apache Ratis. */
 public final class RatisConsensus implements Consensus {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
   private static final Duration FILE_CHECK_PERIOD = Duration.ofMillis(500);
@@ -147,15 +147,15 @@ public final class RatisConsensus implements Consensus {
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.name()))
-            .setGroup(RatisSettings.group(config))
+            .setGroup(RatisSettings.group(config, link.isVoter().join()))
             .setProperties(RatisSettings.properties(config))
             .setParameters(RatisRpcType.parameters(new RatisSender(link, feed)))
             .setStateMachine(feed)
             .setOption(StartupOption.RECOVER)
             .build();
     server.start();
-    var member = new LocalMember(server, feed);
-    if (member.groupSize() != config.members().size()) {
+    var member = new LocalMember(config, server, feed);
+    if (!config.isArbiter() && member.groupSize() != config.members().size()) {
       server.close();
       throw new IOException(
           "%s was made for a group of %d coordinators, not %d"

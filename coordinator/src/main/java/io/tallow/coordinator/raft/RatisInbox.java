@@ -25,6 +25,7 @@ final class RatisInbox {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
+  private long votedTerm;
   private long latestTerm;
   private long latestCall;
 
@@ -35,11 +36,35 @@ final class RatisInbox {
   }
 
   synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    // Ratis would repeat a vote, though the candidate may have led that term and then lost its
+    // disk.
+    if (!request.getPreVote() && request.getCandidateTerm() == votedTerm) {
+      throw new IOException("it has voted in that term already (S15)");
+    }
     // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
     // and with it two empty members can elect the one that has everything.
     RequestVoteReplyProto reply = server.requestVote(request).toBuilder().clearLastEntry().build();
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      votedTerm = request.getCandidateTerm();
+    }
     feed.secureFiles();
     return reply;
+  }
+
+  /**
+   * Votes on an arbiter that peers know to be a voter, though this member's old or empty log does
+   * not. Ratis ignores strangers, so the vote is recorded under this member's own name, which bars
+   * all others as well.
+   */
+  synchronized RequestVoteReplyProto voteOnUnlisted(RequestVoteRequestProto request)
+      throws IOException {
+    var header =
+        request.getServerRequest().toBuilder().setRequestorId(server.getId().toByteString());
+
+    if (!request.getPreVote() && request.getCandidateTerm() == term()) {
+      throw new IOException("it may be a candidate in that term itself");
+    }
+    return vote(request.toBuilder().setServerRequest(header).build());
   }
 
   synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)

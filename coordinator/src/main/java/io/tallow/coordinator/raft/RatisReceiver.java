@@ -31,8 +31,7 @@ final class RatisReceiver implements Network.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(RatisReceiver.class);
   private static final Duration FORCE_PERIOD = Duration.ofSeconds(20);
 
-  private static final String REPLACED =
-      "this coordinator has been replaced by one at another address";
+  private static final String REPLACED = "a process at another address has this member's vote";
 
   /** Only a hung disk holds this many, and it must not take every thread of the process. */
   private static final int MAX_IN_RATIS = 16;
@@ -57,14 +56,14 @@ final class RatisReceiver implements Network.Handler {
     }
     return switch (raft) {
       case RaftRequest.AskStanding(Sender sender) ->
-          sender == null || peers.addresses().accept(sender)
+          sender == null || peers.accept(sender)
               ? completedFuture(peers.ownStanding())
               : refuse(REPLACED);
       case RaftRequest.AskPeers _ ->
           completedFuture(new RaftRequest.Peers(peers.addresses().all()));
       case RaftRequest.ForceStart _ -> forceStart();
       case Deliver delivery ->
-          peers.addresses().accept(delivery.sender())
+          peers.accept(delivery.sender())
               ? peers.exchange(delivery.sender().name(), () -> tryToDeliver(delivery))
               : refuse(REPLACED);
     };
@@ -105,7 +104,12 @@ final class RatisReceiver implements Network.Handler {
     if (!guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())) {
       return refuse("it may have voted in that term already (S15)");
     }
-    Callable<MessageLite> vote = () -> self.inbox().vote(request);
+    boolean isUnlisted =
+        delivery.sender().name().equals(RaftConfig.ARBITER)
+            && !self.listsArbiter()
+            && peers.areFourVoters();
+    Callable<MessageLite> vote =
+        () -> isUnlisted ? self.inbox().voteOnUnlisted(request) : self.inbox().vote(request);
     if (self.isAdmitted() && delivery.senderAdmitted()) {
       return passIf(true, vote);
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroup;
@@ -31,12 +32,17 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftGroup group(RaftConfig config) {
+  /** The voters that an empty folder assumes. With none, Ratis waits for a leader to add it. */
+  static RaftGroup group(RaftConfig config, boolean isVoter) {
+    Stream<String> names =
+        Stream.concat(
+            config.others().stream().map(RaftConfig.Peer::name), Stream.of(config.name()));
     return RaftGroup.valueOf(
-        GROUP,
-        config.members().stream()
-            .map(member -> RaftPeer.newBuilder().setId(member.name()).build())
-            .toList());
+        GROUP, isVoter ? names.sorted().map(RatisSettings::peer).toList() : List.of());
+  }
+
+  static RaftPeer peer(String name) {
+    return RaftPeer.newBuilder().setId(name).build();
   }
 
   static RaftProperties properties(RaftConfig config) throws IOException {

@@ -80,6 +80,10 @@ final class ReplicaFeed extends BaseStateMachine {
     return CompletableFuture.supplyAsync(replica::witnesses, loop);
   }
 
+  CompletableFuture<Boolean> mayAddArbiter() {
+    return CompletableFuture.supplyAsync(replica::mayAddArbiter, loop);
+  }
+
   long bootId() {
     return bootId;
   }

@@ -4,6 +4,7 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Ledger;
 import java.util.function.LongConsumer;
 
@@ -75,6 +76,15 @@ public final class Committed {
     if (format != FORMAT) {
       throw new IllegalStateException(
           "the coordinator's state has format " + format + "; this version reads " + FORMAT);
+    }
+  }
+
+  /** An older build would drop the components that it does not know from its next snapshot. */
+  public void requireSpokenBy(VersionRange build) {
+    int version = cluster().version();
+    if (version > build.newest()) {
+      throw new IllegalStateException(
+          "the cluster runs at version " + version + ", and this build speaks " + build);
     }
   }
 }

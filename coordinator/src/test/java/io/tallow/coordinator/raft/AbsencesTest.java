@@ -107,7 +107,9 @@ class AbsencesTest {
   private void hearThePartner(boolean admitted) {
     Pact own = guard.pact();
     long promise = own == null || !admitted ? 0 : own.id();
-    var partner = new Standing(1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of());
+    var partner =
+        new Standing(
+            1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of(), false, false, null);
     guard.reported("partner", partner, partner, false);
     absences.answered("partner", partner, true, Set.of("partner"));
     world.runFor(POLL);

@@ -60,7 +60,10 @@ record GuardModel(
           false,
           memory.own(),
           promise == null ? 0 : promise.id(),
-          List.of());
+          List.of(),
+          false,
+          false,
+          null);
     }
   }
 

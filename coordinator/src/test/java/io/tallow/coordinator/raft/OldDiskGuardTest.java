@@ -53,7 +53,7 @@ class OldDiskGuardTest {
   }
 
   private static Standing holding(Pact pact) {
-    return new Standing(0, 1, 1, 1, 0, true, false, false, pact, 0, List.of());
+    return new Standing(0, 1, 1, 1, 0, true, false, false, pact, 0, List.of(), false, false, null);
   }
 
   private static Standing inTerm(long term) {
@@ -62,6 +62,7 @@ class OldDiskGuardTest {
 
   private static Standing log(long lastTerm, long lastIndex) {
     return new Standing(
-        0, lastTerm, lastTerm, lastIndex, 0, true, false, false, null, 0, List.of());
+        0, lastTerm, lastTerm, lastIndex, 0, true, false, false, null, 0, List.of(), false, false,
+        null);
   }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
 final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final List<Witness> witnesses = new CopyOnWriteArrayList<>();
+  private volatile Map<Integer, String> sequence;
   final FaultyLinks links = new FaultyLinks();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -54,6 +56,22 @@ final class RaftGroupFixture implements AutoCloseable {
       nodes.add(new Node(config, peer));
       nodes.getLast().start();
     }
+  }
+
+  /** Starts the arbiter, which the leader then adds. It is the last of the nodes. */
+  Node addArbiter() throws IOException {
+    RaftConfig first = nodes.getFirst().config;
+    var peer = new Peer(RaftConfig.ARBITER, FreePorts.next());
+    nodes.add(
+        new Node(
+            RaftConfig.ofArbiter(
+                peer.address(),
+                first.members(),
+                first.folder().resolveSibling(peer.name()),
+                first.snapshotEntries()),
+            peer));
+    nodes.getLast().start();
+    return nodes.getLast();
   }
 
   /** Starts stand-ins for disk nodes, each on a host of its own. */
@@ -83,6 +101,11 @@ final class RaftGroupFixture implements AutoCloseable {
       }
       Thread.sleep(10);
     }
+  }
+
+  /** From now on, it is a failure if two members apply different words at one position. */
+  void requireOneSequence() {
+    sequence = new ConcurrentHashMap<>();
   }
 
   List<Throwable> failures() {
@@ -256,6 +279,7 @@ final class RaftGroupFixture implements AutoCloseable {
       config =
           new RaftConfig(
               peer.name(),
+              peer.address(),
               members,
               config.folder(),
               config.snapshotEntries(),
@@ -309,7 +333,8 @@ final class RaftGroupFixture implements AutoCloseable {
       List<Consensus.Member> members =
           CompletableFuture.supplyAsync(consensus::members, loop).join();
       return IntStream.range(0, nodes.size())
-          .allMatch(i -> nodes.get(i).consensus == null || members.get(i).caughtUp());
+          .allMatch(i ->
+              nodes.get(i).consensus == null || (i < members.size() && members.get(i).caughtUp()));
     }
 
     @Override
@@ -318,9 +343,18 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     @Override
+    public boolean mayAddArbiter() {
+      return true;
+    }
+
+    @Override
     public void apply(byte[] entry) {
       String word = new String(entry, UTF_8);
       if (!words.contains(word)) {
+        if (sequence != null && !sequence.computeIfAbsent(words.size(), _ -> word).equals(word)) {
+          failures.add(
+              new AssertionError(peer.name() + " applied another word as number " + words.size()));
+        }
         words.add(word);
       }
     }

@@ -11,7 +11,7 @@ import { NODES, servingTest, showStatus } from "./status.js";
 const SHOWN_PER_NODE = 400;
 const SHOWN_ROWS = 8;
 const MOVED_MILLIS = 15000;
-const ROLES = ["coordinator", "gateway", "disk", "storage"];
+const ROLES = ["coordinator", "arbiter", "gateway", "disk", "storage"];
 
 /** By region: its epoch, and when it was seen to rise. */
 let epochs = new Map();

@@ -1,0 +1,115 @@
+package io.tallow.coordinator.raft;
+
+import static io.tallow.coordinator.raft.RaftGroupFixture.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.raft.RaftGroupFixture.Node;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three coordinators, numbered 0 to 2, and an arbiter, which is member 3 (S15). */
+@Timeout(90)
+class ArbiterTest {
+  private static final int NO_SNAPSHOTS = 1_000_000;
+  private static final long ELECTIONS_MILLIS = 2_500;
+
+  @TempDir Path folder;
+
+  @Test
+  void joinsARunningGroupThroughASnapshotAndThenThreeMustAgree() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, 8)) {
+      List<String> words = group.commit("x".repeat(200_000), 40);
+      Node arbiter = group.addArbiter();
+      Node leader = group.settle();
+      await(() -> arbiter.words.equals(words));
+      assertThat(arbiter.restored).isTrue();
+
+      arbiter.stop();
+      group.followersOf(leader).getFirst().stop();
+      assertThat(leader.tryCommit("two are too few")).isFalse();
+    }
+  }
+
+  /** The fourth member is then the only one that runs and has the last entries. */
+  @ParameterizedTest(name = "absent: {0}, behind: {1}, forgetful: {2}, empty: {3}")
+  @CsvSource({"0, 1, 2, true", "0, 1, 2, false", "0, 1, 3, true", "3, 0, 1, false"})
+  void electsAfterABlackoutWithOneAbsentAndOneOldDisk(
+      int absent, int behind, int forgetful, boolean empty) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Path beforeTheArbiter = null;
+      if (!empty) {
+        group.settle();
+        group.nodes.get(forgetful).stop();
+        beforeTheArbiter = group.nodes.get(forgetful).backUp();
+        group.nodes.get(forgetful).start();
+      }
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.nodes.get(behind).stop();
+      List<String> words = new ArrayList<>(group.commit("word", 20));
+      group.stopAll();
+      if (empty) {
+        group.nodes.get(forgetful).wipe();
+      } else {
+        group.nodes.get(forgetful).rollBackTo(beforeTheArbiter);
+      }
+      List<Node> present = group.followersOf(group.nodes.get(absent));
+      for (Node node : present) {
+        node.start();
+      }
+
+      await(() -> group.followersOf(arbiter).stream().anyMatch(node -> node.leading));
+      words.addAll(group.commit("after", 1));
+      await(() -> present.stream().allMatch(node -> node.words.contains("after0")));
+      assertThat(present).allSatisfy(node -> assertThat(node.words).isEqualTo(words));
+    }
+  }
+
+  @Test
+  void twoEmptyMembersWaitForBothSurvivors() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      Node laggard = group.nodes.getFirst();
+      laggard.stop();
+      List<String> words = group.commit("word", 20);
+      group.stopAll();
+      laggard.start();
+      for (Node destroyed : group.nodes.subList(1, 3)) {
+        destroyed.wipe();
+        destroyed.start();
+      }
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+
+      arbiter.start();
+      await(() -> group.nodes.stream().allMatch(node -> node.words.equals(words)));
+    }
+  }
+
+  @Test
+  void membersRestartInTurnWhileOneIsAbsentAndTheArbiterMoves() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.nodes.getFirst().stop();
+      List<String> words = new ArrayList<>();
+      for (Node node : group.nodes.subList(1, 4)) {
+        node.stop();
+        if (node.equals(arbiter)) {
+          node.wipe();
+          node.moveToANewAddress();
+        }
+        node.start();
+        words.addAll(group.commit("word" + words.size(), 1));
+      }
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+}

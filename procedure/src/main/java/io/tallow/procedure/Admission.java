@@ -50,7 +50,10 @@ final class Admission {
     return id;
   }
 
-  /** Takes a procedure out, whether it was waiting or running. */
+  /** How many tenants could have a procedure admitted now. */
+int countReady() { return Math.min(turns.size(), limits.running() - running); }
+
+/** Takes a procedure out, whether it was waiting or running. */
   void leave(String name, long id) {
     Tenant tenant = tenants.get(name);
     if (tenant == null) {

@@ -62,7 +62,10 @@ public final class Executor<P extends Step<P>, C> {
         && ledger.unfinished().size() + ledger.results().size() < limits.records();
   }
 
-  /** Starts a procedure, unless its key is known, and returns the id of the one that counts. */
+  /** About how many of the tenants' steps wait for nothing but their turn. */
+public int backlog() { return scheduler.countReady(); }
+
+/** Starts a procedure, unless its key is known, and returns the id of the one that counts. */
   public long submit(Submission<P> submission) {
     Long known = submission.key() == null ? null : ledger.idOf(submission.key());
     return known != null ? known : submitAnew(submission);

@@ -171,7 +171,9 @@ final class Scheduler<P extends Step<P>> {
     return List.copyOf(children.getOrDefault(id, new TreeSet<>()));
   }
 
-  int unfinishedOf(String tenant) {
+  int countReady() { return ordinary.size() + admission.countReady(); }
+
+int unfinishedOf(String tenant) {
     return unfinishedByTenant.getOrDefault(tenant, 0);
   }
 }

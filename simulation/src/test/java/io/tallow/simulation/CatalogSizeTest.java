@@ -1,4 +1,5 @@
 package io.tallow.simulation;
+import io.tallow.wire.Operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,7 +83,14 @@ final class CatalogSizeTest {
   }
 
   @Test
-  void aCatalogFullOfDroppedTablesSaysHowToFreeThem() {
+void aSplitNeedsRoomInTheCatalog() {
+long region = stage.state().regions().all().iterator().next().id();
+join(Role.GATEWAY, 8 * stage.state().catalogCharges().total());
+
+assertThat(stage.run(new Operation.SplitRegion(region)).failure()).asString().contains("the catalog is full");
+}
+
+@Test void aCatalogFullOfDroppedTablesSaysHowToFreeThem() {
     join(Role.GATEWAY, 32 << 20);
     makeWideTables(4);
     for (int table = 0; table < 4; table++) {

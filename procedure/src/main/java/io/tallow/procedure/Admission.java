@@ -51,9 +51,11 @@ final class Admission {
   }
 
   /** How many tenants could have a procedure admitted now. */
-int countReady() { return Math.min(turns.size(), limits.running() - running); }
+  int countReady() {
+    return Math.min(turns.size(), limits.running() - running);
+  }
 
-/** Takes a procedure out, whether it was waiting or running. */
+  /** Takes a procedure out, whether it was waiting or running. */
   void leave(String name, long id) {
     Tenant tenant = tenants.get(name);
     if (tenant == null) {

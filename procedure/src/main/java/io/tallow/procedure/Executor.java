@@ -63,9 +63,11 @@ public final class Executor<P extends Step<P>, C> {
   }
 
   /** About how many of the tenants' steps wait for nothing but their turn. */
-public int backlog() { return scheduler.countReady(); }
+  public int backlog() {
+    return scheduler.countReady();
+  }
 
-/** Starts a procedure, unless its key is known, and returns the id of the one that counts. */
+  /** Starts a procedure, unless its key is known, and returns the id of the one that counts. */
   public long submit(Submission<P> submission) {
     Long known = submission.key() == null ? null : ledger.idOf(submission.key());
     return known != null ? known : submitAnew(submission);

@@ -171,9 +171,11 @@ final class Scheduler<P extends Step<P>> {
     return List.copyOf(children.getOrDefault(id, new TreeSet<>()));
   }
 
-  int countReady() { return ordinary.size() + admission.countReady(); }
+  int countReady() {
+    return ordinary.size() + admission.countReady();
+  }
 
-int unfinishedOf(String tenant) {
+  int unfinishedOf(String tenant) {
     return unfinishedByTenant.getOrDefault(tenant, 0);
   }
 }

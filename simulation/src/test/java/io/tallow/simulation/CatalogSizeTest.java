@@ -1,5 +1,4 @@
 package io.tallow.simulation;
-import io.tallow.wire.Operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.ApplyRegions;
 import io.tallow.wire.layout.Layout;
@@ -83,14 +83,17 @@ final class CatalogSizeTest {
   }
 
   @Test
-void aSplitNeedsRoomInTheCatalog() {
-long region = stage.state().regions().all().iterator().next().id();
-join(Role.GATEWAY, 8 * stage.state().catalogCharges().total());
+  void aSplitNeedsRoomInTheCatalog() {
+    long region = stage.state().regions().all().iterator().next().id();
+    join(Role.GATEWAY, 8 * stage.state().catalogCharges().total());
 
-assertThat(stage.run(new Operation.SplitRegion(region)).failure()).asString().contains("the catalog is full");
-}
+    assertThat(stage.run(new Operation.SplitRegion(region)).failure())
+        .asString()
+        .contains("the catalog is full");
+  }
 
-@Test void aCatalogFullOfDroppedTablesSaysHowToFreeThem() {
+  @Test
+  void aCatalogFullOfDroppedTablesSaysHowToFreeThem() {
     join(Role.GATEWAY, 32 << 20);
     makeWideTables(4);
     for (int table = 0; table < 4; table++) {

@@ -42,9 +42,11 @@ final class SafetyRulesTest {
   @ParameterizedTest(name = "{0} epochs and {1} changes old")
   @CsvSource({"1, 0", "0, 1000000"})
   void aConfirmationOfEarlierOrdersDoesNotCount(long epochs, long changes) {
-// A sound confirmation, of the heir's name, may still be on its way.
-stage.until("the region is at rest", () -> stage.now(region).heir() != 0 && stage.now(region).tenure().isConfirmed());
-stage.cluster.distortConfirmations(status ->
+    // A sound confirmation, of the heir's name, may still be on its way.
+    stage.until(
+        "the region is at rest",
+        () -> stage.now(region).heir() != 0 && stage.now(region).tenure().isConfirmed());
+    stage.cluster.distortConfirmations(status ->
         new RegionStatus(
             status.regionId(),
             status.epoch() - epochs,

@@ -35,8 +35,8 @@ public final class RebalanceBudget {
   /** More would keep the leader's own loop from failovers. */
   private static final int MOST_PLACES = 2048;
 
-/** With more steps waiting, the leader itself is behind, and tenants' changes need its time. */
-private static final int LARGEST_BACKLOG = 4;
+  /** With more steps waiting, the leader itself is behind, and tenants' changes need its time. */
+  private static final int LARGEST_BACKLOG = 4;
 
   /** A move that is stuck must not keep others from starting. */
   private static final long LONGEST_STAY_NANOS = Duration.ofSeconds(15).toNanos();
@@ -100,8 +100,11 @@ private static final int LARGEST_BACKLOG = 4;
             ? 0
             : Math.clamp(
                 (long) PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size(), FEWEST_PLACES, MOST_PLACES);
-    if (executor.backlog() > LARGEST_BACKLOG) { free = Math.min(free, FEWEST_PLACES); }
-long now = term.nanoTime(); givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
+    if (executor.backlog() > LARGEST_BACKLOG) {
+      free = Math.min(free, FEWEST_PLACES);
+    }
+    long now = term.nanoTime();
+    givenAt.values().removeIf(time -> now - time > LONGEST_STAY_NANOS);
     for (Cure cure : byRegion.values()) {
       if (now - cure.since() < LONGEST_STAY_NANOS) {
         take(cure.target());

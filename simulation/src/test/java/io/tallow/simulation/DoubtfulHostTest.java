@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Service while a host of seven stays slow or half cut off. All times are simulated. */
 final class DoubtfulHostTest {
@@ -229,6 +230,25 @@ final class DoubtfulHostTest {
 
     assertThat(stage.results("failover")).isEmpty();
     assertThat(stage.results("move_region")).noneMatch(move -> move.subject().contains("doubt"));
+  }
+
+  /** No other host waits for this one's answers, so only its own complaints tell of it. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 4})
+  void aHostThatIsSlowOnlyToTheDisksIsEmptied(long seed) {
+    stage = Stage.onSevenHosts(seed);
+    String host = seed % 2 == 0 ? DOUBTED : stage.cluster.hostOf(stage.leader());
+    List<Machine> slowed = stage.cluster.onHost(host);
+    for (Machine disk : stage.cluster.machines(Role.DISK)) {
+      for (Machine machine : slowed.contains(disk) ? List.<Machine>of() : slowed) {
+        stage.world.links().impair(machine.address(), disk.address(), Duration.ofMillis(900), 0);
+      }
+    }
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThat(worstTimeToServe(stage.gatewaysOff(host), Duration.ofSeconds(30)))
+        .isLessThan(Duration.ofMillis(100));
+    assertThat(stage.results("failover"))
+        .allMatch(failover -> failover.subject().startsWith(host.replace("host", "storage")));
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 final class LeaseWork {
   private final Lease lease;
   private final LogWriter log;
+  private final LogTimer logTimer;
   private final Inheritances inheritances;
   private final Regions regions;
   private final Writes writes;
@@ -39,6 +40,7 @@ final class LeaseWork {
   LeaseWork(Services services, Lease lease) {
     this.lease = lease;
     log = services.log().openWriter(lease.id());
+    logTimer = new LogTimer(services.loop(), log);
     inheritances = services.inheritances();
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions);
@@ -59,6 +61,10 @@ final class LeaseWork {
 
   Lease lease() {
     return lease;
+  }
+
+  long millisToDisks() {
+    return logTimer.poll();
   }
 
   boolean reachesDisks() {

@@ -133,7 +133,11 @@ public final class StorageNode {
   private Probe.Reply state() {
     long lease = tenure == null ? 0 : tenure.lease().id();
     boolean healthy = tenure == null || tenure.reachesDisks();
-    return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of());
+    // A leader of 0.4.0 would compare it with the coordinators' syncs.
+    long millis =
+        tenure != null && services.coordinator().isVersionOn(5) ? tenure.millisToDisks() : 0;
+    return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of())
+        .withSyncMillis(millis);
   }
 
   private CompletableFuture<?> handle(Request<?> request) {

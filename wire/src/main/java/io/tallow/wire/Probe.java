@@ -102,7 +102,7 @@ public record Probe(
    * @param healthy false when a storage node cannot reach its disks, or a disk node cannot write
    * @param disk what only a disk node reports
    * @param syncMillis how long a sync usually takes on a coordinator, or on a disk node that has
-   *     cause to time it
+   *     cause to time it. A storage node gives the round trip to its log's disks.
    * @param busy whether its loop has been behind with its own work since the last reply
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
    * @param cores the same

@@ -49,6 +49,9 @@ final class NodeWatch {
   /** Since when a storage node has said that it cannot reach its disks. */
   long uselessSince = NEVER;
 
+  /** When its rounds to the disks last did not stand out as slow. */
+  long nearDisksAt = NEVER;
+
   /** Until when it keeps its lease, since a failover could lately not have finished. */
   long sparedUntil = NEVER;
 

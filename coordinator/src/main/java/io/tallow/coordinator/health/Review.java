@@ -9,6 +9,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.node.SyncTimer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -35,6 +36,7 @@ final class Review {
   private final long usualSync;
   private final long usualDiskSync;
   private final long usualWait;
+  private final Set<NodeWatch> farFromTheirDisks;
 
   Review(Health health, NodeIdentity leader) {
     this.health = health;
@@ -55,6 +57,7 @@ final class Review {
     blame = new Blame(health, up, leader);
     usualSync = median(ofRole(up, Role.COORDINATOR), Review::syncMillis);
     usualDiskSync = Math.max(usualSync, median(ofRole(up, Role.DISK), Review::syncMillis));
+    farFromTheirDisks = farFromTheirDisks(storage, ofRole(up, Role.DISK));
     usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
   }
@@ -160,8 +163,15 @@ final class Review {
     }
     Finding finding = blame.of(node);
     // A sync is timed on the node's loop.
-    if (!health.isBusy(node) && hasSlowDisk(node)) {
+    if (node.identity.role() != Role.STORAGE && !health.isBusy(node) && hasSlowDisk(node)) {
       finding = finding.orWorse(new Finding(HealthState.SLOW, "its disk is slow"));
+    }
+    if (!farFromTheirDisks.contains(node) || health.isBusy(node) || node.nearDisksAt == NEVER) {
+      node.nearDisksAt = now;
+    }
+    // If the disks are slow for all, the others report it within this time.
+    if (now - node.nearDisksAt > 3 * SECOND) {
+      finding = finding.orWorse(new Finding(HealthState.SLOW, "it reaches the disks late"));
     }
     if (node.reply != null && !node.reply.healthy()) {
       finding = finding.orWorse(new Finding(HealthState.SUSPECT, "it cannot write"));
@@ -189,6 +199,20 @@ final class Review {
   private static boolean keepsRequestsWaiting(Probe.Cores cores) {
     return cores.areScarce()
         && (cores.occupied() > SATURATED || cores.lagMillis() >= TIMES_THE_USUAL * LAG_MILLIS);
+  }
+
+  /** If many hosts' rounds are slow, or cores are short, moving regions would not help. */
+  private Set<NodeWatch> farFromTheirDisks(List<NodeWatch> storage, List<NodeWatch> disks) {
+    List<NodeWatch> far =
+        storage.stream().filter(node -> syncMillis(node) > 2 * SyncTimer.SLOW.toMillis()).toList();
+    long hosts = far.stream().map(health::hostOf).distinct().count();
+    boolean standOut =
+        hosts > 0
+            && 3 * hosts <= health.hosts().size()
+            && !health.strained
+            && !health.tight
+            && disks.stream().filter(health::isBusy).count() * 3 <= disks.size();
+    return standOut ? Set.copyOf(far) : Set.of();
   }
 
   private boolean hasSlowDisk(NodeWatch node) {

@@ -49,6 +49,10 @@ public record ColumnUse(int[] names, long[] ids) {
     return hash;
   }
 
+  public boolean mayName(String column) {
+    return hasName(hashOf(column));
+  }
+
   boolean hasName(int hash) {
     return Arrays.binarySearch(names, hash) >= 0;
   }

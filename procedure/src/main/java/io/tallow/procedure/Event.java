@@ -13,7 +13,8 @@ public sealed interface Event<P extends Step<P>> {
       implements Event<P> {}
 
   record Finished<P extends Step<P>>(
-      long id, Status status, @Nullable Failure failure, long atMillis) implements Event<P> {}
+      long id, Status status, @Nullable Failure failure, long atMillis, long count)
+      implements Event<P> {}
 
   record Suspended<P extends Step<P>>(long id, boolean suspended) implements Event<P> {}
 

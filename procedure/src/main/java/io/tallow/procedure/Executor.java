@@ -236,7 +236,11 @@ public final class Executor<P extends Step<P>, C> {
                 && procedure.step().undo() instanceof Undo.Impossible<P>;
         List<Consumer<Result>> early = certain ? listeners.remove(procedure.id()) : null;
         Result result =
-            finish(procedure, failure == null ? Status.SUCCEEDED : Status.ROLLED_BACK, failure);
+            finish(
+                procedure,
+                failure == null ? Status.SUCCEEDED : Status.ROLLED_BACK,
+                failure,
+                done.count());
         if (early != null) {
           early.forEach(listener -> host.schedule(Duration.ZERO, () -> listener.accept(result)));
         }
@@ -304,7 +308,7 @@ public final class Executor<P extends Step<P>, C> {
     switch (procedure.step().undo()) {
       case Undo.Nothing<P> _ -> {
         boolean traceless = !procedure.started() && !failure.code().equals(Failure.CANCELLED);
-        finish(procedure, traceless ? Status.FAILED : Status.ROLLED_BACK, failure);
+        finish(procedure, traceless ? Status.FAILED : Status.ROLLED_BACK, failure, 0);
       }
       case Undo.From<P>(P step) -> advance(procedure, step, failure);
       case Undo.Impossible<P> _ -> {
@@ -320,9 +324,10 @@ public final class Executor<P extends Step<P>, C> {
     wake(procedure.id());
   }
 
-  private Result finish(Procedure<P> procedure, Status status, @Nullable Failure failure) {
+  private Result finish(
+      Procedure<P> procedure, Status status, @Nullable Failure failure, long count) {
     long id = procedure.id();
-    host.record(new Event.Finished<>(id, status, failure, host.wallClockMillis()));
+    host.record(new Event.Finished<>(id, status, failure, host.wallClockMillis(), count));
     attempts.remove(id);
     scheduler.remove(procedure);
     requestTurn();

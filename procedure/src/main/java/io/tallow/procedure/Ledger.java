@@ -194,7 +194,8 @@ public final class Ledger<P extends Step<P>> {
             event.failure(),
             procedure.history(),
             event.atMillis(),
-            generation));
+            generation,
+            event.count()));
   }
 
   private void age() {

@@ -19,8 +19,12 @@ public sealed interface Outcome<P, C> {
   record Next<P, C>(List<C> changes, P step, List<Submission<P>> children)
       implements Outcome<P, C> {}
 
-  /** Makes changes and finishes, in one entry. */
-  record Done<P, C>(List<C> changes) implements Outcome<P, C> {}
+  /** Makes changes and finishes, in one entry. The count goes into the {@link Result}. */
+  record Done<P, C>(List<C> changes, long count) implements Outcome<P, C> {
+    public Done(List<C> changes) {
+      this(changes, 0);
+    }
+  }
 
   /** Runs the step again when the topic is signalled, and on a timer in case it never is. */
   record Wait<P, C>(Object topic, String reason) implements Outcome<P, C> {}

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a finished procedure leaves behind for a while.
  *
  * @param generation the ledger's generation when it finished, which decides when this expires
+ * @param count a number for its client, such as that of the rows which it changed
  */
 public record Result(
     long id,
@@ -18,4 +19,5 @@ public record Result(
     @Nullable Failure failure,
     List<StepStart> history,
     long finishedAtMillis,
-    long generation) {}
+    long generation,
+    long count) {}

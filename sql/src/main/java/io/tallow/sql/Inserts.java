@@ -16,6 +16,7 @@ import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
+import io.tallow.sql.modify.Clearing;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -146,15 +147,17 @@ public final class Inserts {
     Joined rows = joined(run, values);
     return new StoredTimes(session)
         .match(table, rows, rows::key)
-        .thenCompose(matched -> write(table, matched, values));
+        .thenCompose(matched ->
+            write(table, matched, row -> rows.rows().get(row).source().targets(), values));
   }
 
   private CompletableFuture<?> write(
-      TableSchema table, InsertedRows rows, List<InsertValues> values) {
+      TableSchema table,
+      InsertedRows rows,
+      IntFunction<Targets> targets,
+      List<InsertValues> values) {
     boolean isDeferred = session.defers(table);
-    return session
-        .backend()
-        .write(table, rows)
+    return Clearing.write(session, table, rows, targets)
         .whenComplete((_, failure) -> {
           if (!isDeferred
               && (failure == null || !Replanning.isStale(failure))

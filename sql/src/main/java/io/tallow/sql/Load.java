@@ -22,6 +22,7 @@ import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
+import io.tallow.sql.modify.Clearing;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
@@ -252,7 +253,9 @@ public final class Load {
                   .thenCompose(rows -> {
                     writing = true;
                     Backend backend = session.backend();
-                    return (rehearsing ? backend.rehearse(table, rows) : backend.write(table, rows))
+                    return (rehearsing
+                            ? backend.rehearse(table, rows)
+                            : Clearing.write(session, table, rows, _ -> targets))
                         .thenApply(_ -> piece);
                   });
         });
@@ -268,6 +271,7 @@ public final class Load {
 
   private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTables)
       implements InsertedRows {
+
     RowKey key(int position) {
       return RowKey.of(targets.columns(), rows.get(position).values(targets));
     }

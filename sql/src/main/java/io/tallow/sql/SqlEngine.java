@@ -20,10 +20,12 @@ import io.tallow.sql.catalog.Listings;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
 import io.tallow.sql.micros.CopiedTimes;
+import io.tallow.sql.modify.Modifications;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Into;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
@@ -44,9 +46,11 @@ public final class SqlEngine {
 
   private final Parser parser;
   private final Queries queries;
+  private final Modifications modifications;
 
   public SqlEngine(SqlLimits limits) {
     this.parser = new Parser(limits);
+    this.modifications = new Modifications(limits);
     this.queries = new Queries(limits);
   }
 
@@ -186,6 +190,7 @@ public final class SqlEngine {
         case Statement.Insert insert -> describeInsert(context, insert);
         case Statement.InsertQuery insert ->
             queries.describe(context, insert).thenApply(Description::withoutRows);
+        case Modification change -> modifications.describe(context, change);
         case SessionCommand.Declare declare ->
             describe(context, declare.query()).thenApply(Description::withoutRows);
         case Statement.Show _, SessionCommand.ShowSetting _ ->
@@ -232,6 +237,8 @@ public final class SqlEngine {
       }
       case Statement.InsertQuery insert ->
           queries.insert(Context.running(session, arguments), insert);
+      case Modification change ->
+          modifications.run(Context.running(session, arguments), change, idempotencyKey);
       case Statement.CopyOut copy when session.isLasting() ->
           run(Context.running(session, arguments), copy.query())
               .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));

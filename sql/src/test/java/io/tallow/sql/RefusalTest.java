@@ -51,11 +51,10 @@ class RefusalTest {
           SELECT $1 @ no parameter $1
           SELECT 'open @ unterminated
           SELECT 1; SELECT 2 @ one statement
-          UPDATE fleet SET power = 1 @ UPDATE
+          MERGE INTO fleet @ MERGE
           CREATE INDEX i ON fleet (farm) @ CREATE INDEX
           BEGIN ISOLATION LEVEL SERIALIZABLE @ isolation level
           SET client_encoding = 'LATIN1' @ client_encoding
-          INSERT INTO fleet (time, energy) VALUES (now(), 1) ON CONFLICT DO NOTHING @ ON CONFLICT
           INSERT INTO fleet (farm) VALUES ('a') @ not-null
           INSERT INTO fleet (time, power) VALUES (now(), true) @ is of type double precision
           INSERT INTO fleet (time, power) VALUES (now(), 1), (now()) @ row 2

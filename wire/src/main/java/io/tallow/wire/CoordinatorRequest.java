@@ -218,6 +218,26 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
     }
   }
 
+  /**
+   * Deletes or updates rows, and answers within a few seconds, finished or not. A try that failed
+   * with SERIALIZATION_FAILURE does not count for its key.
+   *
+   * @param databaseId as in {@link ChangeSchema}
+   * @param order null to only ask what has become of the key
+   */
+  @Since(5)
+  record CorrectRows(
+      String database, long databaseId, String idempotencyKey, @Nullable CorrectionOrder order)
+      implements CoordinatorRequest<Corrected> {}
+
+  /**
+   * How far a correction has got.
+   *
+   * @param wasKnown whether the key had a procedure before this request
+   */
+  @Since(5)
+  record Corrected(boolean wasKnown, boolean finished, long rows) {}
+
   /** Asks for the next place in the order of clients' changes (S18). It changes nothing. */
   @Since(5)
   record TakeTicket() implements CoordinatorRequest<Ticket> {}

@@ -52,6 +52,17 @@ public sealed interface GatewayRequest<R> extends Request<R> {
   @Since(5)
   record ReachCatalog(long index) implements GatewayRequest<Done> {}
 
+  /**
+   * The leader's question whether a correction's client is still unanswered (S20).
+   *
+   * @param toCommit whether a yes lets it take effect
+   */
+  @Since(5)
+  record IsAwaited(long statement, boolean toCommit) implements GatewayRequest<Awaited> {}
+
+  @Since(5)
+  record Awaited(boolean byClient) {}
+
   record Cancelled(boolean found) {}
 
   /** Says that the statement with this hash kills storage nodes, and must not run again. */

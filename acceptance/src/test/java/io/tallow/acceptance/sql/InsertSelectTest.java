@@ -112,16 +112,6 @@ class InsertSelectTest extends InDatabase {
             "ON CONSTRAINT t_pkey DO UPDATE SET v = excluded.v, note = coalesce(excluded.note, old.note)"));
     run("INSERT INTO t (time, k) SELECT time, k FROM t ON CONFLICT DO NOTHING");
 
-    refuse(UPSERT.formatted("3", "DO NOTHING"), "0A000", "rows always merge");
-    refuse(
-        UPSERT.formatted("3, 'new'", "(k, time) DO UPDATE SET v = excluded.v"),
-        "0A000",
-        "rows always merge");
-    refuse(
-        UPSERT.formatted("3", "(k, time) DO UPDATE SET v = old.v + 1"),
-        "0A000",
-        "anything but EXCLUDED");
-    refuse(UPSERT.formatted("NULL", "(k, time) DO UPDATE SET v = excluded.v"), "0A000", "to NULL");
     refuse(
         UPSERT.formatted("3", "(k) DO UPDATE SET v = excluded.v"), "42P16", "no unique constraint");
     expect("SELECT v, note FROM t", "[[2.0, kept]]");

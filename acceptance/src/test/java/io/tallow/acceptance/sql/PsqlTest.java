@@ -49,11 +49,11 @@ class PsqlTest {
 
   @Test
   void carriesOnAfterErrorsThatNameTheirCause() throws IOException {
-    assertThat(run("SELECT * FROM nowhere", "DELETE FROM t", "-- only a comment", "SELECT 'alive'"))
+    assertThat(run("SELECT * FROM nowhere", "MERGE INTO t", "-- only a comment", "SELECT 'alive'"))
         .isEqualTo(
             """
             ERROR:  table "nowhere" does not exist
-            ERROR:  DELETE is not supported
+            ERROR:  MERGE is not supported
             alive
             """);
   }

@@ -72,7 +72,7 @@ class ReportedFaultsTest {
         .contains("ALTER COLUMN");
     assertThat(http.sql(database, "ALTER TABLE t ADD e BIGINT DEFAULT 42").error())
         .contains("DEFAULT");
-    assertThat(http.sql(database, "DELETE FROM t WHERE a = 23.7").error()).contains("DELETE");
+    assertThat(http.sql(database, "MERGE INTO t USING t ON true").error()).contains("MERGE");
     sql("ALTER TABLE t ADD c BIGINT, ADD d BIGINT");
     write("t,farm=marge a=1.5,c=3i,d=4i 2");
     settle(settling);

@@ -127,6 +127,7 @@ final class Promises extends Scenario {
     }
     if (otherBuilds.isEmpty()) {
       run.workload().repeatInserts();
+      run.workload().deleteAndUpdate();
     }
     boolean slowLinks = SlowLink.isAvailable();
     boolean slowDisks = Slowdowns.canSlowDisks();
@@ -173,6 +174,7 @@ final class Promises extends Scenario {
     try (var recorder = new Recorder(unused(folder.resolve(History.FILE_NAME)))) {
       Workload workload = Workload.start(gateways, recorder, LoadProfile.USUAL, seed);
       workload.repeatInserts();
+      workload.deleteAndUpdate();
       say("The load is running for " + seconds + " s, in database " + workload.database());
       Pause.sleep(Duration.ofSeconds(seconds));
       boolean serving = workload.awaitService(Run.RECOVERY_LIMIT);

@@ -214,6 +214,7 @@ public final class Leader {
           CompletableFuture.completedFuture(staged.keep(r.table()));
       case CoordinatorRequest.TakeTicket _ ->
           CompletableFuture.completedFuture(schemas.issueTicket());
+      case CoordinatorRequest.CorrectRows r -> new CorrectionRequests(workspace).correct(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answerAtLeisure(

@@ -543,6 +543,11 @@ public sealed interface Backup extends Task {
       Function<Region, RegionRequest.Export> requests,
       String progress,
       Function<List<BackupIndex.Part>, Outcome<Task, Change>> then) {
+    for (Region region : regions) {
+      if (context.catalog().table(region.tableId()).isPartlyCorrected()) {
+        return context.waitOn(region.tableId(), "a delete or an update");
+      }
+    }
     return context.whenConfirmed(
         regions,
         () -> {

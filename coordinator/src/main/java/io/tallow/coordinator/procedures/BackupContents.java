@@ -61,10 +61,11 @@ final class BackupContents {
   /** A hash that changes when one of these comes, goes, or changes other than by growing. */
   static long versions(Stream<Table> tables) {
     return tables
-        .map(Table::schema)
-        .mapToLong(table -> {
+        .mapToLong(each -> {
+          TableSchema table = each.schema();
           long version = table.isView() ? table.version() : table.since(Reliance.WRITE);
-          return new SplittableRandom((table.id() << Integer.SIZE) + version).nextLong();
+          return new SplittableRandom((table.id() << Integer.SIZE) + version).nextLong()
+              * (1 + 2 * each.corrections());
         })
         .sum();
   }

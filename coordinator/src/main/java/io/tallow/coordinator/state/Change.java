@@ -109,6 +109,14 @@ public sealed interface Change {
 
   record TableTruncated(long id) implements Change {}
 
+  /** Gives a delete or an update its id. */
+  @Since(5)
+  record CorrectionBegun(long id) implements Change {}
+
+  /** A delete or an update has committed, or has now taken effect in every region. */
+  @Since(5)
+  record CorrectionCounted(long tableId) implements Change {}
+
   /** Adds or updates a table that keeps regions for UNDROP. */
   record TableKept(TableSchema schema, Dropped dropped) implements Change {}
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param truncations counts up, so that a backup can tell that its rows were replaced
  * @param dropped null unless it only keeps regions for UNDROP
  * @param pending all that the marked change does, if it only concerns fields
+ * @param corrections counts up as a delete or an update commits, and again once it is in effect
  */
 public record Table(
     TableSchema schema,
@@ -21,7 +22,8 @@ public record Table(
     boolean visible,
     long truncations,
     @Nullable Dropped dropped,
-    @Since(value = 3, hint = true) @Nullable ChangeScope pending) {
+    @Since(value = 3, hint = true) @Nullable ChangeScope pending,
+    @Since(5) long corrections) {
 
   Table(
       TableSchema schema,
@@ -29,7 +31,7 @@ public record Table(
       boolean visible,
       long truncations,
       @Nullable Dropped dropped) {
-    this(schema, mark, visible, truncations, dropped, null);
+    this(schema, mark, visible, truncations, dropped, null, 0);
   }
 
   public long id() {
@@ -37,10 +39,19 @@ public record Table(
   }
 
   Table with(TableSchema newSchema) {
-    return new Table(newSchema, mark, visible, truncations, dropped, pending);
+    return new Table(newSchema, mark, visible, truncations, dropped, pending, corrections);
+  }
+
+  Table countingCorrection() {
+    return new Table(schema, mark, visible, truncations, dropped, pending, corrections + 1);
+  }
+
+  /** Whether some of its regions may show a delete or an update that others do not show yet. */
+  public boolean isPartlyCorrected() {
+    return corrections % 2 == 1;
   }
 
   Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable ChangeScope newPending) {
-    return new Table(newSchema, newMark, true, truncations, null, newPending);
+    return new Table(newSchema, newMark, true, truncations, null, newPending, corrections);
   }
 }

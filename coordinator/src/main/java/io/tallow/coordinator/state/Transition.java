@@ -89,6 +89,9 @@ final class Transition {
         catalog.put(new Table(table.schema(), table.mark(), true, table.truncations() + 1, null));
         passOnUnclaimed(c.id());
       }
+      case Change.CorrectionBegun c -> state.useId(c.id());
+      case Change.CorrectionCounted c ->
+          catalog.put(catalog.table(c.tableId()).countingCorrection());
       case Change.TableKept c -> {
         state.useId(c.schema().id());
         // While its regions have owners, the mark makes them refuse every request (S6).

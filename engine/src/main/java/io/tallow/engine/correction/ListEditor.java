@@ -45,7 +45,7 @@ final class ListEditor implements Editor {
     var assigned = new Cover.Builder();
     RowBuilder row = new RowBuilder();
     for (Correction.Edit edit : listed.edits()) {
-      start(row, edit);
+      edit.start(row, listed.tagIds());
       if (range.contains(row.key(scan.table().firstTagId()))) {
         edits.put(new Key(ByteBuffer.wrap(row.tagSet()), edit.time()), edit);
         (edit.after() == null ? deleted : assigned).add(row.tagSet(), edit.time(), edit.time());
@@ -69,15 +69,6 @@ final class ListEditor implements Editor {
           require(found == edits.values().stream().filter(edit -> edit.before() != null).count());
           return new Survey(edits.size(), masks);
         });
-  }
-
-  private void start(RowBuilder row, Correction.Edit edit) {
-    row.clear();
-    for (int i = 0; i < edit.tags().size(); i++) {
-      if (edit.tags().get(i).hasValue()) {
-        row.tag(listed.tagIds().get(i), edit.tags().get(i).asText());
-      }
-    }
   }
 
   private void compare(Rows page) {
@@ -112,7 +103,7 @@ final class ListEditor implements Editor {
     for (Correction.Edit edit : edits.values()) {
       List<Expression.Constant> after = edit.after();
       if (after != null) {
-        start(row, edit);
+        edit.start(row, listed.tagIds());
         for (int i = 0; i < after.size(); i++) {
           NewRows.addField(row, listed.assigned().get(i).id(), after.get(i).repeat(1), 0);
         }

@@ -6,6 +6,7 @@ import io.tallow.sql.api.Description;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
@@ -65,6 +66,7 @@ final class Prepared {
     return switch (statement) {
       case Query _, Statement.Explain _, Statement.Show _, SessionCommand.ShowSetting _ -> true;
       case SessionCommand.Fetch fetch -> !fetch.move();
+      case Modification change -> !change.returning().isEmpty();
       case Statement.Insert _,
           Statement.InsertQuery _,
           Statement.CopyIn _,

@@ -25,6 +25,7 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
+import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
@@ -250,6 +251,11 @@ final class ClusterBackend implements Backend {
   @Override
   public StagingLease leaseStagedName(String database) {
     return new RenewedStagingLease(router, database);
+  }
+
+  @Override
+  public RowChanges rowChanges() {
+    return new ClusterRowChanges(router, statement(), principal.token().databaseId());
   }
 
   @Override

@@ -156,6 +156,8 @@ public final class Statements {
           completedFuture(router.namedGateways().welcome(greeting.from()));
       case GatewayRequest.ReachCatalog(long index) ->
           router.mirror().reach(index).thenApply(_ -> Done.DONE);
+      case GatewayRequest.IsAwaited _ ->
+          throw new IllegalArgumentException("the router answers this");
       case RefuseQuery refusal -> completedFuture(refuse(refusal));
     };
   }

@@ -70,6 +70,7 @@ public final class Router {
   private final Fitness fitness;
   private final NamedGateways namedGateways;
   private final TryReports tryReports;
+  private final Corrections corrections = new Corrections(this);
   private final WitnessedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
   private Network.@Nullable Handler peers;
@@ -120,6 +121,9 @@ public final class Router {
     if (request instanceof PeerRequest.Identify) {
       return presence.identify();
     }
+    if (request instanceof GatewayRequest.IsAwaited question) {
+      return corrections.answer(question);
+    }
     if (request instanceof GatewayRequest<?> && peers != null) {
       return peers.handle(request);
     }
@@ -135,6 +139,10 @@ public final class Router {
   /** Whether the client that is being answered should keep its connection. */
   public boolean keepsClient() {
     return fitness.keepsClient();
+  }
+
+  public Corrections corrections() {
+    return corrections;
   }
 
   public NamedGateways namedGateways() {

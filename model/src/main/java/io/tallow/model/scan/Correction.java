@@ -3,6 +3,7 @@ package io.tallow.model.scan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -94,5 +95,16 @@ public sealed interface Correction {
       List<Expression.Constant> tags,
       long time,
       @Nullable List<Expression.Constant> before,
-      @Nullable List<Expression.Constant> after) {}
+      @Nullable List<Expression.Constant> after) {
+
+    /** Makes a builder hold this row's tags, and no fields. */
+    public void start(RowBuilder row, List<Integer> tagIds) {
+      row.clear();
+      for (int i = 0; i < tags.size(); i++) {
+        if (tags.get(i).hasValue()) {
+          row.tag(tagIds.get(i), tags.get(i).asText());
+        }
+      }
+    }
+  }
 }

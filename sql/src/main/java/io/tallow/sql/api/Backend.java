@@ -107,6 +107,10 @@ public interface Backend {
     throw new UnsupportedOperationException("this cluster takes no blocks");
   }
 
+  default RowChanges rowChanges() {
+    throw new TallowException(ErrorCode.NOT_SUPPORTED, "stored rows cannot be changed here");
+  }
+
   /** The record of one try at a statement that writes rows. */
   KeyedTry newTry(String database, String idempotencyKey);
 

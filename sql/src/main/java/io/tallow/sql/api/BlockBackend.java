@@ -164,6 +164,12 @@ final class BlockBackend extends ForwardingBackend {
     return cluster.rehearse(drafted == null ? table : requireNonNull(drafted.origin()), rows);
   }
 
+  @Override
+  public RowChanges rowChanges() {
+    transaction.requireMayCorrectAtOnce();
+    return cluster.rowChanges();
+  }
+
   /** Gives a staged table that has the drafted one's present columns. */
   private CompletableFuture<TableSchema> stage(DraftTable drafted) {
     Database database = block.database();

@@ -137,4 +137,9 @@ abstract class ForwardingBackend implements Backend {
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
     return cluster.changeSchema(change, idempotencyKey);
   }
+
+  @Override
+  public RowChanges rowChanges() {
+    return cluster.rowChanges();
+  }
 }

@@ -124,6 +124,12 @@ public final class Transaction {
         .thenRun(() -> committing = false);
   }
 
+  void requireMayCorrectAtOnce() {
+    if (allOrNothing || !block.isEmpty()) {
+      throw Errors.unsupported("changing stored rows in a block with other changes");
+    }
+  }
+
   Settings settings() {
     return settings;
   }

@@ -53,6 +53,10 @@ public final class InsertValues implements InsertedRows {
     return RowKey.of(targets.columns(), rows.get(row)::get);
   }
 
+  public Targets targets() {
+    return targets;
+  }
+
   public void addTo(WaitingRows waiting) {
     rows.forEach(row -> waiting.add(targets.table(), targets.columns(), row::get));
   }

@@ -40,7 +40,7 @@ public final class Targets {
   private final List<Column> required;
   private final boolean upserts;
 
-  /** The fields for which ON CONFLICT would store a NULL, where a merge keeps the old value. */
+  /** The fields for which ON CONFLICT stores a NULL, where a merge keeps the old value. */
   private final Set<Column> replaced = new HashSet<>();
 
   /** Unless columns are named, at most {@code given} are taken. */
@@ -132,14 +132,18 @@ public final class Targets {
             "null value in column \"" + column.name() + "\" violates not-null constraint");
       }
     }
-    for (int position = 0; !replaced.isEmpty() && position < columns.size(); position++) {
-      if (isNull.test(position) && replaced.contains(columns.get(position))) {
-        throw new TallowException(
-            ErrorCode.NOT_SUPPORTED,
-            "ON CONFLICT cannot set \"%s\" to NULL, since a NULL leaves a field as it was; to ask for that, write coalesce(EXCLUDED.%1$s, %s.%1$s)"
-                .formatted(columns.get(position).name(), table.name()));
-      }
-    }
+  }
+
+  /** Whether a NULL for some field takes away its stored value. */
+  public boolean mayClear() {
+    return upserts ? !replaced.isEmpty() : !table.hasTime();
+  }
+
+  /** In a table with a time, a NULL usually means only that nothing was measured. */
+  public boolean isClearedByNull(Column column) {
+    return upserts
+        ? replaced.contains(column)
+        : !table.hasTime() && column.role() == ColumnRole.FIELD;
   }
 
   /** Binds a value for a column, converted as INSERT does. */
@@ -169,6 +173,10 @@ public final class Targets {
   }
 
   private Column named(Name name) {
+    return named(table, name);
+  }
+
+  static Column named(TableSchema table, Name name) {
     Column column = name.find(table.visibleColumns(), Column::name);
     if (column == null) {
       throw new TallowException(
@@ -178,16 +186,18 @@ public final class Targets {
     return column;
   }
 
-  /** Rows always merge, so ON CONFLICT is taken only where it asks for just that. */
-  private void requireMerge(Into.OnConflict conflict) {
-    Name constraint = conflict.constraint();
+  void requireKey(List<Name> key, @Nullable Name constraint) {
     if ((constraint != null && !constraint.text().equals(table.keyName()))
-        || (!conflict.key().isEmpty()
-            && !Set.copyOf(named(conflict.key())).equals(Set.copyOf(table.key())))) {
+        || (!key.isEmpty() && !Set.copyOf(named(key)).equals(Set.copyOf(table.key())))) {
       throw new TallowException(
           ErrorCode.INVALID_DEFINITION,
           "there is no unique constraint matching the ON CONFLICT specification");
     }
+  }
+
+  /** A plain write merges rows, so it honours only an ON CONFLICT that asks for just that. */
+  private void requireMerge(Into.OnConflict conflict) {
+    requireKey(conflict.key(), conflict.constraint());
     Set<Column> updated = new HashSet<>();
     for (Into.Update update : conflict.updates()) {
       Column column = named(update.column());
@@ -203,7 +213,7 @@ public final class Targets {
         || columns.stream()
             .anyMatch(column -> column.role() == ColumnRole.FIELD && !updated.contains(column))) {
       throw Errors.unsupported(
-          "ON CONFLICT that does not update just the fields which are inserted (rows always merge)");
+          "ON CONFLICT that does not update just the fields which are inserted, unless it names the inserted columns and the key's,");
     }
   }
 }

@@ -3,13 +3,18 @@ package io.tallow.sql.parse;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Into;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses INSERT. */
 final class InsertParser {
@@ -39,14 +44,28 @@ final class InsertParser {
     } else {
       throw Errors.unsupported("INSERT without VALUES or a query");
     }
-    Into into =
-        new Into(table, columns, tokens.accept("on", "conflict") ? onConflict(alias) : null);
-    if (tokens.accept("returning")) {
-      throw Errors.unsupported("RETURNING");
-    }
-    return query == null
-        ? new Statement.Insert(into, rows)
-        : new Statement.InsertQuery(into, query);
+    Modification.Conflict conflict = tokens.accept("on", "conflict") ? conflict() : null;
+    List<Body.Item> returning = new UpdateParser(tokens, queries).returning();
+    int given =
+        !columns.isEmpty()
+            ? columns.size()
+            : query == null ? rows.getFirst().size() : widthOf(query);
+    Into.OnConflict merge =
+        conflict == null || !returning.isEmpty() ? null : asMerge(conflict, alias, columns, given);
+    Into into = new Into(table, columns, merge);
+    Statement insert =
+        query == null ? new Statement.Insert(into, rows) : new Statement.InsertQuery(into, query);
+    return merge != null || (conflict == null && returning.isEmpty())
+        ? insert
+        : new Modification.Upsert(table, alias, insert, conflict, returning);
+  }
+
+  /** Returns 0 if the text does not show it. */
+  private static int widthOf(Query query) {
+    return query.body() instanceof Body.Select select
+            && select.items().stream().noneMatch(item -> item.value() instanceof Syntax.Star)
+        ? select.items().size()
+        : 0;
   }
 
   private boolean tookQuery(int since) {
@@ -54,41 +73,56 @@ final class InsertParser {
         .anyMatch(back -> tokens.peek(back).is("select"));
   }
 
-  private Into.OnConflict onConflict(Name table) {
+  private Modification.Conflict conflict() {
     Name constraint = tokens.accept("on", "constraint") ? tokens.name() : null;
     List<Name> key = tokens.namesInParentheses();
     tokens.expect("do");
     if (tokens.accept("nothing")) {
-      return new Into.OnConflict(key, constraint, List.of());
+      return new Modification.Conflict(key, constraint, List.of(), null);
     }
-    tokens.expect("update", "set");
+    tokens.expect("update");
     if (constraint == null && key.isEmpty()) {
       throw Errors.syntax(
           "ON CONFLICT DO UPDATE requires the key's columns or its constraint's name");
     }
-    List<Into.Update> updates = tokens.separatedBy(",", () -> update(table));
-    if (tokens.accept("where")) {
-      throw Errors.unsupported("ON CONFLICT with WHERE");
-    }
-    return new Into.OnConflict(key, constraint, updates);
+    var clauses = new UpdateParser(tokens, queries);
+    return new Modification.Conflict(key, constraint, clauses.assignments(), clauses.where());
   }
 
-  private Into.Update update(Name table) {
-    Name column = tokens.name();
-    tokens.expect("=");
-    Syntax value = queries.expressions().parse();
-    if (names(value, "excluded", column)) {
-      return new Into.Update(column, false);
+  /**
+   * Returns the clause as one that a plain write honours, or null. That is so if it sets just the
+   * inserted fields to their new values.
+   *
+   * @param given how many columns are inserted, or 0 if that is not known
+   */
+  private static Into.@Nullable OnConflict asMerge(
+      Modification.Conflict conflict, Name table, List<Name> columns, int given) {
+    Set<String> named = new HashSet<>();
+    conflict.key().forEach(name -> named.add(name.text()));
+    List<Into.Update> updates = new ArrayList<>();
+    for (Modification.Assignment each : conflict.assignments()) {
+      Name column = each.column();
+      boolean unlessNull =
+          each.value() instanceof Syntax.Call call
+              && call.name().equals("coalesce")
+              && call.arguments().size() == 2
+              && names(call.argument(0), "excluded", column)
+              && names(call.argument(1), table.text(), column);
+      if (!unlessNull && !names(each.value(), "excluded", column)) {
+        return null;
+      }
+      named.add(column.text());
+      updates.add(new Into.Update(column, unlessNull));
     }
-    if (value instanceof Syntax.Call call
-        && call.name().equals("coalesce")
-        && call.arguments().size() == 2
-        && names(call.argument(0), "excluded", column)
-        && names(call.argument(1), table.text(), column)) {
-      return new Into.Update(column, true);
-    }
-    throw Errors.unsupported(
-        "ON CONFLICT that sets a column x to anything but EXCLUDED.x or coalesce(EXCLUDED.x, table.x)");
+    boolean isUnclear = given == 0 || conflict.key().isEmpty();
+    boolean isMerge =
+        isUnclear
+            ? !updates.isEmpty()
+            : (named.size() == given
+                && columns.stream().allMatch(name -> named.contains(name.text())));
+    return isMerge && conflict.where() == null
+        ? new Into.OnConflict(conflict.key(), conflict.constraint(), updates)
+        : null;
   }
 
   private static boolean names(Syntax value, String table, Name column) {

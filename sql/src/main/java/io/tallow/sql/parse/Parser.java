@@ -69,7 +69,12 @@ public final class Parser {
     Token first = tokens.peek(0);
     Statement statement =
         switch (first.kind() == Token.Kind.WORD || first.is("(") ? first.text() : "") {
-          case "select", "with", "values", "table", "(" -> queryParser(tokens).outlinedQuery();
+          case "update", "delete" -> new UpdateParser(tokens, queryParser(tokens)).parse();
+          case "with" ->
+              UpdateParser.followsWith(tokens)
+                  ? new UpdateParser(tokens, queryParser(tokens)).parse()
+                  : queryParser(tokens).outlinedQuery();
+          case "select", "values", "table", "(" -> queryParser(tokens).outlinedQuery();
           case "insert" -> new InsertParser(tokens).parse();
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();

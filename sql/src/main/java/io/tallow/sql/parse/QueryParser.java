@@ -123,7 +123,7 @@ final class QueryParser {
     }
   }
 
-  private List<Query.With> with() {
+  List<Query.With> with() {
     boolean recursive = !tokens.peek(1).is("as") && tokens.accept("recursive");
     Set<String> names = new HashSet<>();
     Map<String, Integer> atStart = recursive ? Map.copyOf(tableMentions) : Map.of();
@@ -152,7 +152,7 @@ final class QueryParser {
   }
 
   /** Until its scope ends, {@code uses} holds the mentions that came before that. */
-  private Query.With counted(Query.With with) {
+  Query.With counted(Query.With with) {
     int uses = mentions(with.name()) - with.uses();
     return new Query.With(
         with.name(), with.columns(), with.query(), with.recursive(), with.isNamedEarlier(), uses);
@@ -261,7 +261,7 @@ final class QueryParser {
     return condition;
   }
 
-  private Body.Item item() {
+  Body.Item item() {
     if (tokens.accept("*")) {
       return new Body.Item(new Syntax.Star(null), null);
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Statement
     permits Query,
         Definition,
+        Modification,
         SessionCommand,
         Statement.Insert,
         Statement.InsertQuery,

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A storage node's part in deletes and updates (S19).
+ * A storage node's part in deletes and updates (S20).
  *
  * <p>A correction never enters the log. A flush fixes its place among the region's writes, and its
  * effect is staged in the manifest. Replays, heirs, splits and repair thus need to know nothing of

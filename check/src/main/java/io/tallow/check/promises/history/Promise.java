@@ -7,6 +7,7 @@ public enum Promise {
   SINGLE_WRITER("3. A region has one accepting writer"),
   RECOVERY("4. Service resumes within 30 s, with retryable errors until then"),
   ONE_EFFECT("An INSERT that is sent again under its key takes effect once"),
+  CORRECTIONS("A DELETE or an UPDATE takes effect once, everywhere, and on no later row"),
   SCENARIO("The scenario's own conditions hold");
 
   private final String title;

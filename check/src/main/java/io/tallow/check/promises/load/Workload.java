@@ -26,6 +26,7 @@ public final class Workload {
   private static final double QUERIES_OF_BLOCKS = 8;
 
   private static final double REPEATED_INSERTS = 4;
+  private static final double DELETES_AND_UPDATES = 4;
   private static final double TURNS_OF_CORRECTIONS = 10;
 
   private final Gateways gateways;
@@ -38,6 +39,7 @@ public final class Workload {
   private final TablePair pair;
   private final Blocks blocks;
   private final RepeatedInserts repeated;
+  private final DeletesAndUpdates corrected;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -49,6 +51,7 @@ public final class Workload {
     pair = new TablePair(gateways, recorder, database + STRICT_SUFFIX);
     blocks = new Blocks(gateways, recorder, database + "_blocks");
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
+    corrected = new DeletesAndUpdates(gateways, recorder, database + "_corrected");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -67,6 +70,12 @@ public final class Workload {
   public void repeatInserts() throws IOException {
     repeated.createTable();
     pacer.repeatOneAtATime(REPEATED_INSERTS, (_, _) -> repeated.nextRound());
+  }
+
+  /** Adds DELETEs and UPDATEs. Those need cluster version 5. */
+  public void deleteAndUpdate() throws IOException {
+    corrected.createTable();
+    pacer.repeatOneAtATime(DELETES_AND_UPDATES, (_, _) -> corrected.nextRound());
   }
 
   /** The database of the ledger tables. */

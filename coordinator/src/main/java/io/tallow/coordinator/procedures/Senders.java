@@ -1,0 +1,39 @@
+package io.tallow.coordinator.procedures;
+
+import io.tallow.coordinator.state.Change;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.procedure.Outcome;
+import io.tallow.wire.CorrectionOrder;
+import io.tallow.wire.GatewayRequest;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Asks a correction's gateway whether its client still waits (S20). */
+final class Senders {
+  private static final Duration LIMIT = Duration.ofSeconds(1);
+
+  private Senders() {}
+
+  /** A gateway that does not answer may have lost its client, and will send it again if not. */
+  static Outcome<Task, Change> ifAwaited(
+      Context context,
+      CorrectionOrder.Sender sender,
+      boolean toCommit,
+      Supplier<Outcome<Task, Change>> then) {
+    var question = new GatewayRequest.IsAwaited(sender.statement(), toCommit);
+    return context.call(
+        "its gateway",
+        io ->
+            io.network()
+                .call(sender.gateway(), question, LIMIT)
+                .handle((answer, failure) -> failure == null && answer.byClient()),
+        isAwaited -> {
+          if (!isAwaited) {
+            throw new TallowException(
+                ErrorCode.SERIALIZATION_FAILURE, "its client no longer waited");
+          }
+          return then.get();
+        });
+  }
+}

@@ -1,0 +1,68 @@
+package io.tallow.gateway.query;
+
+import io.tallow.gateway.routing.Corrections;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.StaleSchemaException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement's deletes and updates.
+ *
+ * @param databaseId the only database that the client may reach, or 0
+ */
+record ClusterRowChanges(Router router, RunningStatement statement, long databaseId)
+    implements RowChanges {
+
+  @Override
+  public CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey) {
+    return statement.counted(
+        inTurn(
+            router
+                .corrections()
+                .earlier(
+                    new Corrections.Client(
+                        statement.job(), database, databaseId, idempotencyKey))));
+  }
+
+  @Override
+  public CompletableFuture<RowChanges.Count> correct(
+      TableSchema table, Correction correction, @Nullable String idempotencyKey) {
+    return run(table, correction, 0, idempotencyKey);
+  }
+
+  @Override
+  public CompletableFuture<RowChanges.Count> empty(
+      TableSchema table, long rows, @Nullable String idempotencyKey) {
+    return run(table, null, rows, idempotencyKey);
+  }
+
+  private CompletableFuture<RowChanges.Count> run(
+      TableSchema table, @Nullable Correction correction, long rows, @Nullable String key) {
+    String database = router.mirror().current().databaseNames().get(table.databaseId());
+    if (database == null) {
+      throw new StaleSchemaException();
+    }
+    statement.keepCancellable();
+    var client =
+        new Corrections.Client(
+            statement.changing(Latencies.Kind.SCHEMA_CHANGE), database, databaseId, key);
+    return inTurn(router.corrections().run(client, table, correction, rows))
+        .thenApply(reply -> new RowChanges.Count(reply.rows(), reply.wasKnown()));
+  }
+
+  /** A statement that was stopped too late must still report what became of it. */
+  private <T> CompletableFuture<T> inTurn(CompletableFuture<T> outcome) {
+    return outcome
+        .handle((_, _) -> {
+          statement.renewPatience();
+          return statement.resume(outcome).handle((_, _) -> outcome);
+        })
+        .thenCompose(resumed -> resumed)
+        .thenCompose(ended -> ended);
+  }
+}

@@ -1,0 +1,168 @@
+package io.tallow.gateway.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.Correction;
+import io.tallow.wire.Codec;
+import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.Corrected;
+import io.tallow.wire.CorrectionOrder;
+import io.tallow.wire.GatewayRequest;
+import io.tallow.wire.fair.Job;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes deletes and updates to the leader, and tells it whether their clients still wait (S20). */
+public final class Corrections {
+  /** It is held in the coordinators' log and memory, and sent to each region. */
+  private static final int MOST_BYTES = 8 << 20;
+
+  private final Router router;
+  private final Map<Long, Run> awaited = new HashMap<>();
+
+  /**
+   * Who asks, and in which database.
+   *
+   * @param databaseId the only database that the client may reach, or 0
+   * @param key the client's idempotency key
+   */
+  public record Client(Job job, String database, long databaseId, @Nullable String key) {}
+
+  Corrections(Router router) {
+    this.router = router;
+  }
+
+  /** Gives the rows that an earlier try under the client's key has changed, if one took effect. */
+  public CompletableFuture<OptionalLong> earlier(Client client) {
+    return new Run(client)
+        .start(null)
+        .thenApply(
+            reply -> reply.finished() ? OptionalLong.of(reply.rows()) : OptionalLong.empty());
+  }
+
+  /** See {@link CorrectionOrder}. The reply is a finished one. */
+  public CompletableFuture<Corrected> run(
+      Client client, TableSchema table, @Nullable Correction correction, long countedRows) {
+    byte[] encoded = correction == null ? null : Codec.encode(correction);
+    if (encoded != null && encoded.length > MOST_BYTES) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the statement's rows and values take more than "
+              + (MOST_BYTES >> 20)
+              + " MB; change fewer at a time");
+    }
+    List<KeyRange> keys =
+        correction == null
+            ? List.of(KeyRange.ALL)
+            : correction.where().scanOf(table).keyRanges(KeyRange.ALL);
+    Run run = new Run(client);
+    var sender = new CorrectionOrder.Sender(router.self().address(), run.statement);
+    return run.start(
+        new CorrectionOrder(
+            client.database(),
+            table.name(),
+            table.id(),
+            table.version(),
+            keys,
+            encoded,
+            countedRows,
+            sender));
+  }
+
+  /** A client's hang-up may be unread until the next poll. */
+  CompletableFuture<GatewayRequest.Awaited> answer(GatewayRequest.IsAwaited question) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Run run = awaited.get(question.statement());
+          if (run == null || run.client.job().isStopped()) {
+            return new GatewayRequest.Awaited(false);
+          }
+          run.mayTakeEffect |= question.toCommit();
+          return new GatewayRequest.Awaited(true);
+        },
+        router.loop()::afterPoll);
+  }
+
+  private final class Run {
+    final long statement = router.loop().random().nextLong();
+    final Client client;
+    final String key;
+    final CompletableFuture<Corrected> outcome = new CompletableFuture<>();
+    boolean mayTakeEffect;
+
+    Run(Client client) {
+      this.client = client;
+      key = client.key() == null ? router.randomKey() : client.key();
+    }
+
+    CompletableFuture<Corrected> start(@Nullable CorrectionOrder order) {
+      if (!router.isVersionOn(5)) {
+        throw new TallowException(
+            ErrorCode.NOT_SUPPORTED,
+            "deleting, updating or clearing stored values needs cluster version 5; see tallow cluster version");
+      }
+      awaited.put(statement, this);
+      client
+          .job()
+          .failOnStop(outcome.copy())
+          .whenComplete((_, stop) -> {
+            // Past its commit, the next reply will most likely say that it is done.
+            if (stop != null && !mayTakeEffect) {
+              fail(stop);
+            }
+          });
+      ask(order, order != null);
+      return outcome;
+    }
+
+    private void ask(@Nullable CorrectionOrder order, boolean mustExist) {
+      router
+          .ask(
+              new CoordinatorRequest.CorrectRows(
+                  client.database(), client.databaseId(), key, order),
+              Router.PATIENCE)
+          .whenComplete((reply, failure) -> {
+            if (failure != null) {
+              fail(failure);
+            } else if (reply.finished() || (!reply.wasKnown() && !mustExist)) {
+              awaited.remove(statement);
+              // The procedure was this try's own exactly if it asked this try for leave to commit.
+              outcome.complete(new Corrected(!mayTakeEffect, reply.finished(), reply.rows()));
+            } else if (!reply.wasKnown() && order == null) {
+              fail(
+                  new TallowException(
+                      ErrorCode.SERIALIZATION_FAILURE, "the statement was rolled back"));
+            } else if (client.job().isStopped()) {
+              fail(requireNonNull(client.job().reason()));
+            } else {
+              ask(null, mustExist);
+            }
+          });
+    }
+
+    private void fail(Throwable failure) {
+      boolean wasAwaited = awaited.remove(statement) != null;
+      TallowException error = TallowException.of(failure);
+      if (wasAwaited && mayTakeEffect && error.code() == ErrorCode.SERIALIZATION_FAILURE) {
+        // A delayed copy of the order may have begun another procedure since. None can from now on.
+        ask(null, true);
+        return;
+      }
+      outcome.completeExceptionally(
+          mayTakeEffect && error.code() != ErrorCode.SERIALIZATION_FAILURE
+              ? new TallowException(
+                  ErrorCode.UNAVAILABLE,
+                  "the statement may still take effect, and system.procedures shows whether it has: "
+                      + error.getMessage())
+              : error.withoutEffect());
+    }
+  }
+}

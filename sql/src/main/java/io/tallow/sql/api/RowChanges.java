@@ -1,0 +1,30 @@
+package io.tallow.sql.api;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.Correction;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes and updates stored rows. A failure with SERIALIZATION_FAILURE has changed nothing, and
+ * the statement should be bound and run again.
+ */
+public interface RowChanges {
+  /**
+   * How many rows were changed.
+   *
+   * @param isRepeat whether an earlier try under the same key changed them
+   */
+  record Count(long rows, boolean isRepeat) {}
+
+  /** Gives the rows that a try under this key has changed, if one took effect. */
+  CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey);
+
+  /** Completes once every later query sees the effect. */
+  CompletableFuture<Count> correct(
+      TableSchema table, Correction correction, @Nullable String idempotencyKey);
+
+  /** Deletes all rows so that UNDROP can bring them back, and reports them as so many. */
+  CompletableFuture<Count> empty(TableSchema table, long rows, @Nullable String idempotencyKey);
+}

@@ -1,0 +1,123 @@
+package io.tallow.sql.bind;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.From;
+import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An UPDATE or a DELETE, as the query that finds its rows.
+ *
+ * @param columns the values of the table's visible columns in that query
+ * @param assigned the fields that it sets, to the {@code values}
+ * @param returning over the rows as they will be
+ */
+public record BoundUpdate(
+    TableSchema table,
+    Node rows,
+    List<Expression> columns,
+    List<Column> assigned,
+    List<Expression> values,
+    Relation returning) {
+
+  public static BoundUpdate bind(
+      Context context, Tables tables, ColumnIds ids, Modification.Update update) {
+    TableSchema table = tables.stored(update.table(), Backend.Access.ADMIN);
+    List<Column> assigned = fieldsOf(table, update.assignments());
+    Relation found = QueryBinder.bind(context, tables, ids, queryOf(update));
+    if (found.node() instanceof Node.Window) {
+      throw Errors.windowing("window functions are not allowed in " + update.command());
+    }
+    int width = table.visibleColumns().size();
+    List<Expression> columns = found.values().subList(0, width);
+    Binder binder = new Binder(context, Relation.oneRow(), "UPDATE");
+    List<Expression> values = new ArrayList<>();
+    Map<Expression, Expression> changed = new HashMap<>();
+    for (Column field : assigned) {
+      Syntax written = update.assignments().get(values.size()).value();
+      // These take their type from the column.
+      boolean isOpen = written instanceof Syntax.Parameter || written instanceof Syntax.Numeral;
+      values.add(
+          Targets.assign(
+              binder,
+              isOpen ? written : found.columns().get(width + values.size()).syntax(),
+              field));
+      changed.put(columns.get(table.visibleColumns().indexOf(field)), values.getLast());
+    }
+    int first = width + values.size();
+    List<Expression> returned =
+        found.values().stream().skip(first).map(each -> replace(each, changed)).toList();
+    List<String> names = found.names().subList(first, found.names().size());
+    return new BoundUpdate(
+        table, found.node(), columns, assigned, values, Relation.of(found.node(), names, returned));
+  }
+
+  static List<Column> fieldsOf(TableSchema table, List<Modification.Assignment> assignments) {
+    Set<Column> fields = new LinkedHashSet<>();
+    for (Modification.Assignment each : assignments) {
+      Column column = Targets.named(table, each.column());
+      if (column.role() != ColumnRole.FIELD) {
+        throw new TallowException(
+            ErrorCode.NOT_SUPPORTED,
+            "column "
+                + each.column()
+                + " is part of the key and cannot be updated; insert the rows under the new key, and delete the old ones");
+      }
+      if (!fields.add(column)) {
+        throw Errors.syntax("multiple assignments to same column " + each.column());
+      }
+    }
+    return List.copyOf(fields);
+  }
+
+  private static Query queryOf(Modification.Update update) {
+    Name alias = update.alias();
+    From from = new From.Table(update.table(), true);
+    from = alias == null ? from : new From.Aliased(from, alias, List.of());
+    from = update.others() == null ? from : From.Join.cross(from, update.others());
+    List<Body.Item> items = new ArrayList<>();
+    items.add(
+        new Body.Item(
+            new Syntax.Star(new TableName(null, alias == null ? update.table().name() : alias)),
+            null));
+    for (Modification.Assignment each : update.assignments()) {
+      items.add(
+          new Body.Item(
+              each.value() instanceof Syntax.Parameter ? Syntax.Untyped.NULL : each.value(), null));
+    }
+    items.addAll(update.returning());
+    var select =
+        new Body.Select(false, List.of(), items, from, update.where(), List.of(), null, Map.of());
+    return new Query(update.with(), select, List.of(), null, false, null);
+  }
+
+  private static Expression replace(Expression expression, Map<Expression, Expression> columns) {
+    return expression instanceof Expression.Column
+        ? columns.getOrDefault(expression, expression)
+        : expression.mapChildren(child -> replace(child, columns));
+  }
+
+  public Expression valueOf(Column column) {
+    return columns.get(table.visibleColumns().indexOf(column));
+  }
+}

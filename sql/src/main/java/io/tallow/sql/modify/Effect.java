@@ -1,0 +1,30 @@
+package io.tallow.sql.modify;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.ResultColumn;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement has been found to do, before it is done.
+ *
+ * @param correction null to empty the table, which has so many {@code rows}
+ * @param returned what RETURNING gives, under the {@code columns}
+ */
+record Effect(
+    TableSchema table,
+    @Nullable Correction correction,
+    long rows,
+    List<ResultColumn> columns,
+    Page returned) {
+
+  static Effect withoutReturning(TableSchema table, @Nullable Correction correction, long rows) {
+    return new Effect(table, correction, rows, List.of(), new Page(List.of(), 0, true));
+  }
+
+  boolean changesNothing() {
+    return correction instanceof Correction.Listed listed && listed.edits().isEmpty();
+  }
+}

@@ -1,0 +1,131 @@
+package io.tallow.sql.modify;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Description;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.bind.Context;
+import io.tallow.sql.catalog.Catalog;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.syntax.Modification;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs UPDATE, DELETE and upserts: it works out their effect, and has the cluster carry it out. */
+public record Modifications(SqlLimits limits) {
+
+  public CompletableFuture<Result> run(
+      Context context, Modification statement, @Nullable String key) {
+    Session session = context.session();
+    session.setSafeToRepeat(true);
+    return Edits.untilSerialized(
+        session,
+        () ->
+            earlier(session, statement, key)
+                .thenCompose(rows ->
+                    rows.isPresent()
+                        ? completedFuture(countOnly(statement, rows.getAsLong()))
+                        : SubqueryValues.putInto(statement, context, limits)
+                            .thenCompose(plain -> attempt(context, plain, key))));
+  }
+
+  /** It comes first, since a repeat might by now find other rows, or no table. */
+  private static CompletableFuture<OptionalLong> earlier(
+      Session session, Modification statement, @Nullable String key) {
+    Backend.Access access =
+        statement instanceof Modification.Upsert ? Backend.Access.WRITE : Backend.Access.ADMIN;
+    String database = new Catalog(session).authorize(statement.table(), access);
+    return key == null
+        ? completedFuture(OptionalLong.empty())
+        : session.backend().rowChanges().earlier(database, key);
+  }
+
+  private CompletableFuture<Result> attempt(
+      Context context, Modification statement, @Nullable String key) {
+    Session session = context.session();
+    return Replanning.run(
+        session,
+        tables -> {
+          Supplier<CompletableFuture<Effect>> effect =
+              switch (statement) {
+                case Modification.Update update ->
+                    Updates.bind(context.again(), limits, tables, update)::effect;
+                case Modification.Upsert upsert ->
+                    new Upserts(context.again(), limits, tables, upsert)::effect;
+              };
+          return () ->
+              effect
+                  .get()
+                  .thenCompose(found ->
+                      carryOut(session, found, key)
+                          .thenApply(count -> resultOf(statement, found, count)));
+        });
+  }
+
+  private static CompletableFuture<RowChanges.Count> carryOut(
+      Session session, Effect effect, @Nullable String key) {
+    // A key must be spent even on nothing, or its repeat could find later rows.
+    if (key == null && effect.changesNothing()) {
+      return completedFuture(new RowChanges.Count(0, false));
+    }
+    RowChanges changes = session.backend().rowChanges();
+    Correction correction = effect.correction();
+    return (correction == null
+            ? changes.empty(effect.table(), effect.rows(), key)
+            : changes.correct(effect.table(), correction, key))
+        .whenComplete((count, failure) -> {
+          boolean mayHaveChanged =
+              (failure != null || count.rows() > 0)
+                  && session.transaction().noteChanges(1, failure);
+          session.setSafeToRepeat(key != null || !mayHaveChanged);
+        });
+  }
+
+  private static Result resultOf(Modification statement, Effect effect, RowChanges.Count count) {
+    return count.isRepeat() || statement.returning().isEmpty()
+        ? countOnly(statement, count.rows())
+        : new Result(
+            statement.command(), effect.columns(), effect.returned(), Result.done("").rest());
+  }
+
+  private static Result countOnly(Modification statement, long rows) {
+    if (!statement.returning().isEmpty()) {
+      throw new TallowException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "an earlier try under this Idempotency-Key changed "
+              + rows
+              + " rows, which cannot be returned again");
+    }
+    return Result.done(statement.command() + " " + rows);
+  }
+
+  public CompletableFuture<Description> describe(Context first, Modification statement) {
+    return Replanning.run(
+        first.session(),
+        tables -> {
+          Context context = first.again();
+          List<ResultColumn> columns =
+              switch (statement) {
+                case Modification.Update update ->
+                    Updates.bind(context, limits, tables, update)
+                        .bound()
+                        .returning()
+                        .resultColumns();
+                case Modification.Upsert upsert ->
+                    new Upserts(context, limits, tables, upsert).returnedColumns();
+              };
+          return () -> tables.confirm(context.description(columns));
+        });
+  }
+}

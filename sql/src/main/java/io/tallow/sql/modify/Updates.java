@@ -1,0 +1,153 @@
+package io.tallow.sql.modify;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnUse;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.bind.BoundUpdate;
+import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.rewrite.Staging;
+import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.NamesUsed;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the effect of an UPDATE or a DELETE. If its query needs only one row of the table at a
+ * time, the regions get it as a rule. Otherwise the gateway runs the query, and lists the changes.
+ */
+record Updates(
+    Context context,
+    SqlLimits limits,
+    Tables tables,
+    ColumnIds ids,
+    Modification.Update update,
+    BoundUpdate bound) {
+
+  static Updates bind(
+      Context context, SqlLimits limits, Tables tables, Modification.Update update) {
+    ColumnIds ids = new ColumnIds();
+    return new Updates(
+        context, limits, tables, ids, update, BoundUpdate.bind(context, tables, ids, update));
+  }
+
+  CompletableFuture<Effect> effect() {
+    if (update.returning().isEmpty() && update.others() == null) {
+      if (update.assignments().isEmpty() && update.where() == null) {
+        return emptying();
+      }
+      Correction rule = asRule();
+      if (rule != null) {
+        return completedFuture(Effect.withoutReturning(bound.table(), rule, 0));
+      }
+    }
+    return listed();
+  }
+
+  private CompletableFuture<Effect> emptying() {
+    TableSchema table = bound.table();
+    var count =
+        new ScanPlan.Groups(
+            List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
+    ScanPlan all = ScanPlan.of(table, Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null, count);
+    return Edits.rowsOf(context.session(), new Plan.Scan(table, all), List.of(table))
+        .thenApply(
+            rows -> Effect.withoutReturning(table, null, rows.getFirst().getFirst().asLong()));
+  }
+
+  private Plan planOf(List<Expression> outputs) {
+    return new Staging(limits, context.sendsNewSteps(), ids)
+        .start(new Projection(bound.rows(), outputs));
+  }
+
+  private @Nullable Correction asRule() {
+    // A scan must give some column.
+    Expression key = bound.valueOf(bound.table().key().getLast());
+    Plan plan = planOf(Stream.concat(bound.values().stream(), Stream.of(key)).toList());
+    List<Expression> values = new ArrayList<>();
+    bound.values().forEach(value -> values.add(new Expression.Column(values.size(), value.type())));
+    while (plan instanceof Plan.Project project) {
+      values.replaceAll(value -> over(project.outputs(), value));
+      plan = project.input();
+    }
+    if (!(plan instanceof Plan.Scan scan && scan.scan().output() instanceof ScanPlan.RawRows rows)
+        || !tables.areOneStored()) {
+      return null;
+    }
+    List<Correction.Assignment> assignments = new ArrayList<>();
+    for (Column field : bound.assigned()) {
+      assignments.add(
+          new Correction.Assignment(
+              field.id(), over(rows.columns(), values.get(assignments.size()))));
+    }
+    return new Correction.ByRule(Correction.Where.of(scan.scan()), assignments);
+  }
+
+  private static Expression over(List<? extends Expression> inputs, Expression value) {
+    return value instanceof Expression.Column column
+        ? inputs.get(column.id())
+        : value.mapChildren(child -> over(inputs, child));
+  }
+
+  private CompletableFuture<Effect> listed() {
+    TableSchema table = bound.table();
+    List<Column> key = table.key();
+    List<Column> compared = fieldsNamed();
+    List<Expression> outputs = new ArrayList<>();
+    Stream.concat(key.stream(), compared.stream()).map(bound::valueOf).forEach(outputs::add);
+    int firstValue = outputs.size();
+    outputs.addAll(bound.values());
+    int firstReturned = outputs.size();
+    outputs.addAll(bound.returning().values());
+    return Edits.rowsOf(context.session(), planOf(outputs), tables.named())
+        .thenApply(rows -> {
+          Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+          List<List<Constant>> returned = new ArrayList<>();
+          for (List<Constant> row : rows) {
+            RowKey found = RowKey.of(key, row::get);
+            List<Constant> after =
+                update.assignments().isEmpty() ? null : row.subList(firstValue, firstReturned);
+            // As in PostgreSQL, a row with several partners in a join is changed by one of them.
+            if (edits.putIfAbsent(
+                    found, Edits.edit(table, found, row.subList(key.size(), firstValue), after))
+                == null) {
+              returned.add(row.subList(firstReturned, row.size()));
+            }
+          }
+          List<ResultColumn> columns = bound.returning().resultColumns();
+          return new Effect(
+              table,
+              Edits.of(table, compared, bound.assigned(), List.copyOf(edits.values())),
+              0,
+              columns,
+              Edits.pageOf(columns.stream().map(ResultColumn::type).toList(), returned));
+        });
+  }
+
+  private List<Column> fieldsNamed() {
+    ColumnUse use = NamesUsed.in(update, null);
+    return bound.table().columns().stream()
+        .filter(column ->
+            column.role() == ColumnRole.FIELD && (use == null || use.mayName(column.name())))
+        .toList();
+  }
+}

@@ -1,0 +1,231 @@
+package io.tallow.sql.modify;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.bind.BoundUpsert;
+import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.GivenRow;
+import io.tallow.sql.bind.InsertSelect;
+import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.bind.Targets;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.micros.StoredTimes;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.rewrite.Staging;
+import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the effect of an upsert, from the rows that it gives and those that have their keys.
+ */
+final class Upserts {
+  private final Session session;
+  private final Targets targets;
+  private final TableSchema table;
+  private final List<Column> columns;
+  private final Supplier<CompletableFuture<List<GivenRow>>> source;
+  private final BoundUpsert bound;
+
+  Upserts(Context context, SqlLimits limits, Tables tables, Modification.Upsert upsert) {
+    session = context.session();
+    if (upsert.insert() instanceof Statement.InsertQuery query) {
+      ColumnIds ids = new ColumnIds();
+      InsertSelect select = InsertSelect.bind(context, tables, ids, query);
+      targets = select.targets();
+      source =
+          () ->
+              Edits.rowsOf(
+                      context.session(),
+                      new Staging(limits, context.sendsNewSteps(), ids)
+                          .start(select.rows().projection()),
+                      tables.named())
+                  .thenApply(rows ->
+                      rows.stream().map(row -> new GivenRow(select.targets(), row::get)).toList());
+    } else {
+      var values =
+          new InsertValues(
+              context,
+              tables.stored(upsert.table(), Backend.Access.WRITE),
+              (Statement.Insert) upsert.insert());
+      targets = values.targets();
+      source =
+          () ->
+              completedFuture(
+                  IntStream.range(0, values.size())
+                      .mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row)))
+                      .toList());
+    }
+    Modification.Conflict conflict = upsert.conflict();
+    if (!upsert.returning().isEmpty() || (conflict != null && !conflict.assignments().isEmpty())) {
+      var _ = tables.stored(upsert.table(), Backend.Access.READ);
+    }
+    table = targets.table();
+    columns = table.visibleColumns();
+    bound = BoundUpsert.bind(context, targets, upsert);
+  }
+
+  List<ResultColumn> returnedColumns() {
+    return bound.returning().resultColumns();
+  }
+
+  CompletableFuture<Effect> effect() {
+    List<Column> written =
+        fieldsAmong(
+            column -> targets.columns().contains(column) || bound.assigned().contains(column));
+    Set<Integer> used = new HashSet<>();
+    Stream.of(bound.values(), List.of(bound.condition()), bound.returning().values())
+        .flatMap(List::stream)
+        .forEach(each -> used.addAll(each.columnIds()));
+    List<Column> read =
+        doesNothing()
+            ? List.of()
+            : fieldsAmong(
+                column -> written.contains(column) || used.contains(columns.indexOf(column)));
+    return source
+        .get()
+        .thenCompose(this::admit)
+        .thenCompose(given ->
+            Edits.stored(session, table, given.keySet(), read)
+                .thenCompose(stored ->
+                    session.backend().compute(() -> effect(given, stored, read, written))));
+  }
+
+  private boolean doesNothing() {
+    return bound.condition().equals(Constant.FALSE);
+  }
+
+  private List<Column> fieldsAmong(Predicate<Column> wanted) {
+    return columns.stream()
+        .filter(column -> column.role() == ColumnRole.FIELD)
+        .filter(wanted)
+        .toList();
+  }
+
+  /** Holds the rows to all that a write is held to, and finds the stored times that they mean. */
+  private CompletableFuture<Map<RowKey, GivenRow>> admit(List<GivenRow> rows) {
+    Edits.requireListable((long) rows.size() * targets.columns().size());
+    rows.forEach(row -> targets.check(position -> !row.values().apply(position).hasValue()));
+    session.backend().keepCancellable();
+    return new StoredTimes(session)
+        .match(table, new Given(targets.used(), rows), row -> rows.get(row).key())
+        .thenCompose(matched ->
+            session
+                .backend()
+                .rehearse(table, matched)
+                .thenCompose(_ -> session.backend().compute(() -> byKey(matched))));
+  }
+
+  private record Given(Set<Column> columnsUsed, List<GivenRow> rows) implements InsertedRows {
+    @Override
+    public int size() {
+      return rows.size();
+    }
+
+    @Override
+    public List<Column> columnsOf(int row) {
+      return rows.get(row).targets().columns();
+    }
+
+    @Override
+    public IntFunction<Constant> valuesOf(int row) {
+      return rows.get(row).values();
+    }
+  }
+
+  private Map<RowKey, GivenRow> byKey(InsertedRows rows) {
+    Map<RowKey, GivenRow> byKey = new LinkedHashMap<>();
+    for (int i = 0; i < rows.size(); i++) {
+      var row = new GivenRow(targets, rows.valuesOf(i));
+      if (byKey.putIfAbsent(row.key(), row) != null && !doesNothing()) {
+        throw new TallowException(
+            ErrorCode.CARDINALITY_VIOLATION,
+            "the INSERT cannot affect row a second time: two of its rows have the same key");
+      }
+    }
+    return byKey;
+  }
+
+  private Effect effect(
+      Map<RowKey, GivenRow> given,
+      Map<RowKey, List<Constant>> stored,
+      List<Column> read,
+      List<Column> written) {
+    List<Correction.Edit> edits = new ArrayList<>();
+    List<List<Constant>> returned = new ArrayList<>();
+    given.forEach((key, row) -> {
+      List<Constant> before = stored.get(key);
+      Function<Column, Constant> result = before == null ? row::value : updated(row, read, before);
+      if (result != null) {
+        edits.add(Edits.edit(table, key, before, written.stream().map(result).toList()));
+        returned.add(
+            bound.returning().values().stream()
+                .map(value -> evaluate(value, result, row))
+                .toList());
+      }
+    });
+    List<ValueType> types = returnedColumns().stream().map(ResultColumn::type).toList();
+    return new Effect(
+        table,
+        Edits.of(table, read, written, edits),
+        0,
+        returnedColumns(),
+        Edits.pageOf(types, returned));
+  }
+
+  /** Returns what a stored row becomes, or null if it is left alone. */
+  private @Nullable Function<Column, Constant> updated(
+      GivenRow row, List<Column> read, List<Constant> before) {
+    Function<Column, Constant> old =
+        column -> read.contains(column) ? before.get(read.indexOf(column)) : row.value(column);
+    if (!evaluate(bound.condition(), old, row).equals(Constant.TRUE)) {
+      return null;
+    }
+    List<Constant> values =
+        bound.values().stream().map(value -> evaluate(value, old, row)).toList();
+    List<Column> assigned = bound.assigned();
+    return column ->
+        assigned.contains(column) ? values.get(assigned.indexOf(column)) : old.apply(column);
+  }
+
+  private Constant evaluate(Expression value, Function<Column, Constant> stored, GivenRow given) {
+    int width = columns.size();
+    Rows both =
+        Rows.of(
+            1,
+            id ->
+                (id < width ? stored.apply(columns.get(id)) : given.value(columns.get(id - width)))
+                    .repeat(1));
+    return Constant.at(value.type(), Evaluator.evaluate(value, both), 0);
+  }
+}

@@ -31,6 +31,8 @@ import io.tallow.sql.syntax.NamesUsed;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.template.Planned;
+import io.tallow.sql.template.Templates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -50,7 +52,7 @@ final class Queries {
   static final List<ResultColumn> PLAN_COLUMNS =
       List.of(new ResultColumn(PLAN_COLUMN, ValueType.TEXT));
 
-  private record Planned(
+  private record Ready(
       Context context,
       Tables tables,
       Plan plan,
@@ -58,14 +60,14 @@ final class Queries {
       @Nullable ColumnUse use) {}
 
   private final SqlLimits limits;
-  private final PlanCache plans;
+  private final Templates plans;
 
-  Queries(SqlLimits limits) {
+  Queries(SqlLimits limits, Templates plans) {
     this.limits = limits;
-    this.plans = new PlanCache(limits);
+    this.plans = plans;
   }
 
-  private interface Planning extends BiFunction<Context, Tables, PlanCache.Planned> {}
+  private interface Planning extends BiFunction<Context, Tables, Planned> {}
 
   private Planning planning(Query query) {
     return (context, tables) -> plans.plan(context, tables, query);
@@ -76,7 +78,7 @@ final class Queries {
       ColumnIds ids = new ColumnIds();
       InsertSelect bound = InsertSelect.bind(context, tables, ids, insert);
       onBound.accept(bound);
-      ColumnUse read = tables.areAllStored() ? NamesUsed.in(insert.query(), null) : null;
+      ColumnUse read = tables.areAllStored() ? NamesUsed.in(insert.query()) : null;
       ColumnUse filled = bound.targets().use();
       return plans.plan(
           context,
@@ -233,7 +235,7 @@ final class Queries {
     return text.thenApply(lines -> Result.of(SystemTable.ofText(PLAN_COLUMN, lines)));
   }
 
-  private CompletableFuture<List<String>> analyze(Planned planned, Execution execution) {
+  private CompletableFuture<List<String>> analyze(Ready planned, Execution execution) {
     Backend backend = planned.context().session().backend();
     long start = backend.nanoTime();
     return execution
@@ -256,10 +258,8 @@ final class Queries {
 
   /** Starts again on workers if a step was too slow for the session's thread. */
   private <T> CompletableFuture<T> withExecution(
-      Context context,
-      Planning planning,
-      BiFunction<Planned, Execution, CompletableFuture<T>> use) {
-    Function<Planned, CompletableFuture<T>> onWorkers =
+      Context context, Planning planning, BiFunction<Ready, Execution, CompletableFuture<T>> use) {
+    Function<Ready, CompletableFuture<T>> onWorkers =
         planned -> {
           Execution execution = start(planned);
           execution.keepOffLoop();
@@ -278,11 +278,11 @@ final class Queries {
   }
 
   /** A worker writes it, since that plans the parts that would be planned as they run. */
-  private static CompletableFuture<List<String>> textOf(Planned planned) {
+  private static CompletableFuture<List<String>> textOf(Ready planned) {
     return planned.context().session().backend().compute(() -> PlanText.lines(planned.plan()));
   }
 
-  private Execution start(Planned planned) {
+  private Execution start(Ready planned) {
     planned.context().session().setTablesRead(planned.tables().named());
     planned.context().session().setBoundedScan(() -> TimesRead.boundedScan(planned.plan()));
     return new Execution(
@@ -294,14 +294,14 @@ final class Queries {
   }
 
   private <T> CompletableFuture<T> withPlan(
-      Context first, Planning planning, Function<Planned, CompletableFuture<T>> use) {
+      Context first, Planning planning, Function<Ready, CompletableFuture<T>> use) {
     return Replanning.run(
         first.session(),
         tables -> {
           Context context = first.again();
-          PlanCache.Planned made = planning.apply(context, tables);
+          Planned made = planning.apply(context, tables);
           return () ->
-              use.apply(new Planned(context, tables, made.plan(), made.columns(), made.use()));
+              use.apply(new Ready(context, tables, made.plan(), made.columns(), made.use()));
         });
   }
 }

@@ -27,8 +27,10 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Into;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.QueryText;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.template.Templates;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,13 +47,15 @@ public final class SqlEngine {
   private static final int LONGEST_PARSED_IN_PLACE = 8192;
 
   private final Parser parser;
+  private final Templates templates;
   private final Queries queries;
   private final Modifications modifications;
 
   public SqlEngine(SqlLimits limits) {
     this.parser = new Parser(limits);
     this.modifications = new Modifications(limits);
-    this.queries = new Queries(limits);
+    this.templates = new Templates(limits, parser);
+    this.queries = new Queries(limits, templates);
   }
 
   /** Loads the parser's classes, which would otherwise hold up the first query. Any thread may. */
@@ -101,9 +105,14 @@ public final class SqlEngine {
 
   /** The statements of a text, at least one. They hold no state and can be run many times. */
   public CompletableFuture<List<Statement>> parse(Session session, String sql) {
+    QueryText text = templates.cut(sql);
+    if (text != null && templates.knows(text)) {
+      return completedFuture(List.of(Query.unparsed(text)));
+    }
+    Supplier<List<Statement>> parsing = () -> text == null ? parser.parse(sql) : parser.parse(text);
     return sql.length() > LONGEST_PARSED_IN_PLACE
-        ? session.backend().parse(() -> parser.parse(sql))
-        : guarded(() -> CompletableFuture.completedFuture(parser.parse(sql)));
+        ? session.backend().parse(parsing)
+        : guarded(() -> completedFuture(parsing.get()));
   }
 
   public static Statement only(List<Statement> statements) {

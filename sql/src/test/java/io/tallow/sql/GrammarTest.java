@@ -77,7 +77,6 @@ class GrammarTest {
 
   /** Without the text that it was written as. */
   private static Query treeOf(String sql) {
-    Query query = (Query) SqlEngine.only(new Parser(SqlLimits.DEFAULT).parse(sql));
-    return query.outlined(new Query.Outline("", ""));
+    return (Query) SqlEngine.only(new Parser(SqlLimits.DEFAULT).parse(sql));
   }
 }

@@ -47,7 +47,20 @@ public record ScanPlan(
    * @param hasLostTags whether stored series may have other tags, and must then be left out
    */
   public record Table(
-      int timeColumnId, int firstTagId, List<Integer> tagIds, @Since(4) boolean hasLostTags) {}
+      int timeColumnId, int firstTagId, List<Integer> tagIds, @Since(4) boolean hasLostTags) {
+    public static Table of(TableSchema schema) {
+      int timeColumnId = -1;
+      List<Integer> tagIds = new ArrayList<>();
+      for (Column column : schema.columns()) {
+        if (column.role() == ColumnRole.TAG) {
+          tagIds.add(column.id());
+        } else if (column.role() == ColumnRole.TIME) {
+          timeColumnId = column.id();
+        }
+      }
+      return new Table(timeColumnId, schema.firstTagId(), tagIds, false);
+    }
+  }
 
   /** The tag has one of these values. */
   public record TagFilter(int columnId, List<String> values) {}
@@ -160,17 +173,8 @@ public record ScanPlan(
       @Nullable Expression seriesFilter,
       @Nullable Expression rowFilter,
       Output output) {
-    int timeColumnId = -1;
-    List<Integer> tagIds = new ArrayList<>();
-    for (Column column : schema.columns()) {
-      if (column.role() == ColumnRole.TAG) {
-        tagIds.add(column.id());
-      } else if (column.role() == ColumnRole.TIME) {
-        timeColumnId = column.id();
-      }
-    }
-    Table table = new Table(timeColumnId, schema.firstTagId(), tagIds, false);
-    return new ScanPlan(table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, null);
+    return new ScanPlan(
+        Table.of(schema), minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, null);
   }
 
   /** Returns this plan without the rows that have expired. */

@@ -48,6 +48,10 @@ final class Binder {
     if (tables == null) {
       throw Errors.unsupported("reading the catalog in this place");
     }
+    Conditions conditions = context.conditions();
+    if (conditions != null) {
+      conditions.forbidReuse();
+    }
     return tables;
   }
 

@@ -7,15 +7,18 @@ import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +42,8 @@ public final class Context {
   private long work;
   private int steps;
   private boolean settling;
-  private int particularsRead;
+  private @Nullable Conditions conditions;
+  private final List<Lookup> lookups = new ArrayList<>(0);
   private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
@@ -94,9 +98,52 @@ public final class Context {
     return new Description(elements, arrays, settled, columns);
   }
 
-  /** How often the clock, the session or an argument was read. The zone does not count. */
-  public int particularsRead() {
-    return particularsRead;
+  /** A way to a table or a view, and what it led to. */
+  public record Lookup(Function<Tables, Tables.Found> search, Tables.Found found) {}
+
+  /** From now on the statement's conditions are kept open. */
+  public Conditions keepConditionsOpen() {
+    conditions = new Conditions();
+    return conditions;
+  }
+
+  @Nullable Conditions conditions() {
+    return conditions;
+  }
+
+  /** Finds a table in a way that can be repeated for a later statement. */
+  Tables.Found lookUp(Tables tables, Function<Tables, Tables.Found> search) {
+    lookups.add(new Lookup(search, search.apply(tables)));
+    return lookups.getLast().found();
+  }
+
+  public List<Lookup> lookups() {
+    return lookups;
+  }
+
+  public List<Argument> arguments() {
+    return arguments;
+  }
+
+  /** What binding and planning may read of the session, without ruling out a template. */
+  public record Traits(
+      ZoneId zone, boolean readsMicroseconds, boolean sendsNewSteps, boolean describing) {}
+
+  public Traits traits() {
+    return new Traits(zone(), session.readsMicroseconds(), sendsNewSteps(), describing);
+  }
+
+  private void noteParticular() {
+    if (conditions != null) {
+      conditions.noteParticular();
+    }
+  }
+
+  /**
+   * Like {@link #now}, for a place where {@link Conditions#fill} puts each statement's own time.
+   */
+  public long startTime() {
+    return now;
   }
 
   /** At least the size of the expressions so far. */
@@ -105,7 +152,7 @@ public final class Context {
   }
 
   public Session session() {
-    particularsRead++;
+    noteParticular();
     return session;
   }
 
@@ -122,7 +169,7 @@ public final class Context {
   }
 
   long now() {
-    particularsRead++;
+    noteParticular();
     return now;
   }
 
@@ -152,7 +199,7 @@ public final class Context {
     }
   }
 
-  Relation within(ViewBinder inner, Supplier<Relation> binding) {
+  <T> T within(@Nullable ViewBinder inner, Supplier<T> binding) {
     ViewBinder outer = view;
     view = inner;
     try {
@@ -164,7 +211,9 @@ public final class Context {
 
   /** Its type is the one that the client gave it, or else the one that an earlier use did. */
   Argument argument(int index) {
-    particularsRead++;
+    if (conditions != null) {
+      conditions.noteArgument(index);
+    }
     if (index >= arguments.size() && !describing) {
       throw Errors.syntax("there is no parameter $" + (index + 1));
     }
@@ -174,7 +223,12 @@ public final class Context {
 
   /** Whether the order of binding matters, since a first use may decide a parameter's type. */
   public boolean infersParameters() {
-    return describing || arguments.stream().anyMatch(argument -> argument.type() == null);
+    for (Argument argument : arguments) {
+      if (argument.type() == null) {
+        return true;
+      }
+    }
+    return describing;
   }
 
   /**
@@ -232,6 +286,9 @@ public final class Context {
       }
     } finally {
       settling = false;
+    }
+    if (conditions != null) {
+      conditions.forbidReuse();
     }
     work = workBefore;
     steps = stepsBefore;

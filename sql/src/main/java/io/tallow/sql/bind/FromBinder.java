@@ -64,7 +64,9 @@ final class FromBinder {
     }
     return view != null
         ? view.source(scope, name)
-        : rowsOf(scope, requireNonNull(scope.tables()).find(name));
+        : rowsOf(
+            scope,
+            scope.context().lookUp(requireNonNull(scope.tables()), tables -> tables.find(name)));
   }
 
   static Relation rowsOf(Scope scope, Tables.Found found) {

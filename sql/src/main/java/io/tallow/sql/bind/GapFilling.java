@@ -27,8 +27,14 @@ final class GapFilling {
   private Grouping.@Nullable GapFill buckets;
   private TimeRange range = TimeRange.ALL;
 
-  GapFilling(ColumnIds ids) {
-    this.ids = ids;
+  private final @Nullable Conditions open;
+
+  /** The conditions that gave the range, if any did. */
+  private List<Expression> bounds = List.of();
+
+  GapFilling(Scope scope) {
+    this.ids = scope.ids();
+    this.open = scope.context().conditions();
   }
 
   boolean isUsed() {
@@ -67,6 +73,13 @@ final class GapFilling {
       range = buckets.stated();
       return within(rows, time);
     }
+    bounds = conditions;
+    range = rangeOf(Conditions.unmarked(conditions), time);
+    return rows;
+  }
+
+  private static TimeRange rangeOf(List<Expression> conditions, Expression time) {
+    TimeRange range = TimeRange.ALL;
     for (Expression condition : conditions) {
       TimeRange stated = TimeRange.statedBy(condition, time);
       range = stated == null ? range : range.intersect(stated);
@@ -75,7 +88,7 @@ final class GapFilling {
       throw Errors.invalid(
           "time_bucket_gapfill() needs a start and a finish, in WHERE or as its last arguments");
     }
-    return rows;
+    return range;
   }
 
   /** Leaves out the rows of other times, but never the series that an outer join adds to them. */
@@ -128,6 +141,11 @@ final class GapFilling {
     Column bucket = keys.get(buckets.key());
     if (bucket == null) {
       throw Grouping.error("time_bucket_gapfill() must be one of the GROUP BY expressions");
+    }
+    if (open != null && !bounds.isEmpty()) {
+      List<Expression> marked = bounds;
+      Expression time = buckets.time();
+      open.noteRange(bucket, filling -> rangeOf(filling.apply(marked), time));
     }
     Map<Column, Node.Filled> values = new LinkedHashMap<>();
     filled.forEach((each, column) ->

@@ -54,7 +54,7 @@ final class Grouping {
 
   Grouping(Scope scope) {
     this.scope = scope;
-    this.gaps = new GapFilling(scope.ids());
+    this.gaps = new GapFilling(scope);
   }
 
   /** Whether the query has GROUP BY, or any clause has used an aggregate or gap filling. */

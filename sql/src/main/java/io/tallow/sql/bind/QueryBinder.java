@@ -4,16 +4,12 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
-import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
-import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Binds a query: its WITH clause, and whichever kind of body it has. */
 public final class QueryBinder {
@@ -22,30 +18,6 @@ public final class QueryBinder {
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
     Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
     return context.settled(() -> withoutLabels(scope, bind(scope, query)));
-  }
-
-  /** A query of which only FROM and WHERE are bound yet. */
-  public record Filtered(Node rows, @Nullable Syntax where, Supplier<Relation> finish) {}
-
-  /** Binds nothing and returns null, unless the query is one SELECT from one name. */
-  public static @Nullable Filtered bindThroughWhere(
-      Context context, Tables tables, ColumnIds ids, Query query) {
-    if (!(query.body() instanceof Body.Select select)
-        || !query.with().isEmpty()
-        || select.groupingSets().size() > 1
-        || !isOneName(select.from())) {
-      return null;
-    }
-    Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
-    return context.settled(() -> {
-      SelectBinder binder = selectBinder(scope, select);
-      return new Filtered(
-          binder.bindWhere(), select.where(), () -> withoutLabels(scope, binder.bindRest(query)));
-    });
-  }
-
-  private static boolean isOneName(@Nullable From from) {
-    return (from instanceof From.Aliased aliased ? aliased.from() : from) instanceof From.Table;
   }
 
   private static Relation withoutLabels(Scope scope, Relation rows) {

@@ -53,25 +53,17 @@ final class SelectBinder {
   Relation bind(Query query) {
     // PostgreSQL looks for a parameter's type in the outputs first.
     SelectList early = scope.context().infersParameters() ? bindOutputs() : null;
-    var _ = bindWhere();
+    bindWhere();
     return bindRest(query, early == null ? bindOutputs() : early);
   }
 
-  /** Returns the rows that pass. */
-  Node bindWhere() {
+  private void bindWhere() {
     scope.context().countStep();
     if (written.where() != null) {
       Clause where = new Clause(scope);
-      Expression condition =
-          where.binder("WHERE").bind(written.where(), ValueType.BOOLEAN, "WHERE");
-      node = where.subqueries().attach(node, List.of(condition));
-      node = Nodes.where(node, Expressions.conjuncts(condition));
+      List<Expression> conditions = Conditions.bind(where, written.where());
+      node = Nodes.where(where.subqueries().attach(node, conditions), conditions);
     }
-    return node;
-  }
-
-  Relation bindRest(Query query) {
-    return bindRest(query, bindOutputs());
   }
 
   private SelectList bindOutputs() {

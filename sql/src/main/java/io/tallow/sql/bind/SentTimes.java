@@ -133,7 +133,7 @@ final class SentTimes {
 
   /** A view means the same to every client, so the times in its text stay exact. */
   private boolean applies() {
-    return context.view() == null && context.session().readsMicroseconds();
+    return context.view() == null && context.traits().readsMicroseconds();
   }
 
   private boolean isSent(Expression time) {

@@ -79,6 +79,7 @@ record TimeWeightedCalls(
     Expression time = Calendar.unlabelled(arguments.get(1, ValueType.TIMESTAMP));
     List<Expression> inputs = Expressions.concat(List.of(value, time), grouping.seriesOf(time));
     return add.apply(
-        new Reduction.TimeWeighted(inputs, span, mean, arguments.binder().context().now(), false));
+        new Reduction.TimeWeighted(
+            inputs, span, mean, arguments.binder().context().startTime(), false));
   }
 }

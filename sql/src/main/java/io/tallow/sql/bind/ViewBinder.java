@@ -74,6 +74,11 @@ public abstract sealed class ViewBinder {
     return true;
   }
 
+  /** A binder for another statement that reads the same view. */
+  ViewBinder again() {
+    throw new IllegalStateException("a view that is being made is bound only once");
+  }
+
   /** Whether the view was made earlier, rather than by this statement. */
   boolean isStored() {
     return this instanceof Using;
@@ -236,6 +241,11 @@ public abstract sealed class ViewBinder {
       this.viewed = viewed;
     }
 
+    @Override
+    ViewBinder again() {
+      return new Using(depth, viewed, query, super.caseRule);
+    }
+
     boolean usesRecordedColumns() {
       return inputs.entrySet().stream()
           .allMatch(
@@ -250,7 +260,12 @@ public abstract sealed class ViewBinder {
     @Override
     Relation source(Scope scope, TableName name) {
       View.Source source = requireNonNull(viewed.view().source(name.spelling()));
-      Tables.Found found = requireNonNull(scope.tables()).source(viewed.schema(), source.table());
+      TableSchema view = viewed.schema();
+      Tables.Found found =
+          scope
+              .context()
+              .lookUp(
+                  requireNonNull(scope.tables()), tables -> tables.source(view, source.table()));
       Relation rows = FromBinder.rowsOf(scope, found);
       Map<Integer, Expression> byId = new HashMap<>();
       List<Expression> values = rows.values();

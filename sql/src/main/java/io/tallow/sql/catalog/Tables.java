@@ -246,7 +246,8 @@ public final class Tables {
     return confirmed;
   }
 
-  void startBinding() {
+  /** Forgets the tables named so far. */
+  public void startBinding() {
     named.clear();
     viewUses = 0;
   }

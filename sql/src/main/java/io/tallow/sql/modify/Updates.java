@@ -144,7 +144,7 @@ record Updates(
   }
 
   private List<Column> fieldsNamed() {
-    ColumnUse use = NamesUsed.in(update, null);
+    ColumnUse use = NamesUsed.in(update);
     return bound.table().columns().stream()
         .filter(column ->
             column.role() == ColumnRole.FIELD && (use == null || use.mayName(column.name())))

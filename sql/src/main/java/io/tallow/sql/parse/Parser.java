@@ -3,10 +3,13 @@ package io.tallow.sql.parse;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.QueryText;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses statements. Safe for many threads. */
 public final class Parser {
@@ -22,12 +25,37 @@ public final class Parser {
 
   /** The statements between semicolons. Text that holds none gives one empty statement. */
   public List<Statement> parse(String sql) {
+    return statements(sql, tokens(sql));
+  }
+
+  /** The same, and a query that is all of the text knows which pieces of it are its literals. */
+  public List<Statement> parse(QueryText text) {
+    List<Token> tokens = tokens(text.sql());
+    List<Statement> statements = statements(text.sql(), tokens);
+    if (statements.size() > 1 || !(statements.getFirst() instanceof Query query)) {
+      return statements;
+    }
+    @Nullable String[] literals = new String[text.pieces().size()];
+    for (Token token : tokens) {
+      int piece = text.pieceAt(token.start());
+      if (piece >= 0 && token.text().equals(text.pieces().get(piece))) {
+        literals[piece] = token.text();
+      }
+    }
+    return List.of(query.writtenAs(new Query.Written(text, Arrays.asList(literals))));
+  }
+
+  private List<Token> tokens(String sql) {
     if (sql.length() > limits.statementLength()) {
       throw Errors.pastLimit(
           "the statement is longer than " + limits.statementLength() + " characters");
     }
     List<Token> tokens = Lexer.tokens(sql);
     checkNesting(tokens);
+    return tokens;
+  }
+
+  private static List<Statement> statements(String sql, List<Token> tokens) {
     List<Statement> statements = new ArrayList<>(1);
     int start = 0;
     for (int end = 0; end <= tokens.size(); end++) {
@@ -73,8 +101,9 @@ public final class Parser {
           case "with" ->
               UpdateParser.followsWith(tokens)
                   ? new UpdateParser(tokens, queryParser(tokens)).parse()
-                  : queryParser(tokens).outlinedQuery();
-          case "select", "values", "table", "(" -> queryParser(tokens).outlinedQuery();
+                  : query(tokens);
+          case "select", "values", "table", "(" -> query(tokens);
+
           case "insert" -> new InsertParser(tokens).parse();
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();

@@ -39,11 +39,6 @@ final class QueryParser {
   private int parts;
   private int depth;
 
-  /** The positions of the outermost condition, if there is one. */
-  private int whereFrom;
-
-  private int whereTo;
-
   QueryParser(Tokens tokens) {
     this.tokens = tokens;
     this.expressions = new ExpressionParser(tokens, this);
@@ -71,13 +66,6 @@ final class QueryParser {
     }
     Token after = tokens.afterParentheses(distance);
     return after.is(")") || after.kind() == Token.Kind.END || after.isWordIn(AFTER_A_BODY);
-  }
-
-  /** A query that is all of its statement. */
-  Query outlinedQuery() {
-    Query query = query();
-    return query.outlined(
-        new Query.Outline(tokens.text(0, whereFrom), tokens.text(whereTo, tokens.position())));
   }
 
   Query subquery() {
@@ -240,7 +228,7 @@ final class QueryParser {
       throw Errors.unsupported("SELECT INTO");
     }
     From from = tokens.accept("from") ? new FromParser(tokens, this).parse() : null;
-    Syntax where = tokens.accept("where") ? where() : null;
+    Syntax where = tokens.accept("where") ? expressions.parse() : null;
     List<List<Syntax>> groupingSets =
         tokens.accept("group", "by") ? new GroupByParser(tokens, expressions).parse() : List.of();
     Syntax having = tokens.accept("having") ? expressions.parse() : null;
@@ -249,16 +237,6 @@ final class QueryParser {
             ? new WindowParser(tokens, expressions, this).definitions()
             : Map.of();
     return new Body.Select(distinct, distinctOn, items, from, where, groupingSets, having, windows);
-  }
-
-  private Syntax where() {
-    int from = tokens.position();
-    Syntax condition = expressions.parse();
-    if (depth == 1) {
-      whereFrom = from;
-      whereTo = tokens.position();
-    }
-    return condition;
   }
 
   Body.Item item() {

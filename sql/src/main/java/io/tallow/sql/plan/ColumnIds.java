@@ -10,6 +10,9 @@ import java.util.Set;
 
 /** Hands out the ids of one statement's columns. */
 public final class ColumnIds {
+  /** Lets a template serve a table that has gained columns. */
+  private static final int SPARE_IDS = 4096;
+
   private final Set<Column> sent = new HashSet<>();
   private int next;
 
@@ -28,7 +31,7 @@ public final class ColumnIds {
 
   public Node.Table table(TableSchema schema, int regions) {
     Node.Table table = new Node.Table(schema, regions, next);
-    next = Math.addExact(next, schema.nextColumnId());
+    next = Math.addExact(next, roomFor(schema));
     return table;
   }
 
@@ -39,5 +42,18 @@ public final class ColumnIds {
 
   public boolean isSent(Column column) {
     return sent.contains(column);
+  }
+
+  /** How many ids a table is given. */
+  public static int roomFor(TableSchema schema) {
+    return schema.nextColumnId() + SPARE_IDS;
+  }
+
+  /** Hands out the same ids from here on, for another plan of the same tree. */
+  public ColumnIds copy() {
+    ColumnIds copy = new ColumnIds();
+    copy.sent.addAll(sent);
+    copy.next = next;
+    return copy;
   }
 }

@@ -1,7 +1,5 @@
 package io.tallow.sql.plan;
 
-import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
@@ -17,44 +15,43 @@ import java.util.SortedSet;
 /** Sorts a table's conditions by how early a storage node can apply them. */
 final class Pushdown {
   private final TableSchema table;
+  private final ScanPlan.Table key;
   private final Expression time;
-  private final Set<Integer> tagIds = new HashSet<>();
+
   private final List<ScanPlan.TagFilter> tagFilters = new ArrayList<>();
-  private final List<Expression> onSeries = new ArrayList<>();
-  private final List<Expression> onRows = new ArrayList<>();
+  private final Set<Expression> onSeries = new LinkedHashSet<>();
+  private final Set<Expression> onRows = new LinkedHashSet<>();
   private TimeRange times = TimeRange.ALL;
 
-  Pushdown(TableSchema table, List<Expression> conditions) {
+  Pushdown(TableSchema table, ScanPlan.Table key, List<Expression> conditions) {
     this.table = table;
-    this.time = new Expression.Column(table.timeColumn().id(), ValueType.TIMESTAMP);
-    for (Column column : table.columns()) {
-      if (column.role() == ColumnRole.TAG) {
-        tagIds.add(column.id());
-      }
-    }
+    this.key = key;
+    this.time = new Expression.Column(key.timeColumnId(), ValueType.TIMESTAMP);
     conditions.forEach(this::add);
   }
 
   /** How many values a tag may have. */
   long valuesOf(int tagId) {
-    return tagFilters.stream()
-        .filter(filter -> filter.columnId() == tagId)
-        .mapToLong(filter -> filter.values().size())
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+    for (ScanPlan.TagFilter filter : tagFilters) {
+      if (filter.columnId() == tagId) {
+        return filter.values().size();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   Plan scan(ScanPlan.Output output) {
     return new Plan.Scan(
         table,
-        ScanPlan.of(
-            table,
+        new ScanPlan(
+            key,
             times.first(),
             times.last(),
             tagFilters,
-            Expressions.all(onSeries),
-            Expressions.all(onRows),
-            output));
+            Expressions.all(List.copyOf(onSeries)),
+            Expressions.all(List.copyOf(onRows)),
+            output,
+            null));
   }
 
   private void add(Expression condition) {
@@ -68,7 +65,7 @@ final class Pushdown {
       return;
     }
     SortedSet<Integer> columns = condition.columnIds();
-    if (!tagIds.containsAll(columns)) {
+    if (!key.tagIds().containsAll(columns)) {
       onRows.add(condition);
       return;
     }

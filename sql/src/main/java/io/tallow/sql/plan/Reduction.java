@@ -102,6 +102,10 @@ public sealed interface Reduction {
       return inputs.get(1);
     }
 
+    public TimeWeighted at(long otherNow) {
+      return new TimeWeighted(inputs, span, mean, otherNow, fillsGaps);
+    }
+
     public TimeWeighted fillingGaps() {
       return new TimeWeighted(inputs, span, mean, now, true);
     }

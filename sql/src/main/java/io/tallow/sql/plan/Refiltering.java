@@ -1,32 +1,86 @@
 package io.tallow.sql.plan;
 
 import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a plan other conditions on its table, where nothing but its scan rests on those. */
 public final class Refiltering {
+  /** A longer query is planned as a step of its run, which can move to a worker. */
+  private static final int MOST_STEPS = 16;
+
   private Refiltering() {}
 
-  /** Whether a query at most groups and then sorts and cuts these very rows of a table. */
-  @SuppressWarnings("ReferenceEquality") // Equal conditions may have come from another clause.
-  public static boolean suits(Node query, Node rows) {
-    Node unsorted = query instanceof Node.Top top && top.partitionKeys() == 0 ? top.input() : query;
-    return (unsorted instanceof Node.Group group ? group.input() : unsorted) == rows;
+  /**
+   * Whether a query only filters, computes, groups, sorts and windows the rows of one table. Its
+   * plan then depends on that table's conditions only through the tags that they fix.
+   */
+  public static boolean suits(Node query) {
+    Node step = query;
+    for (int count = 0; count < MOST_STEPS && !(step instanceof Node.Table); count++) {
+      boolean suits =
+          switch (step) {
+            case Node.Filter _, Node.Compute _, Node.Top _, Node.Window _ -> true;
+            case Node.Group group -> !TimeWeightedPlanner.suits(group);
+            default -> false;
+          };
+      if (!suits) {
+        return false;
+      }
+      step = Nodes.inputs(step).getFirst();
+    }
+    return step instanceof Node.Table;
   }
 
-  /** The plan must be that of a query that {@link #suits}. */
-  public static Plan apply(Plan plan, Node.Table table, List<Expression> conditions) {
-    ScanPlanner scans = new ScanPlanner(table, conditions);
-    return withScan(plan, scan -> scans.giving(scan.scan().output()));
+  /** Returns the scan under other conditions, or null if those fix other tags to one value. */
+  public static Plan.@Nullable Scan apply(
+      Plan.Scan planned, Node.Table table, List<Expression> conditions) {
+    ScanPlan old = planned.scan();
+    Plan.Scan scan =
+        (Plan.Scan) new ScanPlanner(table, old.table(), conditions).giving(old.output());
+    for (int tagId : old.table().tagIds()) {
+      if (fixes(old, tagId) != fixes(scan.scan(), tagId)) {
+        return null;
+      }
+    }
+    return scan;
   }
 
-  /** Replaces the scan under projections, groups, sorts and limits. */
+  private static boolean fixes(ScanPlan scan, int tagId) {
+    for (ScanPlan.TagFilter filter : scan.tagFilters()) {
+      if (filter.columnId() == tagId) {
+        return filter.values().size() == 1;
+      }
+    }
+    return false;
+  }
+
+  /** The scan that {@link #withScan} would replace, or null if the plan has other steps. */
+  public static Plan.@Nullable Scan scanOf(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan -> scan;
+      case Plan.Project project -> scanOf(project.input());
+      case Plan.Filter filter -> scanOf(filter.input());
+      case Plan.Window window -> scanOf(window.input());
+      case Plan.Group group -> scanOf(group.input());
+      case Plan.Sort sort -> scanOf(sort.input());
+      case Plan.Limit limit -> scanOf(limit.input());
+      default -> null;
+    };
+  }
+
+  /** Replaces the scan under projections, filters, groups, windows, sorts and limits. */
   public static Plan withScan(Plan plan, Function<Plan.Scan, Plan> change) {
     return switch (plan) {
       case Plan.Scan scan -> change.apply(scan);
       case Plan.Project(Plan input, var outputs) ->
           new Plan.Project(withScan(input, change), outputs);
+      case Plan.Filter(Plan input, var condition) ->
+          new Plan.Filter(withScan(input, change), condition);
+      case Plan.Window(Plan input, var partition, var order, var calls, var types) ->
+          new Plan.Window(withScan(input, change), partition, order, calls, types);
       case Plan.Group(Plan input, var keys, var reductions) ->
           new Plan.Group(withScan(input, change), keys, reductions);
       case Plan.Sort(Plan input, var keys, int partitionKeys, long skip, long keep) ->

@@ -24,8 +24,12 @@ final class ScanPlanner {
   private final Pushdown pushdown;
 
   ScanPlanner(Node.Table table, List<Expression> conditions) {
+    this(table, ScanPlan.Table.of(table.schema()), conditions);
+  }
+
+  ScanPlanner(Node.Table table, ScanPlan.Table key, List<Expression> conditions) {
     this.table = table;
-    this.pushdown = new Pushdown(table.schema(), Expressions.map(conditions, table::inSchema));
+    this.pushdown = new Pushdown(table.schema(), key, Expressions.map(conditions, table::inSchema));
   }
 
   /** No fewer than the first {@code reach} rows in the order, but unsorted. */

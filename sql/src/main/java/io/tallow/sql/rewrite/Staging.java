@@ -45,9 +45,21 @@ public final class Staging {
         : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
   }
 
+  /** The first half of planning a query that needs no stages. */
+  public Projection rewrite(Projection query) {
+    return Rewriter.isSimple(query.input())
+        ? query.over(Filters.pushDown(query.input()))
+        : rewriter.rewrite(query);
+  }
+
+  /** The second half. */
+  public Plan planRewritten(Projection query) {
+    return planner.plan(query);
+  }
+
   private Plan plan(Projection query) {
     if (Rewriter.isSimple(query.input())) {
-      return planner.plan(query.over(Filters.pushDown(query.input())));
+      return planRewritten(rewrite(query));
     }
     Projection rewritten = rewriter.rewrite(query);
     Cut cut = new Cut(ids.slot(), readsTable(rewritten.input()));

@@ -32,8 +32,14 @@ public final class NamesUsed {
 
   private NamesUsed() {}
 
-  /** Returns null if the syntax, less one part, also takes columns without naming them. */
-  public static @Nullable ColumnUse in(@Nullable Object syntax, @Nullable Syntax without) {
+  /** Returns null if the syntax also takes columns without naming them. */
+  public static @Nullable ColumnUse in(@Nullable Object syntax) {
+    Set<String> names = namesIn(syntax);
+    return names == null ? null : ColumnUse.ofNames(names);
+  }
+
+  /** The same as texts. */
+  public static @Nullable Set<String> namesIn(@Nullable Object syntax) {
     Set<String> names = new HashSet<>();
     Predicate<Object> endsSearch =
         part -> {
@@ -42,28 +48,28 @@ public final class NamesUsed {
           }
           return takesUnnamedColumns(part);
         };
-    return anyPart(syntax, without, endsSearch) ? null : ColumnUse.ofNames(names);
+    return has(syntax, endsSearch) ? null : names;
   }
 
   /** Whether any part of the syntax passes the test. */
   public static boolean has(@Nullable Object syntax, Predicate<Object> test) {
-    return anyPart(syntax, null, test);
+    return has(syntax, _ -> false, test);
   }
 
-  @SuppressWarnings("ReferenceEquality") // An equal part elsewhere counts.
-  private static boolean anyPart(
-      @Nullable Object syntax, @Nullable Syntax without, Predicate<Object> test) {
+  /** The same, but it passes over some parts and all that is in them. */
+  public static boolean has(
+      @Nullable Object syntax, Predicate<Object> skipped, Predicate<Object> test) {
     Deque<Object> left = new ArrayDeque<>(syntax == null ? List.of() : List.of(syntax));
     while (!left.isEmpty()) {
       Object part = left.pop();
-      if (part == without) {
+      if (skipped.test(part)) {
         continue;
       }
       if (test.test(part)) {
         return true;
       }
       switch (part) {
-        case Name _ -> {}
+        case Name _, Query.Written _ -> {}
         case Collection<?> parts -> left.addAll(parts);
         case Map<?, ?> parts -> left.addAll(parts.values());
         case Record parts -> addComponents(parts, left);

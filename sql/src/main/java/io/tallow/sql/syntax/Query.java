@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A whole query: its WITH clause, its body, and the order and number of its rows.
  *
- * @param outline null unless it is the whole of a statement, as that was written
+ * @param written null unless it is all of a text, and may be planned from a template
  */
 public record Query(
     List<With> with,
@@ -15,7 +15,7 @@ public record Query(
     @Nullable Syntax limit,
     boolean withTies,
     @Nullable Syntax offset,
-    @Nullable Outline outline)
+    @Nullable Written written)
     implements Statement, Body {
 
   public Query(
@@ -28,10 +28,20 @@ public record Query(
     this(with, body, orderBy, limit, withTies, offset, null);
   }
 
-  /** The text before and after the condition of the outermost WHERE. */
-  public record Outline(String before, String after) {}
+  /**
+   * A query's text.
+   *
+   * @param literals for each of the text's pieces, the very string that a literal in the tree holds
+   *     for it, if one does. The list is null for a query that has not been parsed.
+   */
+  public record Written(QueryText text, @Nullable List<@Nullable String> literals) {}
 
-  public Query outlined(Outline text) {
+  /** Stands for a text whose shape is known to be a query's. It has no body of its own. */
+  public static Query unparsed(QueryText text) {
+    return Query.of(new Body.Values(List.of())).writtenAs(new Written(text, null));
+  }
+
+  public Query writtenAs(Written text) {
     return new Query(with, body, orderBy, limit, withTies, offset, text);
   }
 

@@ -12,6 +12,7 @@ import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
@@ -19,16 +20,22 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.parse.Parser;
+import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An engine that has seen other statements does exactly what a new one would. */
-class PlanCacheTest {
+/** A statement that is planned from a template does exactly what it would do without one. */
+class TemplatesTest {
   private static final List<String> OUTLINES =
       List.of(
           "SELECT * FROM \"Fleet\" %s",
@@ -50,7 +57,15 @@ class PlanCacheTest {
           "SELECT power FROM fleet %s LIMIT $1",
           "SELECT (SELECT count(*) FROM fleet %s) FROM fleet WHERE farm = 'a'",
           "(SELECT power FROM fleet %s) ORDER BY 1",
-          "SELECT count(*) FROM v %s");
+          "SELECT count(*) FROM v %s",
+          "SELECT power + {n}, '{t}' FROM fleet %s ORDER BY 1 LIMIT {n}",
+          "SELECT turbine, integral(power, time, '1 minute', 'locf') FROM fleet %s GROUP BY 1",
+          "SELECT sum(p) FROM (SELECT turbine, avg(power) p FROM fleet %s GROUP BY 1) t WHERE p > {n} AND turbine <> '{t}'",
+          "SELECT power FROM (SELECT *, row_number() OVER (PARTITION BY farm ORDER BY time) n FROM fleet %s) t WHERE n = {n}",
+          "WITH w AS (SELECT farm, power FROM fleet %s) SELECT count(*) FROM w JOIN w x USING (farm) WHERE w.power < x.power + {n}",
+          "SELECT farm, (SELECT count(*) FROM fleet x WHERE x.farm = f.farm || '{t}') FROM fleet f %s GROUP BY 1",
+          "SELECT power FROM fleet %s UNION ALL SELECT power FROM north.fleet WHERE farm = '{t}'",
+          "SELECT farm, count(*) FROM fleet %s GROUP BY ROLLUP (farm)");
 
   private static final List<String> CONDITIONS =
       List.of(
@@ -67,7 +82,22 @@ class PlanCacheTest {
           "WHERE farm IN (SELECT max(farm) FROM fleet WHERE power < 4)",
           "WHERE time >= '2024-07-01 11:55' AND time < '2024-07-01 12:00'",
           "WHERE time >= 'soon'",
+          "WHERE farm = '{t}' AND power > {n}",
+          "WHERE farm IN ('{t}', '{t}') AND power >= -{n}",
+          "WHERE '{t}' = 'a' OR farm = ANY(ARRAY['{t}', '{t}'])",
+          "WHERE farm = E'{t}' /* it's {n} */ AND turbine <> '{t}' -- '{t}'\n",
+          "WHERE farm = '{t}'\n'{t}' OR farm = $$'{t}'$$ OR power > {n}e-1",
+          "WHERE {n} BETWEEN power AND (SELECT max(power) / 2 FROM fleet WHERE farm <> '{t}')",
+          "WHERE time BETWEEN '{time}' AND TIMESTAMPTZ '{time}'",
+          "WHERE time > now() - INTERVAL '{n} minutes' AND time < '{time}' AND user = 'user{n}'",
+          "WHERE power > $1 AND energy > {n} * $1",
           "WHERE time > now() - INTERVAL '4 minutes' AND time <= now()");
+
+  private static final Map<String, List<String>> LITERALS =
+      Map.of(
+          "n", List.of("1", "1", "0", "2", "7", "2.5", "4000000000"),
+          "t", List.of("a", "a", "b", "t1", "", "o''clock", "*/", "\n"),
+          "time", List.of("2024-07-01 11:55", "2024-07-01 11:58Z", "now", "tomorrow", "soon"));
 
   private final MemoryBackend backend = new MemoryBackend();
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
@@ -82,33 +112,66 @@ class PlanCacheTest {
   }
 
   @Test
-  void statementsAgreeWithANewEngineWhateverHasChanged() {
+  void statementsAgreeWithFreshPlansWhateverHasChanged() {
     Random random = new Random(1);
-    for (int round = 0; round < 400; round++) {
-      String outline = OUTLINES.get(round % OUTLINES.size());
-      for (int i = 0; i < 8; i++) {
-        String sql = outline.formatted(CONDITIONS.get(random.nextInt(CONDITIONS.size())));
-        assertThat(outcome(engine, sql))
-            .as(sql)
-            .isEqualTo(outcome(new SqlEngine(SqlLimits.DEFAULT), sql));
-        change(random);
+    int unparsed = 0;
+    for (String outline : OUTLINES) {
+      for (String condition : CONDITIONS) {
+        for (int i = 0; i < 5; i++) {
+          String sql = withLiterals(outline.formatted(condition), random);
+          var afresh = outcome(() -> new Parser(SqlLimits.DEFAULT).parse(sql));
+          unparsed += isUnparsed(sql) ? 1 : 0;
+          assertThat(outcome(sql)).as(sql).isEqualTo(afresh);
+          change(random);
+        }
       }
     }
+    assertThat(unparsed).isGreaterThan(OUTLINES.size() * CONDITIONS.size());
+  }
+
+  private static String withLiterals(String sql, Random random) {
+    return Pattern.compile("\\{(\\w+)}")
+        .matcher(sql)
+        .replaceAll(hole -> {
+          List<String> choices = LITERALS.get(hole.group(1));
+          return choices.get(random.nextInt(choices.size()));
+        });
+  }
+
+  private boolean isUnparsed(String sql) {
+    return engine
+        .parse(session, sql)
+        .handle((all, failure) ->
+            failure == null
+                && all.getFirst() instanceof Query query
+                && query.written() != null
+                && query.written().literals() == null)
+        .join();
   }
 
   private void change(Random random) {
     long version = backend.current.version() + 1;
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(24)) {
       case 0 -> setFifthColumn("pitch", random.nextBoolean() ? ColumnType.DOUBLE : ColumnType.TEXT);
       case 1 -> setFifthColumn(random.nextBoolean() ? "power" : "yaw", ColumnType.DOUBLE);
       case 2 -> redefine(random.nextInt(4) == 0 ? "old" : "Fleet", MemoryBackend.COLUMNS);
       case 3 -> {
-        String text = "SELECT * FROM fleet WHERE power > " + random.nextInt(9);
+        String text = "SELECT * FROM fleet WHERE time < now() AND power > " + random.nextInt(9);
         var source =
             new View.Source("\"fleet\"", "Fleet", View.inputsOf(backend.current, _ -> true));
         backend.view =
             TableSchema.ofView(
-                8, 1, "v", version, new View(text, "UTC", List.of(), List.of(source)));
+                8,
+                1,
+                "v",
+                version,
+                new View(
+                    text,
+                    "UTC",
+                    backend.current.columns().stream()
+                        .map(each -> new View.Output(each.name(), ""))
+                        .toList(),
+                    List.of(source)));
         backend.mirroredView = backend.view;
       }
       case 4, 10 -> session.settings().set("timezone", "" + random.nextInt(-12, 13));
@@ -118,6 +181,9 @@ class PlanCacheTest {
       }
       case 6, 7 -> arguments = List.of(new Argument(null, "" + random.nextInt(3)));
       case 8, 9 -> backend.now += random.nextInt(-1, 2) * 86_400_000_000_000L;
+      case 11 -> session.setReadsMicroseconds();
+      case 12 -> backend.version = 4 + random.nextInt(2);
+      case 13 -> arguments = List.of(new Argument(ValueType.BIGINT, "" + random.nextInt(3)));
       default -> {}
     }
     backend.mirrored = backend.current;
@@ -138,21 +204,25 @@ class PlanCacheTest {
   }
 
   /** The rows or the error, and all that was asked of regions. */
-  private List<Object> outcome(SqlEngine runner, String sql) {
+  private List<Object> outcome(String sql) {
+    return outcome(() -> engine.parse(session, sql).join());
+  }
+
+  private List<Object> outcome(Supplier<List<Statement>> parsed) {
     backend.scans.clear();
     backend.uses.clear();
     Object answer;
     try {
-      var statement = SqlEngine.only(runner.parse(session, sql).join());
-      Result result = runner.execute(session, statement, arguments).join();
+      var statement = SqlEngine.only(parsed.get());
+      Result result = engine.execute(session, statement, arguments).join();
       answer = List.of(result.columns(), Client.rows(result));
-    } catch (CompletionException failure) {
+    } catch (CompletionException | TallowException failure) {
       answer = ((TallowException) TallowException.unwrap(failure)).code();
     }
     return List.of(
         answer,
         List.copyOf(backend.scans),
-        backend.uses.stream().map(PlanCacheTest::namesOf).toList());
+        backend.uses.stream().map(TemplatesTest::namesOf).toList());
   }
 
   private static Object namesOf(ColumnUse use) {
@@ -160,16 +230,17 @@ class PlanCacheTest {
   }
 
   private ScanPlan.Output outputOf(String condition) {
-    outcome(engine, "SELECT max(power) FROM fleet WHERE " + condition + " GROUP BY turbine");
+    outcome("SELECT max(power) FROM fleet WHERE " + condition + " GROUP BY turbine");
     return backend.scans.getLast().output();
   }
 
   @Test
-  void aPlanServesOtherConditionsAndOutlivesChangesToOtherFields() {
+  void aPlanServesOtherLiteralsAndOutlivesChangesToOtherFields() {
     ScanPlan.Output first = outputOf("farm = 'a'");
-    assertThat(outputOf("farm IN ('b', 'c') AND time > now()")).isSameAs(first);
+
+    assertThat(outputOf("farm = 'b'")).isSameAs(first);
     setFifthColumn("pitch", ColumnType.DOUBLE);
-    assertThat(outputOf("pitch > 0")).isSameAs(first);
+    assertThat(outputOf("farm = 'c'")).isSameAs(first);
     setFifthColumn("power", ColumnType.DOUBLE);
     assertThat(outputOf("farm = 'a'")).isNotEqualTo(first);
   }
@@ -177,19 +248,19 @@ class PlanCacheTest {
   @Test
   void aKeptPlanGivesNoAccessAndOutlivesNoDatabase() {
     String sql = "SELECT power FROM north.fleet WHERE farm = 'a'";
-    assertThat(outcome(engine, sql).getFirst()).isInstanceOf(List.class);
+    assertThat(outcome(sql).getFirst()).isInstanceOf(List.class);
     backend.granted = Backend.Access.WRITE;
-    assertThat(outcome(engine, sql).getFirst()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(outcome(sql).getFirst()).isEqualTo(ErrorCode.FORBIDDEN);
     backend.granted = Backend.Access.OWN;
     backend.databases.set(0, new Database(2, "south", Database.Options.DEFAULT));
-    assertThat(outcome(engine, sql).getFirst()).isEqualTo(ErrorCode.UNKNOWN_DATABASE);
+    assertThat(outcome(sql).getFirst()).isEqualTo(ErrorCode.UNKNOWN_DATABASE);
   }
 
   @Test
   void oldPlansGiveWayToNewOnes() {
     ScanPlan.Output first = outputOf("farm = 'a'");
-    for (int i = 0; i < 200; i++) {
-      outcome(engine, "SELECT repeat('x', 20000) || farm, " + i + " FROM fleet WHERE false");
+    for (int i = 0; i < 400; i++) {
+      outcome("SELECT repeat('x', 20000) || farm AS c" + i + " FROM fleet WHERE false");
     }
     assertThat(outputOf("farm = 'a'")).isEqualTo(first).isNotSameAs(first);
   }

@@ -43,7 +43,8 @@ The first two rows overlap. These changes bound the work under a backlog, and we
 - **That removing the largest items would free the loop.** They made up about 40% of the samples, and the loop stayed almost as busy. The profile is now flat. Of 2,098 samples at 75,000,
   probes and reviews take 458, procedures' steps 305, applying entries and sending orders 277, and duties 193. Entries shrink when there is time, which may use up some of the gain.
 - **That failover first is enough.** Moves also run before tenants' steps. The 164 s above passed while the balancer moved 100 regions a second, and ended when it stopped.
-  The budget for moves now falls to 32 while tenants' steps queue. That came after these runs, and has not been measured.
+  The budget for moves now falls to 32 while tenants' steps queue. That was not the cure. In one more run the first change took 121 s, and the backlog 156 s, with the loop 87% busy before any fault.
+  Too little time is left over to work a backlog off.
 - **That the stand-ins were innocent.** Hundreds share a loop, and each reported that loop's load as its own, which makes the leader patient with silent nodes.
 
 ## Left to try

@@ -120,7 +120,7 @@ public final class Salvage {
     long start = Math.max(region.contents().flushedBefore(), owner.flushedBefore());
     return stocks.values().stream()
             .flatMap(stock -> stock.logs().stream())
-            .anyMatch(log -> log.lease() == owner.id())
+            .anyMatch(log -> log.lease() == owner.id() && !log.runs().isEmpty())
         && firstEntries.getOrDefault(owner.id(), 0L) <= start
         && !isReplayTrimmed(region, firstEntries);
   }

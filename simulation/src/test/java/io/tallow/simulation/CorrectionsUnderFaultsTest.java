@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.CorrectRows;
 import io.tallow.coordinator.state.Region;
+import io.tallow.gateway.security.Secrets;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import io.tallow.wire.Token;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -153,6 +156,38 @@ final class CorrectionsUnderFaultsTest {
     assertThat(stage.run(new Operation.Restore("copy", folder.toString(), null)).failure())
         .isNull();
     assertThat(read("copy")).isEqualTo(applied(update));
+  }
+
+  @Test
+  void aCollectorAddsColumnsWhileAStatementRuns() {
+    begin(4);
+    stage.hold("await_regions", true);
+    CompletableFuture<Answer> update = client.sql(DATABASE, "UPDATE t SET n = 1");
+    stage.until("it is held", () -> stage.isAt(CorrectRows.TYPE, "await_regions"));
+
+    assertThat(stage.await(client.write(DATABASE, "t,farm=f0,blade=b m=5i 0")).error()).isEmpty();
+    stage.hold("await_regions", false);
+    assertThat(stage.await(update).error()).isEmpty();
+    assertThat(run("SELECT sum(n)::bigint, max(m) FROM t").rows().rows())
+        .containsExactly(List.of(FARMS * TIMES + 1L, 5L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ, 403", "WRITE, 403", "ADMIN, 200"})
+  void onlyAnAdministratorDeletesOrUpdates(Token.Right right, int status) {
+    begin(5);
+    stage.await(
+        stage.ask(new AdminRequest.CreateToken("some", DATABASE, right, Secrets.hash("secret"))));
+    client.withToken("secret");
+    for (String statement :
+        List.of(
+            "UPDATE t SET n = 0",
+            "DELETE FROM t WHERE farm = 'f0'",
+            "DELETE FROM t",
+            "INSERT INTO t VALUES (now(), 'f0', 1) ON CONFLICT (farm, time) DO UPDATE SET n = t.n + 1",
+            "INSERT INTO t VALUES (now(), 'f0') RETURNING n")) {
+      assertThat(client.decide(DATABASE, statement).status()).as(statement).isEqualTo(status);
+    }
   }
 
   private void begin(int seed) {

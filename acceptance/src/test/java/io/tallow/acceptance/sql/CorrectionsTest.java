@@ -112,6 +112,20 @@ class CorrectionsTest extends InDatabase {
     expect("SELECT count(*), count(alarm) FROM t", "[[40, 0]]");
   }
 
+  @Test
+  void aTimeInMicrosecondsChangesOneRowOfASeriesOrIsRefused() throws Exception {
+    cluster.http().store(database, "n,k=a v=1i 5001\nn,k=a v=2i 5002\nn,k=b v=3i 5003");
+    String time = "'1970-01-01 00:00:00.000005Z'";
+    refuse("DELETE FROM n WHERE k = 'a' AND time = " + time, "21000", "several rows");
+    refuse(
+        "UPDATE n SET v = 0 WHERE time IN (" + time + ", '2020-01-01Z')", "21000", "several rows");
+    run(
+        "UPDATE n SET v = 4 FROM (VALUES (TIMESTAMPTZ "
+            + time
+            + ", 'b')) x (t, k) WHERE n.k = x.k AND n.time = x.t");
+    expect("SELECT v FROM n ORDER BY 1", "[[1], [2], [4]]");
+  }
+
   /** The count, the returned rows or the class of the error, and then both tables. */
   private static List<Object> outcome(Connection server, String sql) throws SQLException {
     runAll(server, ROWS);

@@ -106,6 +106,10 @@ public final class FeaturesCommand implements Callable<Integer> {
     writes.fill(QueryCase.TABLE);
     writes.run();
     new QueryFeatures(session).run();
+    if (session.wants("corrections")) {
+      writes.fill(CorrectionFeatures.TABLE);
+      new CorrectionFeatures(session).run();
+    }
     new ToolFeatures(session).run();
   }
 

@@ -31,7 +31,9 @@ public sealed interface CorrectRows extends Task {
         database + "." + order.table(),
         database,
         key,
-        Locks.tables(database, List.of(order.table())),
+        order.correction() == null
+            ? Locks.tables(database, List.of(order.table()))
+            : Locks.partOfTable(database, order.table(), "rows"),
         new Plan(order));
   }
 

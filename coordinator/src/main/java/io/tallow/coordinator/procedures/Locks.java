@@ -23,6 +23,18 @@ public final class Locks {
   }
 
   /**
+   * For work on only the "rows" or only the "columns" of a table. The two can run side by side, so
+   * a collector's new column need not wait for a long UPDATE.
+   */
+  static List<Lock> partOfTable(String database, String table, String part) {
+    String name = database + "." + table;
+    return List.of(
+        Lock.shared("database/" + database),
+        Lock.shared("table/" + name),
+        Lock.exclusive(part + "/" + name));
+  }
+
+  /**
    * A backup may delete earlier ones from its folder, so it is alone there. Restores share it. One
    * that comes under another name, as through a link, is stopped by {@link BackupIndex#complete}.
    */

@@ -26,7 +26,13 @@ public final class SchemaChanges {
           onDatabase("alter_database", c, new AlterDatabase.Plan(c));
       case SchemaChange.DropDatabase c -> onDatabase(DROP_DATABASE, c, new DropDatabase.Plan(c));
       case SchemaChange.EnsureTable c ->
-          onTables("ensure_table", c, List.of(c.table()), new EnsureTable.Plan(c));
+          new Submission<>(
+              "ensure_table",
+              c.database() + "." + c.table(),
+              c.database(),
+              null,
+              Locks.partOfTable(c.database(), c.table(), "columns"),
+              new EnsureTable.Plan(c));
       case SchemaChange.StageTable c ->
           onTables("stage_table", c, List.of(c.definition().name()), new CreateTable.Stage(c));
       case SchemaChange.UndropTable c ->

@@ -87,7 +87,10 @@ final class SentTimes {
         : exact;
   }
 
-  private static Expression widen(Comparison exact) {
+  private Expression widen(Comparison exact) {
+    if (exact.isEquality() && !(exact.right() instanceof Constant time && !isWhole(time))) {
+      ids.noteWidenedEquality();
+    }
     Expression stored = exact.left();
     if (exact.right() instanceof Constant sent) {
       if (!isWhole(sent)) {
@@ -116,13 +119,16 @@ final class SentTimes {
         exact.operation(), stored, Calls.call(Operation.CASE, sent.type(), isWhole, end, sent));
   }
 
-  private static Expression widenList(Expression.Call in) {
+  private Expression widenList(Expression.Call in) {
     Expression stored = in.argument(0);
     Map<Boolean, List<Constant>> byWholeness =
         in.arguments().stream()
             .skip(1)
             .map(Constant.class::cast)
             .collect(Collectors.partitioningBy(SentTimes::isWhole));
+    if (!byWholeness.getOrDefault(true, List.of()).isEmpty()) {
+      ids.noteWidenedEquality();
+    }
     return Calls.join(
         Operation.OR,
         byWholeness.entrySet().stream()

@@ -51,6 +51,10 @@ record Updates(
   }
 
   CompletableFuture<Effect> effect() {
+    return new AmbiguousTimes(this).refuse().thenCompose(_ -> cheapestEffect());
+  }
+
+  private CompletableFuture<Effect> cheapestEffect() {
     if (update.returning().isEmpty() && update.others() == null) {
       if (update.assignments().isEmpty() && update.where() == null) {
         return emptying();
@@ -75,8 +79,11 @@ record Updates(
   }
 
   private Plan planOf(List<Expression> outputs) {
-    return new Staging(limits, context.sendsNewSteps(), ids)
-        .start(new Projection(bound.rows(), outputs));
+    return planOf(new Projection(bound.rows(), outputs));
+  }
+
+  Plan planOf(Projection query) {
+    return new Staging(limits, context.sendsNewSteps(), ids).start(query);
   }
 
   private @Nullable Correction asRule() {

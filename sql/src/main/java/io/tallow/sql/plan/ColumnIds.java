@@ -14,6 +14,7 @@ public final class ColumnIds {
   private static final int SPARE_IDS = 4096;
 
   private final Set<Column> sent = new HashSet<>();
+  private boolean hasWidenedEquality;
   private int next;
 
   public Column next(ValueType type) {
@@ -55,5 +56,14 @@ public final class ColumnIds {
     copy.sent.addAll(sent);
     copy.next = next;
     return copy;
+  }
+
+  /** Notes that the statement lets a sent time equal all stored times within its microsecond. */
+  public void noteWidenedEquality() {
+    hasWidenedEquality = true;
+  }
+
+  public boolean hasWidenedEquality() {
+    return hasWidenedEquality;
   }
 }

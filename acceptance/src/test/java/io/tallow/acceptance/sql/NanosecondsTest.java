@@ -56,6 +56,7 @@ class NanosecondsTest {
     assertFinds("time = ANY (ARRAY[@, '2000-01-01'])", 2L);
     assertFinds("time = (SELECT @::timestamptz)", 2L);
     assertFinds("(k, time) IN (VALUES ('a', @::timestamptz), ('b', now()))", 2L);
+    assertFinds("EXISTS (SELECT 1 FROM (VALUES (@), (NULL)) p (s) WHERE time = s::timestamptz)", 2L);
     assertFinds("EXISTS (SELECT 1 FROM unnest(ARRAY[@::timestamptz]) u WHERE u = time)", 2L);
     assertFinds("time = '2026-01-05 10:00:00.123456388Z'");
     assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))");
@@ -85,6 +86,14 @@ class NanosecondsTest {
     }
     assertFinds("true", 1L, 512L, 3L);
     assertFinds("time::text LIKE '%.123456389+00'", 512L);
+  }
+
+  @Test
+  void updateAndDeleteReachTheRowThatWasRead() throws SQLException {
+    run("UPDATE t SET v = 20 WHERE k = 'a' AND time = " + READ);
+    assertFinds("true", 1L, 20L, 3L);
+    run("DELETE FROM t WHERE k = 'a' AND time = " + READ);
+    assertFinds("true", 1L, 3L);
   }
 
   @Test

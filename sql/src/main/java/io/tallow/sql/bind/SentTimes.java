@@ -31,14 +31,11 @@ final class SentTimes {
     this.ids = scope.ids();
   }
 
-  /** Remembers the times of a relation that reads no table, and returns the relation. */
+  /** Remembers the columns of a relation that reads no table, and returns the relation. */
   Relation noted(Relation rows) {
-    if (!Nodes.any(
-        rows.node(), node -> node instanceof Node.Table || node instanceof Node.Shared)) {
-      var times = rows.values().stream().filter(value -> value.type().isTimestamp()).toList();
-      if (!times.isEmpty() && readsOnlyItself(rows.node())) {
-        Expressions.columns(times).stream().filter(Nodes.of(rows.node())).forEach(ids::markSent);
-      }
+    if (!Nodes.any(rows.node(), node -> node instanceof Node.Table || node instanceof Node.Shared)
+        && readsOnlyItself(rows.node())) {
+      Expressions.columns(rows.values()).stream().filter(Nodes.of(rows.node())).forEach(ids::markSent);
     }
     return rows;
   }
@@ -50,7 +47,7 @@ final class SentTimes {
 
   /** Remembers that a new column holds a value. */
   void carry(Expression value, Expression.Column column) {
-    if (value.type().isTimestamp() && isSent(value)) {
+    if (isSent(value)) {
       ids.markSent(column);
     }
   }

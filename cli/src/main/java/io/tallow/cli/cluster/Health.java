@@ -216,7 +216,15 @@ final class Health implements AutoCloseable {
     Pause.until(
         "every region to open",
         limit,
-        () -> regions().stream().allMatch(region -> region.state().equals("open")));
+        () -> {
+          List<Reports.Region> regions = regions();
+          boolean allOpen = regions.stream().allMatch(region -> region.state().equals("open"));
+          if (!allOpen) {
+            // Each listing takes the leader's time, just when it has regions to open.
+            Pause.sleep(Duration.ofMillis(Math.min(regions.size() / 5, 2000)));
+          }
+          return allOpen;
+        });
   }
 
   @Override

@@ -1,5 +1,11 @@
 package io.tallow.cli.cluster;
 
+import io.tallow.wire.Role;
+import io.tallow.wire.Reports;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.ServerCommand;
@@ -34,7 +40,7 @@ final class Rehearsal {
     planner.grow(NodeKind.GATEWAY, 1, "", _ -> "host");
     planner.grow(NodeKind.COORDINATOR, 3, "", _ -> "host");
     planner.grow(NodeKind.DISK, 3, "", index -> "host-" + index);
-    planner.grow(NodeKind.STORAGE, 2, "", index -> "host-" + index);
+    planner.grow(NodeKind.STORAGE, 3, "", index -> "host-" + index);
     var layout =
         new Layout(
             planner.nodes(),
@@ -43,12 +49,15 @@ final class Rehearsal {
             planner.coordinators(NetworkOptions.LOOPBACK),
             0,
             List.of());
+    Map<String, ServerCommand> servers = new HashMap<>();
     for (Member node : layout.nodes()) {
       String[] options =
           NodeLauncher.arguments(layout, node, folder.resolve(node.name())).stream()
               .skip(1)
               .toArray(String[]::new);
-      var server = new CommandLine(new ServerCommand()).setCaseInsensitiveEnumValuesAllowed(true);
+      var command = new ServerCommand();
+      servers.put(node.name(), command);
+      var server = new CommandLine(command).setCaseInsensitiveEnumValuesAllowed(true);
       Thread.ofPlatform().daemon().start(() -> server.execute(options));
     }
     try (var health = new Health(new ClusterFolder(), layout)) {
@@ -56,7 +65,11 @@ final class Rehearsal {
           "the nodes",
           Duration.ofMinutes(2),
           () -> layout.nodes().stream().allMatch(node -> health.isReady(node).orElse(false)));
-      exercise(new TallowClient(URI.create(layout.http().getFirst())), health);
+      var client = new TallowClient(URI.create(layout.http().getFirst()));
+      exercise(client, health);
+      failOver(client, health, servers);
+      client.execute(null, "SELECT * FROM system.nodes");
+      client.execute(null, "DROP DATABASE fleet");
     }
   }
 
@@ -73,8 +86,26 @@ final class Rehearsal {
         client.post("/admin/compact?db=fleet", new byte[0]);
       }
     }
-    client.execute(null, "SELECT * FROM system.nodes");
-    client.execute(null, "DROP DATABASE fleet");
+  }
+
+  /** A node may run for months before it first needs this code, and clients then wait for it. */
+  private static void failOver(TallowClient client, Health health, Map<String, ServerCommand> servers)
+      throws IOException {
+    for (Reports.Node node : health.nodes()) {
+      if (node.isLeader()) {
+        client.post("/admin/nodes/drain?node=" + node.node(), new byte[0]);
+      }
+    }
+    Reports.Node fullest =
+        health.nodes().stream()
+            .filter(node -> node.role() == Role.STORAGE)
+            .max(Comparator.comparingInt(Reports.Node::regions))
+            .orElseThrow();
+    Objects.requireNonNull(servers.get(fullest.node())).crash();
+    client.store("fleet", lines(ROUNDS, System.currentTimeMillis() * 1_000_000));
+    for (String query : QUERIES) {
+      client.execute("fleet", query);
+    }
   }
 
   private static String lines(int round, long nanos) {

@@ -1,5 +1,7 @@
 package io.tallow.cli.server;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
@@ -33,6 +35,7 @@ final class NodeProcess {
   private final NodeFolder folder;
   private final Transport transport;
   private final Monitoring monitoring;
+  private volatile @Nullable NettyLoop ownLoop;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
   NodeProcess(ServerCommand options) throws IOException {
@@ -55,6 +58,7 @@ final class NodeProcess {
     List<Address> coordinators =
         whole ? List.of(inProcess(Role.COORDINATOR)) : options.network.coordinators();
     var loop = new NettyLoop(whole ? "monitoring" : options.role.toString());
+    ownLoop = loop;
     NettyNetwork network = transport.network(loop, options.address());
 
     var ids = new ClusterIds(loop, network, coordinators);
@@ -109,6 +113,10 @@ final class NodeProcess {
         clusterId,
         options.network.listen(),
         options.network.port());
+  }
+
+  void closeLoop() {
+    Objects.requireNonNull(ownLoop).close();
   }
 
   /** Blocks for as long as the nodes can go on. */

@@ -49,13 +49,21 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(names = ConfigFile.OPTION, paramLabel = "FILE", description = ConfigFile.DESCRIPTION)
   @Nullable Path config;
 
+  private volatile @Nullable NodeProcess running;
+
   @Override
   public Integer call() throws IOException {
     shared.check(network.listen());
     Roles.checkHeap(role);
     var process = new NodeProcess(this);
+    running = process;
     process.start();
     throw process.awaitFailure();
+  }
+
+  /** Makes the node seem killed, for a rehearsal that runs several nodes in one process. */
+  public void crash() {
+    Objects.requireNonNull(running).closeLoop();
   }
 
   Address address() {

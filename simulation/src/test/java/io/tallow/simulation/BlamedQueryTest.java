@@ -42,6 +42,13 @@ final class BlamedQueryTest {
   }
 
   @Test
+  void itIsAnsweredIfItHadRunWithoutHarmBefore() {
+    assertThat(stage.await(ask()).status()).isEqualTo(200);
+    killTwice(List::of, 200);
+    assertThat(stage.await(ask()).status()).isEqualTo(200);
+  }
+
+  @Test
   void itIsAnsweredIfTheirHostsWentWithThem() {
     killTwice(stage.cluster::sameHost);
 
@@ -80,6 +87,10 @@ final class BlamedQueryTest {
   }
 
   private void killTwice(Function<Machine, List<Machine>> victims) {
+    killTwice(victims, 503);
+  }
+
+  private void killTwice(Function<Machine, List<Machine>> victims, int lastStatus) {
     stage.stopLoad();
     Deque<Machine> doomed = new ArrayDeque<>();
     List.of("storage-3", "storage-4").forEach(name -> doomed.add(stage.world.machine(name)));
@@ -91,7 +102,7 @@ final class BlamedQueryTest {
       victims
           .apply(doomed.remove())
           .forEach(one -> stage.killForAWhile(one, Duration.ofSeconds(2)));
-      assertThat(stage.await(reply).status()).isEqualTo(503);
+      assertThat(stage.await(reply).status()).isEqualTo(doomed.isEmpty() ? lastStatus : 503);
       stage.world.runFor(Duration.ofSeconds(20));
     }
   }

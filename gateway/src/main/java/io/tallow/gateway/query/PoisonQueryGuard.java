@@ -62,6 +62,9 @@ final class PoisonQueryGuard {
   private final SequencedMap<String, Death> suspects = new LinkedHashMap<>();
   private final Bans bans;
 
+  /** The fingerprints of recent statements that succeeded. Newer ones overwrite older ones. */
+  private final int[] succeeded = new int[1 << 16];
+
   /** By a node's boot id: when the first scan was sent since one last ended there without loss. */
   private final Map<Long, Long> unansweredSince = new HashMap<>();
 
@@ -119,7 +122,8 @@ final class PoisonQueryGuard {
     } else if (first != null
         && death.at() - first.at() <= SUSPECT_NANOS
         && first.dead().getNow(true)
-        && !(first.cameLate() && cameLate)) {
+        && !(first.cameLate() && cameLate)
+        && !useExcuse(statement.origin())) {
       accuse(
           statement,
           node,
@@ -127,6 +131,21 @@ final class PoisonQueryGuard {
               .formatted(first.node(), node.name()),
           first.dead().thenCombine(death.dead(), Boolean::logicalAnd));
     }
+  }
+
+  /** Two nodes can die under a dashboard's query by chance, so an earlier success excuses one. */
+  private boolean useExcuse(Origin origin) {
+    int print = fingerprint(origin);
+    int slot = Math.floorMod(print, succeeded.length);
+    boolean hasSucceeded = succeeded[slot] == print;
+    if (hasSucceeded) {
+      succeeded[slot] = ~print;
+    }
+    return hasSucceeded;
+  }
+
+  private static int fingerprint(Origin origin) {
+    return 31 * origin.tenant().hashCode() + origin.text().hashCode();
   }
 
   private void accuse(
@@ -214,6 +233,8 @@ final class PoisonQueryGuard {
   void ended(RunningStatement statement) {
     if (statement.hasSucceeded()) {
       bans.succeeded(statement.origin());
+      int print = fingerprint(statement.origin());
+      succeeded[Math.floorMod(print, succeeded.length)] = print;
     }
     if (!suspects.isEmpty() && statement.hasSucceeded()) {
       suspects.remove(statement.origin().hash());

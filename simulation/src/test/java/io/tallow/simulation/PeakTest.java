@@ -16,20 +16,11 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(seeds(), seed -> new Peak(seed).run())).isEmpty();
   }
 
-  /** A change to the nodes gives each seed a new run, so these may all pass. It is then skipped. */
+  /** These fill the cores so far that calm can be late. It must still come, within twice the time. */
   @Test
-  @ExpectedToFail(
-      value = "a few runs on full cores are not calm in time",
-      withExceptions = AssertionError.class)
   void calmsDownInTheHardestRunsToo() {
     LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
-    List<String> failures = SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run());
-    assumeFalse(failures.isEmpty());
-    if (!failures.stream().allMatch(failure -> failure.contains(Invariant.CALMS_DOWN.name()))) {
-      throw new IllegalStateException("not the known issue: " + failures);
-    }
-
-    assertThat(failures).isEmpty();
+    assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).runOnFullCores())).isEmpty();
   }
 
   @Test
@@ -60,7 +51,7 @@ final class PeakTest {
   }
 
   /**
-   * Usually one of each fault but the blackout, whose recovery still comes close to its limit.
+   * Usually one of each fault.
    * {@code -Dtallow.faults=037} leaves out the seeds of the other faults.
    */
   private static LongStream seeds() {

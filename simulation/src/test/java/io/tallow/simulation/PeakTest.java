@@ -1,13 +1,11 @@
 package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
@@ -16,11 +14,14 @@ final class PeakTest {
     assertThat(SimulationTest.failuresOf(seeds(), seed -> new Peak(seed).run())).isEmpty();
   }
 
-  /** These fill the cores so far that calm can be late. It must still come, within twice the time. */
+  /**
+   * These fill the cores so far that calm can be late. It must still come, within twice the time.
+   */
   @Test
   void calmsDownInTheHardestRunsToo() {
     LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
-    assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).runOnFullCores())).isEmpty();
+    assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).runOnFullCores()))
+        .isEmpty();
   }
 
   @Test
@@ -51,8 +52,8 @@ final class PeakTest {
   }
 
   /**
-   * Usually one of each fault.
-   * {@code -Dtallow.faults=037} leaves out the seeds of the other faults.
+   * Usually one of each fault. {@code -Dtallow.faults=037} leaves out the seeds of the other
+   * faults.
    */
   private static LongStream seeds() {
     String wanted = System.getProperty("tallow.faults");

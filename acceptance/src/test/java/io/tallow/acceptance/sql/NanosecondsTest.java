@@ -56,7 +56,8 @@ class NanosecondsTest {
     assertFinds("time = ANY (ARRAY[@, '2000-01-01'])", 2L);
     assertFinds("time = (SELECT @::timestamptz)", 2L);
     assertFinds("(k, time) IN (VALUES ('a', @::timestamptz), ('b', now()))", 2L);
-    assertFinds("EXISTS (SELECT 1 FROM (VALUES (@), (NULL)) p (s) WHERE time = s::timestamptz)", 2L);
+    assertFinds(
+        "EXISTS (SELECT 1 FROM (VALUES (@), (NULL)) p (s) WHERE time = s::timestamptz)", 2L);
     assertFinds("EXISTS (SELECT 1 FROM unnest(ARRAY[@::timestamptz]) u WHERE u = time)", 2L);
     assertFinds("time = '2026-01-05 10:00:00.123456388Z'");
     assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))");

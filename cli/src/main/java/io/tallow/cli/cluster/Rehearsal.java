@@ -1,22 +1,22 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.wire.Role;
-import io.tallow.wire.Reports;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.ServerCommand;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.TallowClient;
+import io.tallow.wire.Reports;
+import io.tallow.wire.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine;
 
 /**
@@ -89,8 +89,8 @@ final class Rehearsal {
   }
 
   /** A node may run for months before it first needs this code, and clients then wait for it. */
-  private static void failOver(TallowClient client, Health health, Map<String, ServerCommand> servers)
-      throws IOException {
+  private static void failOver(
+      TallowClient client, Health health, Map<String, ServerCommand> servers) throws IOException {
     for (Reports.Node node : health.nodes()) {
       if (node.isLeader()) {
         client.post("/admin/nodes/drain?node=" + node.node(), new byte[0]);

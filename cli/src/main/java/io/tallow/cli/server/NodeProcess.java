@@ -1,7 +1,5 @@
 package io.tallow.cli.server;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
@@ -18,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -35,7 +35,9 @@ final class SentTimes {
   Relation noted(Relation rows) {
     if (!Nodes.any(rows.node(), node -> node instanceof Node.Table || node instanceof Node.Shared)
         && readsOnlyItself(rows.node())) {
-      Expressions.columns(rows.values()).stream().filter(Nodes.of(rows.node())).forEach(ids::markSent);
+      Expressions.columns(rows.values()).stream()
+          .filter(Nodes.of(rows.node()))
+          .forEach(ids::markSent);
     }
     return rows;
   }

@@ -218,6 +218,7 @@ final class ReferenceTable {
           constant.type() == ValueType.DOUBLE
               ? (Object) constant.asDouble()
               : constant.type() == ValueType.TEXT ? constant.text() : constant.bits();
+      case Expression.Lookup _ -> throw new UnsupportedOperationException("no random plan has one");
       case Expression.Bucket bucket ->
           Math.floorDiv((Long) value(bucket.input(), row) - bucket.origin(), bucket.width())
                   * bucket.width()

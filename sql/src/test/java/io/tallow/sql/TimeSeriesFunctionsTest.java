@@ -178,4 +178,15 @@ class TimeSeriesFunctionsTest {
     assertThat(client.failure("SELECT energy::bigint FROM fleet"))
         .hasMessageContaining("out of range");
   }
+
+  @Test
+  void aStatusWordIsTakenApartAfterArithmetic() {
+    assertThat(
+            client.run(
+                """
+                SELECT coalesce(w, 0) & 4, (w / 256) & 255, (w % 256) >> 1, bit_or(w + 1) OVER (), to_hex(w + 1), w / '1000' = w / 1000
+                FROM (VALUES (1500::unsigned)) words (w)
+                """))
+        .containsExactly("4|5|110|1501|5dd|true");
+  }
 }

@@ -18,6 +18,7 @@ public final class Evaluator {
       case Expression.Column column -> rows.column(column.id());
       case Expression.Constant constant -> constant.repeat(rows.size());
       case Expression.Bucket bucket -> TimeFunctions.bucket(bucket, rows);
+      case Expression.Lookup lookup -> Lookups.evaluate(lookup, rows);
       case Expression.Call call -> {
         Scratch.work(rows.size());
         RowFunction function = RowFunction.of(call);

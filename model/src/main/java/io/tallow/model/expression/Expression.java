@@ -1,6 +1,7 @@
 package io.tallow.model.expression;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.version.Since;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,7 @@ public sealed interface Expression {
       case Column _, Constant _ -> List.of();
       case Call call -> call.arguments();
       case Bucket bucket -> List.of(bucket.input());
+      case Lookup lookup -> lookup.keys();
     };
   }
 
@@ -32,6 +34,8 @@ public sealed interface Expression {
           new Call(call.operation(), call.arguments().stream().map(change).toList(), call.type());
       case Bucket bucket ->
           new Bucket(change.apply(bucket.input()), bucket.width(), bucket.origin());
+      case Lookup(var keys, var sorted, var nearest, var values, var type) ->
+          new Lookup(keys.stream().map(change).toList(), sorted, nearest, values, type);
     };
   }
 
@@ -165,4 +169,16 @@ public sealed interface Expression {
       return start;
     }
   }
+
+  /**
+   * A value from a small table that travels with the expression, or null if no row has the keys.
+   *
+   * @param sorted the table's column for each key. They have no nulls, and its rows ascend by them.
+   * @param nearest EQUAL, or how the last column compares with its key. The nearest such row
+   *     counts.
+   */
+  @Since(5)
+  record Lookup(
+      List<Expression> keys, List<Vector> sorted, Operation nearest, Vector values, ValueType type)
+      implements Expression {}
 }

@@ -46,6 +46,7 @@ final class NumberFunctions {
       case FIT_NUMERIC -> row -> fit(row.numeric(0), row.integer(1), row.integer(2));
       case WIDTH_BUCKET -> NumberFunctions::widthBucket;
       case NUMERIC_VARIANCE -> NumberFunctions::variance;
+      case EXACT_PERCENTILE -> row -> Percentiles.of(row.text(0), row.real(1), row.integer(2) == 1);
       case SKETCH_PERCENTILE ->
           row -> {
             QuantileSketch sketch = new QuantileSketch();

@@ -10,6 +10,8 @@ import static io.tallow.model.expression.Operation.Family.DATES;
 import static io.tallow.model.expression.Operation.Family.NUMBERS;
 import static io.tallow.model.expression.Operation.Family.TEXTS;
 
+import io.tallow.model.version.Since;
+
 /**
  * What a call does. Unless noted, it is PostgreSQL's function of that name, its operands share one
  * type, and a null operand gives null. A zone is always the last operand, as a constant id.
@@ -103,6 +105,9 @@ public enum Operation {
   FORMAT_NUMBER(NUMBERS),
   /** A packed {@link QuantileSketch} and a fraction. */
   SKETCH_PERCENTILE(NUMBERS),
+  /** Doubles that {@link Percentiles} has packed, a fraction, and 1 if it is continuous. */
+  @Since(5)
+  EXACT_PERCENTILE(NUMBERS),
 
   CONCATENATE(COLUMNS),
   LOWER(COLUMNS),

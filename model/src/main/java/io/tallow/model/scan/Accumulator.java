@@ -24,6 +24,7 @@ abstract sealed class Accumulator
         BitAccumulator,
         SketchAccumulator,
         SpanAccumulator,
+        ValuesAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -58,6 +59,7 @@ abstract sealed class Accumulator
           };
       case SKETCH -> new SketchAccumulator(aggregate);
       case HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> new SpanAccumulator(aggregate);
+      case ALL_VALUES -> new ValuesAccumulator(aggregate);
       case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);

@@ -43,7 +43,10 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     LINEAR_SPAN,
     /** The same for a counter, which may be of integers too. */
     @Since(5)
-    COUNTER_SPAN
+    COUNTER_SPAN,
+    /** All doubles, packed by {@link io.tallow.model.expression.Percentiles}. */
+    @Since(5)
+    ALL_VALUES
   }
 
   public ValueType inputType() {
@@ -60,7 +63,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
             case BIGINT, UNSIGNED -> ValueType.NUMERIC;
             default -> inputType();
           };
-      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> ValueType.TEXT;
+      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES -> ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
       case VAR_SAMP, VAR_POP, CO_MOMENT -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();

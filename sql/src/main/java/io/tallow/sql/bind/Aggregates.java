@@ -105,7 +105,7 @@ final class Aggregates {
   }
 
   private Expression bits(Function function) {
-    Expression input = one().get(0);
+    Expression input = ArithmeticOperators.asBits(one().get(0));
     return plain(function, input.type().isInteger() ? input : arguments.get(0, BIGINT));
   }
 

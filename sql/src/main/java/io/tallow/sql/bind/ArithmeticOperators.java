@@ -65,8 +65,8 @@ final class ArithmeticOperators {
       right = binder.bindPreferring(second, partnerType(left.type(), symbol, second));
     }
     Operation onBits = ON_BITS.get(symbol);
-    if (onBits != null && left.type().isInteger() && right.type().isInteger()) {
-      return bits(onBits, left, right);
+    if (onBits != null && asBits(left).type().isInteger() && asBits(right).type().isInteger()) {
+      return bits(onBits, asBits(left), asBits(right));
     }
     Operation operation = ON_NUMBERS.get(symbol);
     if (operation == Operation.ADD && left.type() == TIME && right.type() == TIME) {
@@ -93,7 +93,9 @@ final class ArithmeticOperators {
   private ValueType partnerType(ValueType known, String symbol, Syntax untyped) {
     if (known.isNumber()) {
       // A parameter is often a count of milliseconds or a fraction, whatever stands beside it.
-      return known == INTEGER ? BIGINT : known;
+      return known == INTEGER
+          ? BIGINT
+          : known == UNSIGNED && !ON_BITS.containsKey(symbol) ? NUMERIC : known;
     }
     if (symbol.equals("*") || symbol.equals("/")) {
       return DOUBLE;
@@ -113,6 +115,9 @@ final class ArithmeticOperators {
 
   private static Expression prefixed(String symbol, Expression value) {
     ValueType type = value.type();
+    if (symbol.equals("~") && type == NUMERIC) {
+      return prefixed(symbol, asBits(value));
+    }
     if (symbol.equals("~") && type.isInteger()) {
       return Calls.call(Operation.BIT_XOR, type, value, Constant.of(type, -1));
     }
@@ -129,6 +134,16 @@ final class ArithmeticOperators {
   private static Expression numbers(
       Operation operation, ValueType type, Expression left, Expression right) {
     return Calls.call(operation, type, Calls.convert(left, type), Calls.convert(right, type));
+  }
+
+  /**
+   * The whole part of a numeric, as an unsigned value. Arithmetic on a status word gives a numeric,
+   * and {@code (word / 256) & 255} must still give its second byte.
+   */
+  static Expression asBits(Expression value) {
+    return value.type() == NUMERIC
+        ? Calls.convert(Calls.call(Operation.TRUNC, NUMERIC, value), UNSIGNED)
+        : value;
   }
 
   /** All integers are held alike, so mixed ones need no conversion. */

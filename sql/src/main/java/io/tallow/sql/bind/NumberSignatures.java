@@ -69,6 +69,11 @@ final class NumberSignatures {
     // PostgreSQL wants a cast to numeric first, which is all that most people use that type for.
     all.define("round", Operation.ROUND_DECIMAL, DOUBLE, DOUBLE, BIGINT);
     all.define(Operation.TRUNC, NUMERIC, NUMERIC, BIGINT);
+    all.define(
+        "to_hex",
+        (values, _) ->
+            Calls.call(Operation.TO_HEX, TEXT, ArithmeticOperators.asBits(values.getFirst())),
+        NUMERIC);
     all.define(Operation.LOG, NUMERIC, NUMERIC, NUMERIC);
     all.define(Operation.DIV, NUMERIC, NUMERIC, NUMERIC);
     all.define(Operation.FACTORIAL, NUMERIC, BIGINT);

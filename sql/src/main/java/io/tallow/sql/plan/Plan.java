@@ -30,6 +30,11 @@ public sealed interface Plan {
   record Group(Plan input, List<Expression> keys, List<Reduction> reductions) implements Plan {}
 
   /**
+   * Groups, merged with those that a scan makes of other series by the same keys and aggregates.
+   */
+  record GroupWithScan(Group group, Scan scan) implements Plan {}
+
+  /**
    * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
    *
    * @param time the position of the time
@@ -167,6 +172,7 @@ public sealed interface Plan {
       case Scan scan -> typesOf(scan.scan().output());
       case Project project -> typesOf(project.outputs(), Stream.of());
       case Group group -> typesOf(group.keys(), group.reductions().stream().map(Reduction::type));
+      case GroupWithScan both -> both.group().types();
       case Weigh weigh -> typesOf(weigh.then());
       case Nearest nearest -> nearest.types();
       case Values values -> values.types();

@@ -47,6 +47,10 @@ public final class PlanText {
               "Aggregate on the gateway by (" + texts(group.keys(), names) + ")",
               group.input(),
               indent);
+      case Plan.GroupWithScan both -> {
+        add("Merge groups", both.group(), indent);
+        add(both.scan(), indent + "  ");
+      }
       case Plan.Weigh weigh ->
           add(
               "Weigh by time on the gateway, in series (" + order(weigh.series()) + ")",
@@ -209,6 +213,7 @@ public final class PlanText {
       }
       case Expression.Call call ->
           lower(call.operation()) + "(" + texts(call.arguments(), names) + ")";
+      case Expression.Lookup lookup -> "lookup(" + texts(lookup.keys(), names) + ")";
       case Expression.Bucket bucket ->
           "bucket(" + text(bucket.input(), names) + ", '" + Interval.format(bucket.width()) + "')";
     };

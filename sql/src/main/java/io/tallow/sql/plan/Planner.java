@@ -166,13 +166,35 @@ public final class Planner {
             ? null
             : new ScanPlanner(table, Nodes.conditionsOf(input))
                 .groups(keys, reductions, first, limits);
+    onStorage = onStorage == null ? overWholeSeries(input, keys, reductions) : onStorage;
+    Node.Group split =
+        onStorage == null && sendsNewSteps
+            ? SeriesPercentiles.inTwoSteps(input, keys, reductions, ids)
+            : null;
+    if (split != null) {
+      onStorage =
+          overWholeSeries(
+              split.input(),
+              List.copyOf(split.keys().values()),
+              List.copyOf(split.reductions().values()));
+    }
+    return onStorage == null ? groupOnGateway(input, keys, reductions) : onStorage;
+  }
+
+  private @Nullable Plan overWholeSeries(
+      Node input, List<Expression> keys, List<Reduction> reductions) {
     WholeSeriesPlanner series = WholeSeriesPlanner.of(input);
     if (series != null) {
-      onStorage = series.groups(keys, reductions, limits);
+      return series.groups(keys, reductions, limits);
     }
-    if (onStorage != null) {
-      return onStorage;
-    }
+    WholeSeriesPlanner named = sendsNewSteps ? WholeSeriesPlanner.ofNames(input) : null;
+    return named == null || Reduction.mergeable(reductions) == null
+        ? null
+        : new NamedSeries(this, ids, input, named.source(), keys, reductions).plan();
+  }
+
+  Plan.Group groupOnGateway(Node input, List<Expression> keys, List<Reduction> reductions) {
+    Node.Table table = Nodes.tableOf(input);
     Set<Expression> inputs = new LinkedHashSet<>(keys);
     reductions.forEach(reduction -> inputs.addAll(reduction.inputs()));
     List<Expression> values = List.copyOf(inputs);

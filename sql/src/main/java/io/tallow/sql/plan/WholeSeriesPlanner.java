@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.SqlLimits;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -27,6 +30,10 @@ final class WholeSeriesPlanner {
   private final Node.@Nullable Group group;
   private final Node.@Nullable Window window;
   private final List<Expression> conditions;
+  private final Node source;
+
+  /** The first tag, if it is taken to follow from the others. */
+  private final List<Expression> implied = new ArrayList<>(1);
 
   private WholeSeriesPlanner(
       Node source,
@@ -35,6 +42,7 @@ final class WholeSeriesPlanner {
       List<Expression> conditions) {
     this.table = requireNonNull(Nodes.tableOf(source));
     this.scans = new ScanPlanner(table, Nodes.conditionsOf(source));
+    this.source = source;
     this.group = group;
     this.window = window;
     this.conditions = conditions;
@@ -42,6 +50,15 @@ final class WholeSeriesPlanner {
 
   /** Returns null unless the step is such work. */
   static @Nullable WholeSeriesPlanner of(Node node) {
+    return of(node, false);
+  }
+
+  /** The same for series that differ in more than their first tag. See {@link NamedSeries}. */
+  static @Nullable WholeSeriesPlanner ofNames(Node node) {
+    return of(node, true);
+  }
+
+  private static @Nullable WholeSeriesPlanner of(Node node, boolean impliesFirstTag) {
     Node rest = node instanceof Node.Filter filter ? filter.input() : node;
     Node.Window window = rest instanceof Node.Window found ? found : null;
     rest = window == null ? rest : window.input();
@@ -51,22 +68,44 @@ final class WholeSeriesPlanner {
       return null;
     }
     var planner = new WholeSeriesPlanner(rest, group, window, Nodes.conditionsOf(node));
+    if (impliesFirstTag && !planner.implyFirstTag()) {
+      return null;
+    }
     return (group == null || planner.staysInSeries(group))
             && (window == null || planner.followsSeries(window))
         ? planner
         : null;
   }
 
+  /** Returns false where that would not pay: a few values for each series may as well travel. */
+  private boolean implyFirstTag() {
+    implied.add(new Column(table.firstId() + table.schema().firstTagId(), ValueType.TEXT));
+    Collection<Expression> keys =
+        group == null ? requireNonNull(window).partition() : group.keys().values();
+    return table.tags().stream().anyMatch(keys::contains)
+        && (group == null
+            || !keys.stream().allMatch(table::isOfSeries)
+            || group.reductions().values().stream()
+                .anyMatch(each ->
+                    each instanceof Reduction.Plain plain
+                        && plain.function() == Aggregate.Function.ALL_VALUES));
+  }
+
+  /** The table with its conditions. */
+  Node source() {
+    return source;
+  }
+
   private boolean staysInSeries(Node.Group inner) {
     return !inner.keys().isEmpty()
-        && scans.tellSeriesApart(inner.keys().values())
+        && scans.tellSeriesApart(Expressions.concat(implied, inner.keys().values()))
         && Reduction.mergeable(List.copyOf(inner.reductions().values())) != null;
   }
 
   private boolean followsSeries(Node.Window along) {
     List<Expression> partition = Expressions.map(along.partition(), this::overTable);
     return partition.stream().allMatch(table::isOfSeries)
-        && scans.tellSeriesApart(partition)
+        && scans.tellSeriesApart(Expressions.concat(implied, partition))
         && !along.order().isEmpty()
         && isTimeOfRows(along.order().getFirst().key())
         && along.calls().values().stream().allMatch(call -> distanceOf(call) != 0);

@@ -7,7 +7,7 @@ import io.tallow.sql.plan.Projection;
 import java.util.function.UnaryOperator;
 
 /** Applies the rewrites in their order. */
-record Rewriter(ColumnIds ids) {
+record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
 
   /** Whether a query has no more than filters, groups and sorts over one source. */
   static boolean isSimple(Node node) {
@@ -27,7 +27,13 @@ record Rewriter(ColumnIds ids) {
     result = result.over(JoinOrder.apply(result.input()));
     result = settle(apply(result, Narrowing::apply));
     result = Pruning.apply(apply(result, Narrowing::cutAsOf));
-    return Pruning.apply(Inlining.apply(apply(result, new EarlyGrouping(ids)::apply)));
+    return Pruning.apply(settle(apply(result, this::groupOnStorage)));
+  }
+
+  private Node groupOnStorage(Node node) {
+    Node scanned = sendsNewSteps && ScannedJoins.comesFirst(node) ? ScannedJoins.apply(node) : node;
+    Node early = new EarlyGrouping(ids).apply(scanned);
+    return sendsNewSteps ? ScannedJoins.apply(early) : early;
   }
 
   private static Projection settle(Projection query) {

@@ -34,7 +34,7 @@ public final class Staging {
 
   public Staging(SqlLimits limits, boolean sendsNewSteps, ColumnIds ids) {
     this.ids = ids;
-    this.rewriter = new Rewriter(ids);
+    this.rewriter = new Rewriter(ids, sendsNewSteps);
     this.planner = new Planner(limits, sendsNewSteps, ids, this::plan);
   }
 

@@ -3,6 +3,7 @@ package io.tallow.sql.run;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.TextLimits;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
@@ -136,12 +137,11 @@ final class SortedGroups {
     int count = rows.size();
     Vector sorted = sortValues(percentile.type(), rows);
     IntUnaryOperator place = rank -> percentile.descending() ? count - 1 - rank : rank;
+    double position = Percentiles.position(count, percentile.fraction(), percentile.continuous());
     if (!percentile.continuous()) {
-      int rank = Math.max(1, (int) Math.ceil(percentile.fraction() * count));
-      result.add(sorted, place.applyAsInt(rank - 1));
+      result.add(sorted, place.applyAsInt((int) position));
       return;
     }
-    double position = percentile.fraction() * (count - 1);
     int below = (int) position;
     Object low = Values.at(percentile.type(), sorted, place.applyAsInt(below));
     Object high = Values.at(percentile.type(), sorted, place.applyAsInt((int) Math.ceil(position)));

@@ -7,6 +7,7 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns each step of a plan into a source of pages. */
 record Steps(Execution execution) {
@@ -38,7 +40,8 @@ record Steps(Execution execution) {
               fill.input(),
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
-      case Plan.Group group -> group(group);
+      case Plan.Group group -> group(group, null);
+      case Plan.GroupWithScan both -> group(both.group(), both.scan());
       case Plan.Weigh weigh ->
           whole(
               weigh.input(),
@@ -64,7 +67,7 @@ record Steps(Execution execution) {
     return new Page(columns, page.size(), page.last());
   }
 
-  private Pages group(Plan.Group group) {
+  private Pages group(Plan.Group group, Plan.@Nullable Scan others) {
     List<Aggregate> aggregates = Reduction.mergeable(group.reductions());
     if (aggregates == null) {
       return whole(group.input(), 0, page -> SortedGroups.reduce(group, page));
@@ -83,6 +86,14 @@ record Steps(Execution execution) {
               kept[0] = values;
               return page;
             });
+    if (others != null) {
+      return () ->
+          Draining.forEach(input, CompletableFuture::completedFuture)
+              .thenCompose(_ ->
+                  new ScanPages(execution, others)
+                      .nextWith(List.of(aggregator.toPartial(ScanStatistics.NONE))))
+              .whenComplete((_, _) -> execution.release(kept[0]));
+    }
     return () ->
         Draining.forEach(input, CompletableFuture::completedFuture)
             .thenApply(_ -> {

@@ -30,6 +30,9 @@ The hold begins at the commit and not at the mark. Otherwise a block that waits 
 At first a running query went on across a version that only added rows, as it does across new columns. The simulator then found queries that read a table twice,
 once on each side of the commit, in five of its first nine runs. Such a query now starts again.
 
+All of a block's updates and deletes of one table are folded into one listed correction, since a region stages only one at a time. It is prepared before the commit,
+which checks that the rows are unchanged, and takes effect while the table is held. Deleting each row and writing it again whole would have been shorter, but would undo a write to another field that arrives after the check.
+
 ## What is refused
 
 PostgreSQL locks a table from its `ALTER` on, so "add a column, copy into it, drop the old one" loses nothing there. Here writes go on, and those between the copy and the commit would be lost.

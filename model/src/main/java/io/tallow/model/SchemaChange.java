@@ -19,7 +19,7 @@ public sealed interface SchemaChange {
   default boolean onlyAdds() {
     return switch (this) {
       case CreateDatabase _, CreateTable _, EnsureTable _, Refusal _ -> true;
-      case Block block -> block.changes().stream().allMatch(SchemaChange::onlyAdds);
+      case Block block -> !block.changes().isEmpty() && block.changes().stream().allMatch(SchemaChange::onlyAdds);
       case CreateView view -> !view.orReplace();
       case AlterTable alter ->
           alter.actions().stream().allMatch(AlterAction.AddColumn.class::isInstance);
@@ -148,9 +148,9 @@ public sealed interface SchemaChange {
     }
   }
 
-  /** In a block, merges rows into a table that existed before it. */
+  /** In a block, changes rows of a table that existed before it. */
   @Since(5)
-  record PutRows(String database, String table, List<String> columns, RowValues rows)
+  record PutRows(String database, String table, RowEffect effect, List<String> columns, RowValues rows)
       implements SchemaChange {}
 
   /**

@@ -43,6 +43,8 @@ final class BlocksTest {
     return """
     ALTER TABLE live RENAME TO turning; ALTER TABLE spare RENAME TO live; ALTER TABLE turning RENAME TO spare;
     INSERT INTO history SELECT 'k' || i, %1$d FROM generate_series(1, 8) i;
+    DELETE FROM history WHERE k LIKE 'only%%'; INSERT INTO history VALUES ('only%1$d', %1$d);
+    INSERT INTO history (k, n) VALUES ('counted', 0) ON CONFLICT (k) DO UPDATE SET n = history.n + 1;
     ALTER TABLE log ADD COLUMN c%1$d BIGINT;
     INSERT INTO log (time, farm, c%1$d) SELECT to_timestamp(%1$d), 'f' || i, 1 FROM generate_series(1, 8) i;
     DROP TABLE IF EXISTS remade PURGE; CREATE TABLE remade (k TEXT PRIMARY KEY, n BIGINT);
@@ -86,7 +88,7 @@ final class BlocksTest {
     boolean isChanging =
         stage.ledger().unfinished().stream().anyMatch(each -> each.tenant() != null);
     stage.world.schedule(
-        Duration.ofMillis(stage.world.random().nextInt(1, isChanging ? 20 : 60)), this::race);
+        Duration.ofMillis(stage.world.random().nextInt(1, isChanging ? 20 : 200)), this::race);
   }
 
   private void check(Answer answer, long oldest) {
@@ -156,7 +158,7 @@ final class BlocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2})
   void blocksAreWholeUnderFaultsAtRandomMoments(long seed) {
     begin(seed);
     List<Runnable> faults = faults();

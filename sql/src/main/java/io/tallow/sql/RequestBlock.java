@@ -1,4 +1,8 @@
 package io.tallow.sql;
+import io.tallow.sql.catalog.Catalog;
+import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.api.Backend;
+import io.tallow.model.SchemaChange;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -44,14 +48,19 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
     return drafted
         .handle((_, failure) ->
             failure == null
-                ? commit(key)
+                ? commit(tables.getFirst(), key)
                 : SchemaChanges.refuse(session, tables.getFirst(), COMMAND, failure, key))
         .thenCompose(result -> result)
         .whenComplete((_, _) -> transaction.abandon());
   }
 
-  private CompletableFuture<Result> commit(@Nullable String key) {
+  private CompletableFuture<Result> commit(TableName first, @Nullable String key) {
     session.setSafeToRepeat(key != null);
+    if (key != null && session.transaction().block().isEmpty()) {
+      // A key must be spent even on nothing, or its repeat could find later rows.
+      var nothing = new SchemaChange.Block(new Catalog(session).authorize(first, Backend.Access.WRITE), List.of(), List.of());
+      return session.backend().changeSchema(nothing, key).thenApply(_ -> Result.done(COMMAND));
+    }
     return session
         .transaction()
         .commitBlock(session.backend(), key)
@@ -70,9 +79,10 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
       case Definition.InBlock definition -> definition.name();
       case Statement.Insert insert -> insert.table();
       case Statement.InsertQuery insert -> insert.into().table();
-      default ->
+      case Modification change when change.returning().isEmpty() -> change.table();
+default ->
           throw Errors.syntax(
-              "only one statement can be sent at a time, unless all of them change tables or views or insert rows");
+              "only one statement can be sent at a time, unless all of them change tables, views or rows and return nothing");
     };
   }
 }

@@ -177,7 +177,9 @@ final class SchemaRequests {
           }
           Failure failure = result.get().failure();
           if (failure != null) {
-            throw new TallowException(ErrorCode.valueOf(failure.code()), failure.message());
+            // Every repeat under its key gets this outcome, so it must not ask to be repeated.
+            ErrorCode code = ErrorCode.valueOf(failure.code());
+            throw new TallowException(code.isTemporary() ? ErrorCode.CONFLICT : code, failure.message());
           }
           return changed(id);
         });

@@ -1,4 +1,7 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.model.KeyRange;
+import io.tallow.wire.Codec;
+import io.tallow.model.draft.NetRows;
 
 import static java.util.Objects.requireNonNull;
 
@@ -177,6 +180,18 @@ final class BlockPlan {
 
   List<Long> tablesWithRows() {
     return withRows().map(table -> table.schema().id()).toList();
+  }
+
+  /** The rows that it updates or deletes are changed as those of any correction are (S20). */
+  List<CorrectRows.Job> corrections(long id) {
+    return withRows().filter(NetRows::hasCorrection)
+        .map(table -> new CorrectRows.Job(id, table.schema().id(),
+            new NetRows(table).correction().where().scanOf(requireNonNull(table.origin())).keyRanges(KeyRange.ALL)))
+        .toList();
+  }
+
+  byte[] encodedCorrection(long tableId) {
+    return Codec.encode(new NetRows(requireNonNull(draft.touched(tableId))).correction());
   }
 
   List<TableRows> rows() {

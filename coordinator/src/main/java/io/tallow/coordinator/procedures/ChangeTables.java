@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+import java.util.function.Supplier;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
@@ -28,9 +29,9 @@ sealed interface ChangeTables extends Task {
   /** How long the requests that waited for a failover get, before their table changes. */
   Duration AFTER_FAILOVER = Duration.ofMillis(500);
 
-  /** A block, the ids of the tables that it has marked, and the regions that it has prepared. */
+  /** A block, the ids of the tables that it has marked, the regions that it has prepared, and its corrections. */
   @Since(SINCE)
-  record Job(SchemaChange.Block block, List<Long> marked, List<Prepared> prepared) {
+  record Job(SchemaChange.Block block, List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) {
     List<Region> regions(Context context) {
       return regionsOf(
           context,
@@ -94,7 +95,17 @@ sealed interface ChangeTables extends Task {
                           .filter(Prepared::isOfNewTable)
                           .map(Prepared::tableId)
                           .toList()),
-                  () -> isMarked ? next(context, new Commit(job), List.of()) : markAgain(context)));
+                  () -> isMarked ? prepareCorrections(context, 0) : markAgain(context)));
+    }
+
+    private Outcome<Task, Change> prepareCorrections(Context context, int from) {
+      if (from == job.corrections().size()) {
+        return next(context, new Commit(job), List.of());
+      }
+      CorrectRows.Job correction = job.corrections().get(from);
+      byte[] encoded = new BlockPlan(context, job.block()).encodedCorrection(correction.tableId());
+      return new CorrectionRounds(context, correction)
+          .prepare(job.block().database(), encoded, Supplier::get, _ -> prepareCorrections(context, from + 1));
     }
 
     private boolean onlyAlters() {
@@ -114,7 +125,7 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Task rollback() {
-      return new Rollback(job.marked(), job.prepared());
+      return new Rollback(job.marked(), job.prepared(), job.corrections());
     }
   }
 
@@ -142,7 +153,8 @@ sealed interface ChangeTables extends Task {
             List<Change> changes = new BlockCommit(context, plan, job.prepared()).changes();
             List<Long> altered = plan.alteredTables();
             if (!plan.tablesWithRows().isEmpty()) {
-              return context.next(new StoreRows(plan.rows(), altered), changes);
+              changes.addAll(countings(job.corrections()));
+ return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
             }
             // A dropped table needs no news: its marked regions ask until they are closed.
             return altered.isEmpty()
@@ -153,13 +165,13 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Task rollback() {
-      return new Rollback(job.marked(), job.prepared());
+      return new Rollback(job.marked(), job.prepared(), job.corrections());
     }
   }
 
   /** Stores the block's rows in the held tables, and then lets requests in again. */
   @Since(SINCE)
-  record StoreRows(List<TableRows> rows, List<Long> altered) implements ChangeTables, Final {
+  record StoreRows(List<TableRows> rows, List<CorrectRows.Job> corrections, List<Long> altered) implements ChangeTables, Final {
     @Override
     public boolean interruptsService() {
       return true;
@@ -168,11 +180,10 @@ sealed interface ChangeTables extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       List<Long> held = rows.stream().map(TableRows::tableId).toList();
-      return context.whenConfirmed(
-          regionsOf(context, held),
-          () ->
-              TableRows.store(
-                  context, rows, () -> context.next(new Publish(altered), unmarkings(held))));
+      List<Change> release = new ArrayList<>(countings(corrections));
+      release.addAll(unmarkings(held));
+      Supplier<Outcome<Task, Change>> store = () -> TableRows.store(context, rows, () -> context.next(new Publish(altered), release));
+      return settle(context, corrections, true, () -> context.whenConfirmed(regionsOf(context, held), store));
     }
   }
 
@@ -187,9 +198,13 @@ sealed interface ChangeTables extends Task {
 
   /** A region that has not yet heard that its mark is gone merely goes on asking. */
   @Since(SINCE)
-  record Rollback(List<Long> marked, List<Prepared> prepared) implements ChangeTables, Final {
+  record Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) implements ChangeTables, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      return settle(context, corrections, false, () -> undo(context));
+    }
+
+    private Outcome<Task, Change> undo(Context context) {
       List<Change> changes = new ArrayList<>();
       for (Prepared each : prepared) {
         if (each.isOfNewTable()) {
@@ -216,14 +231,31 @@ sealed interface ChangeTables extends Task {
             return context.done(new BlockCommit(context, plan, prepared).changes());
           }
           changes.addAll(marks);
+long unusedId = prepared.isEmpty() ? context.state().nextId() : prepared.getLast().firstRegionId() + prepared.getLast().count();
+List<CorrectRows.Job> corrections = plan.corrections(unusedId);
+if (!corrections.isEmpty()) {
+changes.add(new Change.CorrectionBegun(unusedId));
+}
           List<Long> marked = marks.stream().map(Change.TableMarked::id).toList();
-          return next(context, new AwaitMarks(new Job(block, marked, prepared)), changes);
+          return next(context, new AwaitMarks(new Job(block, marked, prepared, corrections)), changes);
         });
   }
 
   /** Goes on at a step, in the form that every coordinator of the cluster can read. */
   static Outcome<Task, Change> next(Context context, ChangeTables step, List<Change> changes) {
     return context.next(context.state().version() < SINCE ? Version4Steps.of(step) : step, changes);
+  }
+
+  private static Outcome<Task, Change> settle(
+      Context context, List<CorrectRows.Job> corrections, boolean takeEffect, Supplier<Outcome<Task, Change>> then) {
+    return corrections.isEmpty()
+        ? then.get()
+        : new CorrectionRounds(context, corrections.getFirst())
+            .settle(takeEffect, () -> settle(context, corrections.subList(1, corrections.size()), takeEffect, then));
+  }
+
+  private static List<Change> countings(List<CorrectRows.Job> corrections) {
+    return corrections.stream().<Change>map(each -> new Change.CorrectionCounted(each.tableId())).toList();
   }
 
   private static List<Change> unmarkings(List<Long> tableIds) {

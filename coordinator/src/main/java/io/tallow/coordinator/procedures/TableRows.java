@@ -1,4 +1,5 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.model.draft.NetRows;
 
 import static java.util.Objects.requireNonNull;
 
@@ -38,15 +39,10 @@ record TableRows(long tableId, byte[] batch) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   static TableRows of(DraftTable table) {
-    var writer = new RowBatchWriter(table.schema().firstTagId(), 256);
-    var builder = new RowBuilder();
-    for (CarriedRows rows : table.rows()) {
-      rows.forEach(row -> writer.append(builder, CarriedRows.fill(rows.columns(), row, builder)));
-    }
-    return new TableRows(table.schema().id(), writer.toBytes());
-  }
+    return new TableRows(table.schema().id(), new NetRows(table).batch());
+}
 
-  /**
+/**
    * Yields {@code then} once every region has stored its share. After a failure all are sent again.
    */
   static Outcome<Task, Change> store(

@@ -133,7 +133,7 @@ final class Version4Steps {
     record Rollback(long tableId) implements Task.Final {
       @Override
       public Outcome<Task, Change> run(Context context) {
-        return new ChangeTables.Rollback(List.of(tableId), List.of()).run(context);
+        return new ChangeTables.Rollback(List.of(tableId), List.of(), List.of()).run(context);
       }
     }
 
@@ -176,7 +176,7 @@ final class Version4Steps {
     record Rollback(Swap swap) implements Task.Final {
       @Override
       public Outcome<Task, Change> run(Context context) {
-        return new ChangeTables.Rollback(List.of(swap.tableId()), swap.prepared()).run(context);
+        return new ChangeTables.Rollback(List.of(swap.tableId()), swap.prepared(), List.of()).run(context);
       }
     }
 
@@ -261,7 +261,7 @@ final class Version4Steps {
     }
 
     private static Job jobOf(long witnessId, SchemaChange request) {
-      return new Job(SchemaChange.Block.of(request), List.of(witnessId), List.of());
+      return new Job(SchemaChange.Block.of(request), List.of(witnessId), List.of(), List.of());
     }
   }
 
@@ -272,6 +272,6 @@ final class Version4Steps {
       BiFunction<String, String, SchemaChange> byNames) {
     TableSchema table = catalog.table(tableId).schema();
     SchemaChange change = byNames.apply(catalog.database(table.databaseId()).name(), table.name());
-    return new Job(SchemaChange.Block.of(change), List.of(tableId), prepared);
+    return new Job(SchemaChange.Block.of(change), List.of(tableId), prepared, List.of());
   }
 }

@@ -1,4 +1,5 @@
 package io.tallow.model.draft;
+import io.tallow.model.RowEffect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Rows that travel with a block, and that its procedure stores as it commits. */
-public record CarriedRows(List<Column> columns, RowValues values) {
+public record CarriedRows(RowEffect effect, List<Column> columns, RowValues values) {
   /** Appends a row's values, each after a byte that says whether there is one. */
   public static void encode(List<Column> columns, IntFunction<Constant> row, ByteSink sink) {
     for (int i = 0; i < columns.size(); i++) {

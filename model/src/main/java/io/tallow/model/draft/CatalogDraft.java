@@ -184,7 +184,7 @@ public final class CatalogDraft {
     table.columns().forEach(column -> named.put(column.name(), column));
     List<Column> columns =
         request.columns().stream().map(name -> requireNonNull(named.get(name))).toList();
-    touch(table).rows.add(new CarriedRows(columns, request.rows()));
+    touch(table).rows.add(new CarriedRows(request.effect(), columns, request.rows()));
   }
 
   /** A column that another client has added may have taken the id under which rows were staged. */

@@ -1,4 +1,5 @@
 package io.tallow.sql.api;
+import io.tallow.model.RowEffect;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -43,6 +44,9 @@ public final class Block {
   private static final long MOST_ROW_BYTES = 4 << 20;
   private static final int BYTES_PER_CHANGE = 256;
   private static final int BYTES_PER_NAME = 8;
+
+/** The leader works on each value of an updated or deleted row several times. */
+private static final int BYTES_PER_CORRECTED_VALUE = 32;
 
   /** How far the block had got at a savepoint. */
   record Position(int changes, long stagedWrites) {}
@@ -147,7 +151,8 @@ public final class Block {
       return new Entry(change, last.definitions() + 1, last.rowBytes(), last.memory() + bytes);
     }
     long names = put.columns().stream().mapToLong(name -> BYTES_PER_NAME + name.length()).sum();
-    long bytes = put.rows().bytes().length;
+    long listed = put.effect() == RowEffect.COMMITTED ? (long) put.rows().count() * put.columns().size() : 0;
+    long bytes = put.rows().bytes().length + BYTES_PER_CORRECTED_VALUE * listed;
     long rowBytes =
         last.rowBytes()
             + bytes
@@ -165,7 +170,7 @@ public final class Block {
     return earlier instanceof SchemaChange.PutRows first
         && later instanceof SchemaChange.PutRows next
         && first.table().equals(next.table())
-        && first.columns().equals(next.columns());
+        && first.effect() == next.effect() && first.columns().equals(next.columns());
   }
 
   /** Notes that a statement stores rows which it reads from these tables. */
@@ -238,8 +243,7 @@ public final class Block {
       joined.add(
           new SchemaChange.PutRows(
               first.database(),
-              first.table(),
-              first.columns(),
+              first.table(), first.effect(), first.columns(),
               new RowValues(count, bytes.toByteArray())));
     }
     return joined;

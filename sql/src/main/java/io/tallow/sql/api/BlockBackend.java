@@ -1,4 +1,8 @@
 package io.tallow.sql.api;
+import io.tallow.model.expression.Expression;
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import io.tallow.model.RowEffect;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -164,11 +168,6 @@ final class BlockBackend extends ForwardingBackend {
     return cluster.rehearse(drafted == null ? table : requireNonNull(drafted.origin()), rows);
   }
 
-  @Override
-  public RowChanges rowChanges() {
-    transaction.requireMayCorrectAtOnce();
-    return cluster.rowChanges();
-  }
 
   /** Gives a staged table that has the drafted one's present columns. */
   private CompletableFuture<TableSchema> stage(DraftTable drafted) {
@@ -203,23 +202,44 @@ final class BlockBackend extends ForwardingBackend {
   }
 
   private void carry(TableSchema table, InsertedRows rows) {
-    if (!table.equals(presentVersionOf(table))) {
-      throw new StaleSchemaException();
-    }
-    Database database = requireNonNull(database(table.databaseId()));
     int row = 0;
     while (row < rows.size()) {
       List<Column> columns = rows.columnsOf(row);
-      var sink = new ByteSink(64);
-      int first = row;
+      List<IntFunction<Expression.Constant>> alike = new ArrayList<>();
       for (; row < rows.size() && rows.columnsOf(row).equals(columns); row++) {
-        CarriedRows.encode(columns, rows.valuesOf(row), sink);
+        alike.add(rows.valuesOf(row));
       }
-      List<String> names = columns.stream().map(Column::name).toList();
-      block.add(
-          database,
-          new SchemaChange.PutRows(
-              database.name(), table.name(), names, new RowValues(row - first, sink.toArray())));
+      carry(table, RowEffect.MERGE, columns, alike);
     }
+  }
+
+  void carry(TableSchema table, RowEffect effect, List<Column> columns, List<IntFunction<Expression.Constant>> rows) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    if (!table.equals(presentVersionOf(table))) {
+      throw new StaleSchemaException();
+    }
+    var sink = new ByteSink(64);
+    rows.forEach(row -> CarriedRows.encode(columns, row, sink));
+    Database database = requireNonNull(database(table.databaseId()));
+    List<String> names = columns.stream().map(Column::name).toList();
+    block.add(database, new SchemaChange.PutRows(database.name(), table.name(), effect, names, new RowValues(rows.size(), sink.toArray())));
+    closeOverlay();
+  }
+
+  /** Whether rows for this table travel in the block's list. */
+  boolean carries(TableSchema table) {
+    DraftTable drafted = block.touched(table);
+    return defers(table) && (drafted == null || !drafted.startsEmpty());
+  }
+
+  /** The table at which a correction takes effect at once. */
+  CompletableFuture<TableSchema> correctable(TableSchema table) {
+    DraftTable drafted = block.touched(table);
+    if (drafted == null) {
+      transaction.requireMayWriteAtOnce(table);
+    }
+    return drafted == null ? completedFuture(table) : stage(drafted);
   }
 }

@@ -1,4 +1,10 @@
 package io.tallow.sql.api;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.model.expression.Expression;
+import java.util.function.IntFunction;
+import io.tallow.model.RowEffect;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.tallow.model.Column;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
@@ -19,6 +25,7 @@ public final class Session {
   private final boolean lasting;
   private boolean readsMicroseconds;
   private long cancellations;
+ private boolean seesCarriedRows = true;
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
   private List<TableSchema> tablesRead = List.of();
@@ -135,10 +142,31 @@ public final class Session {
     return transaction.defersDefinitions() && inBlock().defers(table);
   }
 
+  /** Whether changes to this table's rows are noted by {@link #carry}, and not yet made. */
+  public boolean carries(TableSchema table) {
+    return transaction.defersDefinitions() && inBlock().carries(table);
+  }
+
+  public void carry(TableSchema table, RowEffect effect, List<Column> columns, List<IntFunction<Expression.Constant>> rows) {
+    inBlock().carry(table, effect, columns, rows);
+  }
+
+  /** The table to correct, unless its changes are carried: this one, or the one that stages its rows. */
+  public CompletableFuture<TableSchema> correctable(TableSchema table) {
+    return transaction.defersDefinitions() ? inBlock().correctable(table) : completedFuture(table);
+  }
+
+  /** This statement, for reading only the rows that are committed. */
+  public Session withoutCarriedRows() {
+    var committed = new Session(backend, database, transaction, lasting);
+    committed.seesCarriedRows = false;
+    return committed;
+  }
+
   /** The rows that a query sees in a table besides the stored ones, if there may be any. */
   public @Nullable WaitingRows overlayOf(TableSchema table) {
     WaitingRows rows =
-        waitingRows != null || transaction.block().isEmpty()
+        waitingRows != null || !seesCarriedRows || transaction.block().isEmpty()
             ? waitingRows
             : inBlock().overlayOf(table);
     if (rows != null) {

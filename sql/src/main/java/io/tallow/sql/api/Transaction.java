@@ -99,7 +99,7 @@ public final class Transaction {
     if (allOrNothing) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
-          "rows for \"%s\" cannot commit together with other statements, since it has a time column and they have not made, emptied or altered it; send this INSERT by itself"
+          "rows for \"%s\" cannot commit together with other statements, since it has a time column and they have not made, emptied or altered it; send this statement by itself"
               .formatted(table.name()));
     }
   }
@@ -124,11 +124,6 @@ public final class Transaction {
         .thenRun(() -> committing = false);
   }
 
-  void requireMayCorrectAtOnce() {
-    if (allOrNothing || !block.isEmpty()) {
-      throw Errors.unsupported("changing stored rows in a block with other changes");
-    }
-  }
 
   Settings settings() {
     return settings;

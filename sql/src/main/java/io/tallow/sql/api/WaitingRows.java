@@ -1,4 +1,6 @@
 package io.tallow.sql.api;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
@@ -43,6 +45,7 @@ public final class WaitingRows implements AutoCloseable {
 
     private Constant[] values = NO_VALUES;
     private int size;
+ private boolean removed;
     private Stored stored = Stored.UNKNOWN;
 
     public @Nullable Constant value(int columnId) {
@@ -66,7 +69,12 @@ public final class WaitingRows implements AutoCloseable {
       values[position] = value;
     }
 
-    public Stored stored() {
+    /** Whether a block has deleted it. It then only hides the stored row. */
+ public boolean isRemoved() {
+ return removed;
+}
+
+public Stored stored() {
       return stored;
     }
 
@@ -97,7 +105,7 @@ public final class WaitingRows implements AutoCloseable {
   /** Call it on the session's thread before the table's rows are read. */
   void open(TableSchema table) {
     if (byTable.putIfAbsent(table.id(), new LinkedHashMap<>()) == null) {
-      ofBlock.apply(table).forEach(rows -> rows.forEach(row -> add(table, rows.columns(), row)));
+      ofBlock.apply(table).forEach(rows -> rows.forEach(row -> follow(table, rows, row)));
     }
   }
 
@@ -110,16 +118,43 @@ public final class WaitingRows implements AutoCloseable {
     if (readLater.contains(table.id())) {
       open(table);
     }
-    var rows = byTable.get(table.id());
-    if (rows != null) {
-      Row row =
-          rows.computeIfAbsent(
-              keyOf(columns, values),
-              _ -> {
-                memory.charge(BYTES_PER_ROW);
-                return new Row();
-              });
-      merge(row, columns, values, true);
+    if (byTable.containsKey(table.id())) {
+      written(table, columns, values);
+    }
+  }
+
+  private Row written(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
+    Row row =
+        requireNonNull(byTable.get(table.id())).computeIfAbsent(
+            keyOf(columns, values),
+            _ -> {
+              memory.charge(BYTES_PER_ROW);
+              return new Row();
+            });
+    row.removed = false;
+    merge(row, columns, values, true);
+    return row;
+  }
+
+  private void follow(TableSchema table, CarriedRows rows, IntFunction<Constant> values) {
+    List<Column> columns = rows.columns();
+    switch (rows.effect()) {
+      case MERGE -> written(table, columns, values);
+      case ASSIGN -> {
+        Row row = written(table, columns, values);
+        // A NULL that is set keeps the stored value out.
+        IntStream.range(0, columns.size())
+            .filter(i -> columns.get(i).role() == ColumnRole.FIELD)
+            .forEach(i -> row.set(columns.get(i).id(), values.apply(i)));
+      }
+      case REMOVE -> {
+        Row row = written(table, columns, values);
+        row.size = 0;
+        merge(row, columns, values, true);
+        row.stored = Stored.ROW;
+        row.removed = true;
+      }
+      default -> {}
     }
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.sql.modify;
+import static java.util.Objects.requireNonNull;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -92,6 +93,9 @@ public final class Clearing implements InsertedRows {
   }
 
   private CompletableFuture<Boolean> clear(List<RowKey> keys, List<Column> fields) {
+    if (session.carries(table)) {
+      return new CarriedEdits(session, table).clear(keys, key -> requireNonNull(cleared.get(key))).thenApply(_ -> true);
+    }
     return Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
         .thenCompose(stored -> {
           List<Correction.Edit> edits = new ArrayList<>();
@@ -109,11 +113,10 @@ public final class Clearing implements InsertedRows {
           return edits.isEmpty()
               ? completedFuture(false)
               : backend
-                  .rehearse(table, this)
-                  .thenCompose(_ ->
+                  .rehearse(table, this).thenCompose(_ -> session.correctable(table)).thenCompose(target ->
                       backend
                           .rowChanges()
-                          .correct(table, Edits.of(table, fields, fields, edits), null))
+                          .correct(target, Edits.of(table, fields, fields, edits), null))
                   .thenApply(_ -> true);
         });
   }

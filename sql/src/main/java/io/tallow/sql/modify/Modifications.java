@@ -1,4 +1,6 @@
 package io.tallow.sql.modify;
+import io.tallow.model.TableSchema;
+import static java.util.Objects.requireNonNull;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -79,6 +81,17 @@ public record Modifications(SqlLimits limits) {
     if (key == null && effect.changesNothing()) {
       return completedFuture(new RowChanges.Count(0, false));
     }
+    TableSchema table = effect.table();
+    if (session.carries(table)) {
+      return new CarriedEdits(session, table).add((Correction.Listed) requireNonNull(effect.correction()));
+    }
+    return session.correctable(table).thenCompose(target ->
+        session.defers(table)
+            ? session.backend().rowChanges().correct(target, requireNonNull(effect.correction()), null)
+            : atOnce(session, effect, key));
+  }
+
+  private static CompletableFuture<RowChanges.Count> atOnce(Session session, Effect effect, @Nullable String key) {
     RowChanges changes = session.backend().rowChanges();
     Correction correction = effect.correction();
     return (correction == null

@@ -1,0 +1,171 @@
+package io.tallow.model.draft;
+import java.util.LinkedHashMap;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.SeenTable;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.expression.Expression;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.List;
+import io.tallow.model.scan.Correction;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.function.IntFunction;
+import io.tallow.model.TableSchema;
+import java.util.Objects;
+import java.util.Map;
+import io.tallow.model.RowEffect;
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.Column;
+
+/**
+ * What all of a block's statements together do to the rows of one table.
+ *
+ * <p>The rows that it has updated or deleted become one correction, which fails unless they are still
+ * as the block found them. Everything else is a plain write. That includes the values of columns which
+ * the block adds, since regions prepare the correction before they know those.
+ */
+public final class NetRows {
+  private static final class Row {
+    /** Its fields by id, or null if it does not exist. */
+    @Nullable Map<Integer, Constant> now;
+
+    @Nullable Map<Integer, Constant> committed;
+    boolean isCorrected;
+  }
+
+  private final TableSchema table;
+  private final int firstAddedId;
+  private final Map<Integer, Column> columnsById = new HashMap<>();
+  private final Map<Map<Integer, Constant>, Row> byKey = new LinkedHashMap<>();
+  private final List<CarriedRows> onlyMerged;
+
+  /** Throws if a statement read a row just before another client changed it. */
+  public NetRows(DraftTable drafted) {
+    table = drafted.schema();
+    firstAddedId = requireNonNull(drafted.origin()).nextColumnId();
+    table.columns().forEach(column -> columnsById.put(column.id(), column));
+    List<CarriedRows> all = drafted.rows();
+    onlyMerged = all.stream().allMatch(rows -> rows.effect() == RowEffect.MERGE) ? all : List.of();
+    if (onlyMerged.isEmpty()) {
+      all.stream().filter(NetRows::tellsCommitted).forEach(rows -> rows.forEach(values -> begin(rows, values)));
+      all.stream().filter(rows -> !tellsCommitted(rows)).forEach(rows -> rows.forEach(values -> apply(rows, values)));
+    }
+  }
+
+  public static boolean hasCorrection(DraftTable drafted) {
+    return drafted.rows().stream().anyMatch(NetRows::tellsCommitted);
+  }
+
+  private static boolean tellsCommitted(CarriedRows rows) {
+    return rows.effect() == RowEffect.COMMITTED || rows.effect() == RowEffect.NOT_COMMITTED;
+  }
+
+  private void begin(CarriedRows rows, IntFunction<Constant> values) {
+    Map<Integer, Constant> key = part(rows, values, false);
+    Row row = byKey.computeIfAbsent(key, _ -> new Row());
+    // No other client can have a row with a tag that the block adds.
+    if (!row.isCorrected && key.keySet().stream().allMatch(id -> id < firstAddedId)) {
+      row.isCorrected = true;
+      if (rows.effect() == RowEffect.COMMITTED) {
+        row.committed = part(rows, values, true);
+        row.now = new TreeMap<>(row.committed);
+      }
+    }
+  }
+
+  private void apply(CarriedRows rows, IntFunction<Constant> values) {
+    Row row = byKey.computeIfAbsent(part(rows, values, false), _ -> new Row());
+    Map<Integer, Constant> fields = part(rows, values, true);
+    Map<Integer, Constant> now = row.now;
+    switch (rows.effect()) {
+      case REMOVE -> row.now = null;
+      case READ_AS_ABSENT -> require(now == null);
+      case READ ->
+          require(now != null && rows.columns().stream().allMatch(column -> Objects.equals(now.get(column.id()), fields.get(column.id()))));
+      default -> {
+        Map<Integer, Constant> next = now == null ? new TreeMap<>() : now;
+        if (rows.effect() == RowEffect.ASSIGN) {
+          rows.columns().forEach(column -> next.remove(column.id()));
+        }
+        next.putAll(fields);
+        row.now = next;
+      }
+    }
+  }
+
+  private void require(boolean isAsRead) {
+    if (!isAsRead) {
+      throw SeenTable.conflict("another client changed a row of \"" + table.name() + "\"");
+    }
+  }
+
+  /** A row's fields, or else its key, without the NULLs. */
+  private static Map<Integer, Constant> part(CarriedRows rows, IntFunction<Constant> values, boolean ofFields) {
+    Map<Integer, Constant> part = new TreeMap<>();
+    for (int i = 0; i < rows.columns().size(); i++) {
+      Column column = rows.columns().get(i);
+      if ((column.role() == ColumnRole.FIELD) == ofFields && values.apply(i).hasValue()) {
+        part.put(column.id(), values.apply(i));
+      }
+    }
+    return part;
+  }
+
+  public Correction.Listed correction() {
+    List<Column> tags = committedColumns(ColumnRole.TAG);
+    List<Column> fields = committedColumns(ColumnRole.FIELD);
+    int timeId = table.timeColumn().id();
+    List<Correction.Edit> edits = new ArrayList<>();
+    byKey.forEach((key, row) -> {
+      if (row.isCorrected) {
+        Constant time = key.get(timeId);
+        edits.add(
+            new Correction.Edit(
+                valuesOf(tags, key),
+                time == null ? 0 : time.asLong(),
+                row.committed == null ? null : valuesOf(fields, row.committed),
+                row.now == null ? null : valuesOf(fields, row.now)));
+      }
+    });
+    List<Expression.Column> inScan =
+        fields.stream().map(field -> new Expression.Column(field.id(), ValueType.of(field.type()))).toList();
+    return new Correction.Listed(tags.stream().map(Column::id).toList(), inScan, inScan, edits);
+  }
+
+  private List<Column> committedColumns(ColumnRole role) {
+    return table.columns().stream().filter(column -> column.role() == role && column.id() < firstAddedId).toList();
+  }
+
+  private static List<Constant> valuesOf(List<Column> columns, Map<Integer, Constant> byId) {
+    return columns.stream()
+        .map(column -> byId.getOrDefault(column.id(), Constant.nullOf(ValueType.of(column.type()))))
+        .toList();
+  }
+
+  /** All that the correction leaves to be written, as a row batch. */
+  public byte[] batch() {
+    var writer = new RowBatchWriter(table.firstTagId(), 256);
+    var builder = new RowBuilder();
+    for (CarriedRows rows : onlyMerged) {
+      rows.forEach(row -> writer.append(builder, CarriedRows.fill(rows.columns(), row, builder)));
+    }
+    byKey.forEach((key, row) -> {
+      if (row.now == null) {
+        return;
+      }
+      Map<Integer, Constant> values = new TreeMap<>(row.now);
+      values.keySet().removeIf(id -> !columnsById.containsKey(id) || (row.isCorrected && id < firstAddedId));
+      if (!row.isCorrected || !values.isEmpty()) {
+        values.putAll(key);
+        List<Column> columns = values.keySet().stream().map(id -> requireNonNull(columnsById.get(id))).toList();
+        writer.append(builder, CarriedRows.fill(columns, List.copyOf(values.values())::get, builder));
+      }
+    });
+    return writer.toBytes();
+  }
+}

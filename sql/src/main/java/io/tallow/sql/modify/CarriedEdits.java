@@ -1,0 +1,107 @@
+package io.tallow.sql.modify;
+import io.tallow.model.scan.Correction;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.api.RowChanges;
+import java.util.ArrayList;
+import java.util.List;
+import io.tallow.model.TableSchema;
+import io.tallow.model.RowEffect;
+import java.util.concurrent.CompletableFuture;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.model.ColumnRole;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.tallow.sql.api.Session;
+import io.tallow.model.expression.Expression;
+import java.util.stream.Collectors;
+import java.util.function.IntFunction;
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.Column;
+
+/** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
+record CarriedEdits(Session session, TableSchema table) {
+  CompletableFuture<RowChanges.Count> add(Correction.Listed listed) {
+    List<Column> key = keyColumns();
+    Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+    listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
+    return committed(edits.keySet())
+        .thenApply(found -> {
+          List<Correction.Edit> asCommitted = new ArrayList<>();
+          edits.forEach((each, edit) -> asCommitted.add(new Correction.Edit(edit.tags(), edit.time(), found.get(each), null)));
+          carry(asCommitted, Correction.Edit::before, fields(), RowEffect.COMMITTED, RowEffect.NOT_COMMITTED);
+          carry(listed.edits(), Correction.Edit::before, named(listed.compared()), RowEffect.READ, RowEffect.READ_AS_ABSENT);
+          carry(listed.edits(), Correction.Edit::after, named(listed.assigned()), RowEffect.ASSIGN, RowEffect.REMOVE);
+          return new RowChanges.Count(edits.size(), false);
+        });
+  }
+
+  /** Takes away the fields with some ids under each key. Only a committed value needs a correction. */
+  CompletableFuture<?> clear(List<RowKey> keys, Function<RowKey, Set<Integer>> idsOf) {
+    List<Column> fields = fields();
+    return committed(new LinkedHashSet<>(keys))
+        .thenAccept(found -> {
+          List<Correction.Edit> corrected = new ArrayList<>();
+          Map<List<Column>, List<Correction.Edit>> byCleared = new LinkedHashMap<>();
+          for (RowKey key : keys) {
+            List<Column> cleared = fields.stream().filter(field -> idsOf.apply(key).contains(field.id())).toList();
+            List<Constant> nulls = cleared.stream().map(field -> Constant.nullOf(ValueType.of(field.type()))).toList();
+            List<Constant> before = found.get(key);
+            Correction.Edit edit = Edits.edit(table, key, before, nulls);
+            byCleared.computeIfAbsent(cleared, _ -> new ArrayList<>()).add(edit);
+            if (before != null && cleared.stream().anyMatch(field -> before.get(fields.indexOf(field)).hasValue())) {
+              corrected.add(edit);
+            }
+          }
+          carry(corrected, Correction.Edit::before, fields, RowEffect.COMMITTED, RowEffect.NOT_COMMITTED);
+          byCleared.forEach((cleared, edits) -> carry(edits, Correction.Edit::after, cleared, RowEffect.ASSIGN, RowEffect.REMOVE));
+        });
+  }
+
+  private CompletableFuture<Map<RowKey, List<Constant>>> committed(Set<RowKey> keys) {
+    return Edits.stored(session.withoutCarriedRows(), table, keys, fields());
+  }
+
+  /** Carries one side of the edits: with its values where it has a row, and else the key alone. */
+  private void carry(
+      List<Correction.Edit> edits, Function<Correction.Edit, @Nullable List<Constant>> side,
+      List<Column> fields, RowEffect ofRow, RowEffect ofNone) {
+    List<IntFunction<Constant>> rows = new ArrayList<>();
+    List<IntFunction<Constant>> keys = new ArrayList<>();
+    for (Correction.Edit edit : edits) {
+      List<Constant> values = side.apply(edit);
+      if (values == null) {
+        keys.add(keyOf(edit)::get);
+      } else {
+        rows.add(Expressions.concat(keyOf(edit), values)::get);
+      }
+    }
+    session.carry(table, ofRow, Expressions.concat(keyColumns(), fields), rows);
+    session.carry(table, ofNone, keyColumns(), keys);
+  }
+
+  /** In the order of an edit's: the tags, and then the time if the table shows one. */
+  private List<Column> keyColumns() {
+    List<Column> tags = table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
+    return table.hasTime() ? Expressions.concat(tags, List.of(table.timeColumn())) : tags;
+  }
+
+  private List<Constant> keyOf(Correction.Edit edit) {
+    return table.hasTime() ? Expressions.concat(edit.tags(), List.of(Constant.of(ValueType.TIMESTAMP, edit.time()))) : edit.tags();
+  }
+
+  private List<Column> fields() {
+    return table.columns().stream().filter(column -> column.role() == ColumnRole.FIELD).toList();
+  }
+
+  private List<Column> named(List<Expression.Column> inScan) {
+    Map<Integer, Column> byId = table.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
+    return inScan.stream().map(column -> requireNonNull(byId.get(column.id()))).toList();
+  }
+}

@@ -1,4 +1,6 @@
 package io.tallow.model;
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
@@ -17,6 +19,13 @@ public sealed interface AlterAction {
   record RenameColumn(String column, String newName) implements AlterAction {}
 
   record RenameTable(String newName) implements AlterAction {}
+
+  /** Gives a column a type that holds all of its old one's values, and stores them alike. */
+  @Since(5)
+  record WidenColumn(ColumnDefinition column) implements AlterAction {}
+
+  @Since(5)
+  record SetComment(String column, @Nullable String comment) implements AlterAction {}
 
   record SetTtl(long ttlNanos) implements AlterAction {}
 

@@ -1,4 +1,22 @@
 package io.tallow.model;
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
 
 /** A column that is asked for and has no id yet. */
-public record ColumnDefinition(String name, ColumnType type, ColumnRole role) {}
+public record ColumnDefinition(String name, ColumnType type, ColumnRole role, @Since(5) @Nullable Declaration declared) {
+
+
+  public ColumnDefinition {
+    declared = Declaration.orNull(declared);
+  }
+
+  public ColumnDefinition(String name, ColumnType type, ColumnRole role) {
+    this(name, type, role, null);
+  }
+
+  public Declaration declaration() {
+    return requireNonNullElse(declared, Declaration.NONE);
+  }
+
+}

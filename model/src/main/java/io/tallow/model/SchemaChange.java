@@ -170,4 +170,7 @@ public sealed interface SchemaChange {
   @Since(5)
   record AttachRows(String database, String table, String staged, List<Column> columns)
       implements SchemaChange {}
+
+@Since(5)
+record RenameView(String database, String name, String newName) implements SchemaChange {}
 }

@@ -265,7 +265,7 @@ public final class Load {
     IntFunction<Expression.Constant> values(Targets targets) {
       return column ->
           Expression.Constant.at(
-              ValueType.of(targets.columns().get(column).type()), page.column(column), index);
+              ValueType.of(targets.columns().get(column)), page.column(column), index);
     }
   }
 

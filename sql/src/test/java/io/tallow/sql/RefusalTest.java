@@ -61,13 +61,12 @@ class RefusalTest {
           INSERT INTO fleet (time, energy) VALUES (now(), -1) @ out of range
           DROP TABLE system.nodes @ system table
           CREATE TABLE t (time TIMESTAMP, farm TEXT) @ PRIMARY KEY
-          CREATE TABLE t (farm TEXT, built TIMESTAMP, PRIMARY KEY (farm)) @ one TIMESTAMP
+          CREATE TABLE t (time TIMESTAMP, built TIMESTAMP, PRIMARY KEY (time, built)) @ one TIMESTAMP
           CREATE TABLE t (farm TEXT) @ PRIMARY KEY
-          CREATE TABLE t (time TIMESTAMP, id BIGINT, PRIMARY KEY (id, time)) @ must be TEXT
+          CREATE TABLE t (time TIMESTAMP, id FLOAT8, PRIMARY KEY (id, time)) @ must be TEXT
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY, v FLOAT8 NOT NULL) @ NOT NULL
-          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k TEXT TAG NOT NULL) @ NOT NULL
-          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k VARCHAR(3)) @ a length or a precision
-          CREATE TABLE t (time TIMESTAMPTZ(0) PRIMARY KEY) @ a length or a precision
+          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k VARCHAR(0)) @ at least 1
+          CREATE TABLE t (time TIMESTAMPTZ(0) PRIMARY KEY) @ a precision
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY) WITH (shards = 2) @ shards
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY) WITH (regions = 0) @ at least 1
           ALTER TABLE fleet SET (ttl = 30) @ with a unit

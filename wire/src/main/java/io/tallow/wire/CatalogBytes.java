@@ -1,4 +1,5 @@
 package io.tallow.wire;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
@@ -28,6 +29,9 @@ public final class CatalogBytes {
     long bytes = ENTRY + ofName(table.name());
     for (Column column : table.columns()) {
       bytes += ofName(column.name());
+      if (column.declared() != null) {
+        bytes += ofName(requireNonNullElse(column.declared().comment(), ""));
+      }
     }
     View view = table.view();
     return view == null ? bytes : bytes + of(view);

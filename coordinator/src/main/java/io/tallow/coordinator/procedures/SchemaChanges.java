@@ -59,7 +59,7 @@ public final class SchemaChanges {
   }
 
   private static boolean changesView(SchemaChange change) {
-    return change instanceof SchemaChange.CreateView || change instanceof SchemaChange.DropView;
+    return change instanceof SchemaChange.CreateView || change instanceof SchemaChange.DropView || change instanceof SchemaChange.RenameView;
   }
 
   private static String typeOf(SchemaChange change) {
@@ -69,7 +69,8 @@ public final class SchemaChanges {
       case SchemaChange.TruncateTable _ -> "truncate_table";
       case SchemaChange.DropTable _ -> "drop_table";
       case SchemaChange.CreateView _ -> "create_view";
-      case SchemaChange.DropView _ -> "drop_view";
+      case SchemaChange.RenameView _ -> "rename_view";
+case SchemaChange.DropView _ -> "drop_view";
       default -> "block";
     };
   }

@@ -1,4 +1,5 @@
 package io.tallow.gateway.catalog;
+import io.tallow.model.batch.RowRules;
 
 import io.tallow.model.Column;
 import io.tallow.model.KeyRange;
@@ -17,12 +18,14 @@ public final class TableView {
   private final TableSchema schema;
   private final List<Route> routes;
   private final long[] lastKeys;
+ private final @Nullable RowRules rules;
 
   /** Made at first use, since a gateway serves few of the tables that it knows. */
   private volatile @Nullable Map<String, Column> columns;
 
   public TableView(TableSchema schema, Collection<Route> routes) {
     this.schema = schema;
+ this.rules = RowRules.of(schema).orElse(null);
     this.routes = routes.stream().sorted(Comparator.comparingLong(r -> r.range().first())).toList();
     this.lastKeys = this.routes.stream().mapToLong(route -> route.range().last()).toArray();
   }
@@ -40,7 +43,11 @@ public final class TableView {
     return byName.get(name);
   }
 
-  public List<Route> routes() {
+  public @Nullable RowRules rules() {
+ return rules;
+}
+
+public List<Route> routes() {
     return routes;
   }
 

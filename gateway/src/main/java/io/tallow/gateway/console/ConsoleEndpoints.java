@@ -177,7 +177,7 @@ public final class ConsoleEndpoints {
             : schema.visibleColumns().stream()
                 .map(column ->
                     new ListedColumn(
-                        column.name(), ValueType.of(column.type()).sqlName(), column.role()))
+                        column.name(), ValueType.shownFor(column).sqlName(), column.role()))
                 .toList());
   }
 }

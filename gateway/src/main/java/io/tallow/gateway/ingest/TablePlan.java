@@ -1,4 +1,5 @@
 package io.tallow.gateway.ingest;
+import io.tallow.model.batch.RowRules;
 
 import static java.util.Objects.requireNonNull;
 
@@ -192,7 +193,12 @@ public final class TablePlan {
               + plan.mostRowBytes()
               + " bytes, which the smallest node's memory allows");
     }
-    if (activeSeries != null
+    RowRules rules = view.rules();
+ String fault = rules == null ? null : rules.faultOf(row);
+ if (fault != null) {
+ throw refuse(fault);
+}
+if (activeSeries != null
         && !activeSeries.admit(
             view.schema().id(), row.key(firstTagId), plan.nowNanos(), newSeries)) {
       throw plan.refuseSeries(activeSeries);

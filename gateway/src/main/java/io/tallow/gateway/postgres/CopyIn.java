@@ -1,4 +1,5 @@
 package io.tallow.gateway.postgres;
+import io.tallow.sql.bind.DeclaredValues;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -47,11 +48,11 @@ final class CopyIn {
     this.probe = probe;
     this.session = session;
     this.load = load;
-    types = load.columns().stream().map(column -> ValueType.of(column.type())).toList();
+    types = load.columns().stream().map(column -> ValueType.of(column)).toList();
     columns = emptyColumns();
     decoder =
         format.kind() == CopyFormat.Kind.BINARY
-            ? new BinaryCopyDecoder(types.stream().map(PgType::of).toList())
+            ? new BinaryCopyDecoder(load.columns().stream().map(ValueType::shownFor).map(PgType::of).toList())
             : new TextCopyDecoder(format, load.columns().stream().map(Column::name).toList());
   }
 
@@ -161,8 +162,7 @@ final class CopyIn {
   private @Nullable Object valueOf(String cell, int position) {
     ValueType type = types.get(position);
     try {
-      return type == ValueType.TEXT
-          ? cell
+      return type == ValueType.TEXT ? DeclaredValues.textToStore(load.columns().get(position), cell)
           : Values.of(ValueText.parse(type, cell, session.settings().zone()));
     } catch (TallowException bad) {
       throw new TallowException(

@@ -36,7 +36,7 @@ public record CarriedRows(RowEffect effect, List<Column> columns, RowValues valu
     var source = new ByteSource(values.bytes(), 0);
     for (int row = 0; row < values.count(); row++) {
       List<Constant> decoded = new ArrayList<>(columns.size());
-      columns.forEach(column -> decoded.add(decode(ValueType.of(column.type()), source)));
+      columns.forEach(column -> decoded.add(decode(ValueType.of(column), source)));
       action.accept(decoded::get);
     }
   }

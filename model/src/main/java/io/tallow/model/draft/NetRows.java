@@ -105,12 +105,14 @@ public final class NetRows {
   }
 
   /** A row's fields, or else its key, without the NULLs. */
-  private static Map<Integer, Constant> part(CarriedRows rows, IntFunction<Constant> values, boolean ofFields) {
+  private Map<Integer, Constant> part(CarriedRows rows, IntFunction<Constant> values, boolean ofFields) {
     Map<Integer, Constant> part = new TreeMap<>();
     for (int i = 0; i < rows.columns().size(); i++) {
       Column column = rows.columns().get(i);
       if ((column.role() == ColumnRole.FIELD) == ofFields && values.apply(i).hasValue()) {
-        part.put(column.id(), values.apply(i));
+        // The block may have widened the column since.
+ValueType type = ValueType.of(columnsById.getOrDefault(column.id(), column));
+part.put(column.id(), new Constant(type, values.apply(i).bits(), values.apply(i).text()));
       }
     }
     return part;
@@ -133,7 +135,7 @@ public final class NetRows {
       }
     });
     List<Expression.Column> inScan =
-        fields.stream().map(field -> new Expression.Column(field.id(), ValueType.of(field.type()))).toList();
+        fields.stream().map(field -> new Expression.Column(field.id(), ValueType.of(field))).toList();
     return new Correction.Listed(tags.stream().map(Column::id).toList(), inScan, inScan, edits);
   }
 
@@ -143,7 +145,7 @@ public final class NetRows {
 
   private static List<Constant> valuesOf(List<Column> columns, Map<Integer, Constant> byId) {
     return columns.stream()
-        .map(column -> byId.getOrDefault(column.id(), Constant.nullOf(ValueType.of(column.type()))))
+        .map(column -> byId.getOrDefault(column.id(), Constant.nullOf(ValueType.of(column))))
         .toList();
   }
 

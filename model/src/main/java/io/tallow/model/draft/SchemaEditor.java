@@ -1,4 +1,7 @@
 package io.tallow.model.draft;
+import io.tallow.model.Declaration;
+import io.tallow.model.expression.ValueType;
+import java.util.function.UnaryOperator;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
@@ -18,7 +21,10 @@ import java.util.Set;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
 public final class SchemaEditor {
-  private final List<Column> columns;
+  private static final int LONGEST_COMMENT = 1024;
+ private static final List<ValueType> WIDER_INTEGERS = List.of(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT);
+
+private final List<Column> columns;
   private final Set<String> names = new HashSet<>();
   private String name;
   private int nextColumnId;
@@ -176,7 +182,12 @@ public final class SchemaEditor {
         claim(newName);
         names.remove(column);
         Column old = columns.get(index);
-        columns.set(index, new Column(old.id(), newName, old.type(), old.role()));
+        columns.set(index, new Column(old.id(), newName, old.type(), old.role(), old.declared()));
+      }
+      case AlterAction.WidenColumn(ColumnDefinition column) -> widen(column);
+      case AlterAction.SetComment(String column, String comment) -> {
+        Checks.checkCount("characters in a comment", comment == null ? 0 : comment.length(), LONGEST_COMMENT);
+        redeclare(column, old -> new Declaration(old.type(), old.length(), old.notNull(), comment));
       }
       case AlterAction.RenameTable(String newName) -> {
         Checks.checkName("table", newName);
@@ -206,7 +217,31 @@ public final class SchemaEditor {
     if (column.role() == ColumnRole.TAG && column.type() != ColumnType.TEXT) {
       throw invalid("tag \"" + column.name() + "\" must be TEXT");
     }
-    columns.add(new Column(nextColumnId++, column.name(), column.type(), column.role()));
+    columns.add(new Column(nextColumnId++, column.name(), column.type(), column.role(), column.declared()));
+  }
+
+  private void widen(ColumnDefinition wanted) {
+    Column old = columns.get(require(wanted.name()));
+    Declaration next = wanted.declaration();
+    ValueType from = ValueType.shownFor(old);
+    ValueType to = ValueType.shownFor(new Column(old.id(), old.name(), wanted.type(), wanted.role(), next));
+    int oldLength = old.declaration().length();
+    boolean holdsAll =
+        from == to
+            ? next.length() == 0 || (oldLength != 0 && oldLength <= next.length())
+            : WIDER_INTEGERS.contains(from) && WIDER_INTEGERS.indexOf(from) < WIDER_INTEGERS.indexOf(to);
+    if (!holdsAll || wanted.type() != old.type()) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          describe(old.name()) + " can only become a wider integer or a longer text; add a new column instead");
+    }
+    redeclare(old.name(), kept -> new Declaration(next.type(), next.length(), kept.notNull(), kept.comment()));
+  }
+
+  private void redeclare(String column, UnaryOperator<Declaration> change) {
+    int index = require(column);
+    Column old = columns.get(index);
+    columns.set(index, new Column(old.id(), old.name(), old.type(), old.role(), change.apply(old.declaration())));
   }
 
   private void drop(String column) {

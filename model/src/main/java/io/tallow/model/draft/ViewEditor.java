@@ -52,6 +52,22 @@ record ViewEditor(CatalogDraft draft, Views views) {
     draft.touch(old).needsWitness = true;
   }
 
+  void rename(SchemaChange.RenameView request) {
+    TableSchema old = draft.rely(request.name());
+    if (old == null) {
+      throw Checks.unknownTable(request.name());
+    }
+    var _ = definitionOf(old);
+    Checks.checkName("view", request.newName());
+    if (draft.rely(request.newName()) != null) {
+      throw Checks.duplicateTable(request.newName());
+    }
+    TableSchema renamed = old.redefined(request.newName(), old.columns(), old.nextColumnId());
+    draft.touch(old).needsWitness = true;
+    views.follow(old, renamed);
+    draft.redefine(old, renamed);
+  }
+
   void drop(SchemaChange.DropView request) {
     String name = request.name();
     TableSchema old = draft.rely(name);

@@ -1,4 +1,5 @@
 package io.tallow.model.draft;
+import io.tallow.model.expression.ValueType;
 
 import static java.util.Objects.requireNonNull;
 
@@ -93,10 +94,10 @@ record Views(CatalogDraft draft) {
 
   /** The columns that are gone, or have another type. */
   private static List<Column> lost(TableSchema old, TableSchema altered) {
-    Map<Integer, ColumnType> types =
-        altered.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
+    Map<Integer, ValueType> types =
+        altered.columns().stream().collect(Collectors.toMap(Column::id, ValueType::shownFor));
     return old.columns().stream()
-        .filter(column -> types.get(column.id()) != column.type())
+        .filter(column -> types.get(column.id()) != ValueType.shownFor(column))
         .toList();
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.model.expression;
+import io.tallow.model.version.Since;
 
 import static io.tallow.model.expression.Operation.Family.ARITHMETIC;
 import static io.tallow.model.expression.Operation.Family.ARRAYS;
@@ -131,6 +132,9 @@ public enum Operation {
   LPAD(TEXTS),
   RPAD(TEXTS),
   REPEAT(TEXTS),
+/** A text, and the length past which it is refused. */
+@Since(5)
+FIT_TEXT(TEXTS),
   REVERSE(TEXTS),
   INITCAP(TEXTS),
   TRANSLATE(TEXTS),

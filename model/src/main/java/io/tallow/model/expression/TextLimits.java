@@ -38,4 +38,12 @@ public final class TextLimits {
           "an expression computes more than " + MOST_IN_BATCH + " characters of text");
     }
   }
+
+/** Refuses a text that is longer than its column allows. A length of 0 allows any. */
+  public static String fit(String text, long length) {
+    if (length > 0 && text.codePointCount(0, text.length()) > length) {
+      throw new TallowException(ErrorCode.TEXT_TOO_LONG, "value too long for type character varying(" + length + ")");
+    }
+    return text;
+  }
 }

@@ -1,4 +1,7 @@
 package io.tallow.model.expression;
+import io.tallow.model.Declaration;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.Column;
 
 import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
@@ -80,6 +83,17 @@ public enum ValueType {
       case BOOLEAN -> BOOLEAN;
       case TEXT -> TEXT;
     };
+  }
+
+  /** The type of a column's values in scans and writes, where every tag is a text. */
+  public static ValueType of(Column column) {
+    return column.role() == ColumnRole.TAG ? TEXT : shownFor(column);
+  }
+
+  /** The type that a column has for its users. */
+  public static ValueType shownFor(Column column) {
+    Declaration.Type declared = column.declaration().type();
+    return declared == null ? of(column.type()) : valueOf(declared.name());
   }
 
   public String sqlName() {

@@ -118,6 +118,6 @@ public record BoundUpdate(
   }
 
   public Expression valueOf(Column column) {
-    return columns.get(table.visibleColumns().indexOf(column));
+    return DeclaredValues.stored(column, columns.get(table.visibleColumns().indexOf(column)));
   }
 }

@@ -36,11 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class CatalogFunctions {
   private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
 
-  /** They describe what Tallow does not have: comments, defaults, triggers and so on. */
+  /** They describe what Tallow does not have: tables' comments, defaults, triggers and so on. */
   private static final Set<String> ABOUT_NOTHING =
       Set.of(
           "obj_description",
-          "col_description",
           "shobj_description",
           "pg_get_expr",
           "pg_get_serial_sequence",
@@ -114,7 +113,8 @@ final class CatalogFunctions {
       case "pg_get_constraintdef" ->
           describe(
               Snapshot::keyed, PgRelation.Table::constraintOid, PgRelation.Table::keyDefinition);
-      case "pg_get_indexdef" -> indexDefinition();
+      case "col_description" -> columnComment();
+case "pg_get_indexdef" -> indexDefinition();
       case "pg_table_is_visible" -> isVisible();
       case "pg_type_is_visible",
           "pg_function_is_visible",
@@ -144,6 +144,22 @@ final class CatalogFunctions {
   private Expression always(Constant value) {
     arguments.call().arguments().forEach(binder::bind);
     return value;
+  }
+
+  private Expression columnComment() {
+    Map<Long, String> comments = new LinkedHashMap<>();
+    for (PgRelation.Table table : binder.tables().snapshot().keyed()) {
+      long position = table.oid() * KEY_POSITIONS;
+      for (var column : table.schema().visibleColumns()) {
+        String comment = column.declaration().comment();
+        position++;
+        if (comment != null) {
+          comments.put(position, comment);
+        }
+      }
+    }
+    Expression key = inSql("a::bigint * " + KEY_POSITIONS + " + b", arguments.expect(2, 2).get(0, OID), arguments.get(1, BIGINT));
+    return CatalogValues.textByOid(key, comments);
   }
 
   private Expression named(Label label) {

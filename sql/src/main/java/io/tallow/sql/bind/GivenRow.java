@@ -20,6 +20,6 @@ public record GivenRow(Targets targets, IntFunction<Constant> values) {
         return values.apply(position);
       }
     }
-    return Constant.nullOf(ValueType.of(column.type()));
+    return Constant.nullOf(ValueType.of(column));
   }
 }

@@ -66,7 +66,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return of(
         table,
         visible.stream().map(each -> each.name()).toList(),
-        visible.stream().map(table::column).toList());
+        visible.stream().map(each -> DeclaredValues.shown(each, table.column(each))).toList());
   }
 
   static Relation of(Tables.Listed table, ColumnIds ids) {

@@ -58,7 +58,7 @@ public final class Targets {
         (into.onConflict() != null && !into.onConflict().key().isEmpty())
             || IntStream.range(0, into.columns().size())
                 .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
-    required = table.hasTime() ? List.of(table.timeColumn()) : table.key();
+    required = table.hasTime() ? table.columns().stream().filter(column -> column.role() == ColumnRole.TIME || column.declaration().notNull()).toList() : table.key();
     upserts = into.onConflict() != null && !into.onConflict().updates().isEmpty();
     if (into.onConflict() != null) {
       requireMerge(into.onConflict());
@@ -148,7 +148,7 @@ public final class Targets {
 
   /** Binds a value for a column, converted as INSERT does. */
   static Expression assign(Binder binder, Syntax syntax, Column column) {
-    ValueType type = ValueType.of(column.type());
+    ValueType type = ValueType.shownFor(column);
     if (type == ValueType.DOUBLE && syntax instanceof Syntax.Numeral(String digits)) {
       // Most values are these, and by way of a numeric they would lose time and the sign of zero.
       return ValueText.parse(type, digits, ZoneOffset.UTC);
@@ -159,7 +159,7 @@ public final class Targets {
           "column \"%s\" is of type %s but expression is of type %s"
               .formatted(column.name(), type.sqlName(), value.type().sqlName()));
     }
-    return binder.convert(value, type);
+    return DeclaredValues.toStore(column, binder.convert(value, type));
   }
 
   private List<Column> named(List<Name> names) {

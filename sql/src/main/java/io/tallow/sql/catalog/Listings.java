@@ -1,4 +1,5 @@
 package io.tallow.sql.catalog;
+import io.tallow.model.Declaration;
 
 import static java.util.stream.Collectors.joining;
 
@@ -89,7 +90,7 @@ public final class Listings {
             .map(column ->
                 List.of(
                     column.name(),
-                    ValueType.of(column.type()).sqlName(),
+                    ValueType.shownFor(column).sqlName(),
                     column.role().name().toLowerCase(Locale.ROOT),
                     column.id() == table.firstTagId())));
   }
@@ -131,7 +132,9 @@ public final class Listings {
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
     for (Column column : table.visibleColumns()) {
       String name = Keywords.quote(column.name());
-      parts.add(name + " " + ValueType.of(column.type()).sqlName().toUpperCase(Locale.ROOT));
+      Declaration declared = column.declaration();
+      String type = declared.length() > 0 ? "VARCHAR(" + declared.length() + ")" : ValueType.shownFor(column).sqlName().toUpperCase(Locale.ROOT);
+      parts.add(name + " " + type + (declared.notNull() ? " NOT NULL" : ""));
     }
     List<String> key = table.key().stream().map(column -> Keywords.quote(column.name())).toList();
     parts.add("PRIMARY KEY (" + String.join(", ", key) + ")");

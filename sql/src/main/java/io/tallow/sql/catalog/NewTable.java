@@ -1,4 +1,5 @@
 package io.tallow.sql.catalog;
+import io.tallow.model.Declaration;
 
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -18,7 +19,8 @@ final class NewTable {
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<String> key = new ArrayList<>();
 
-  NewTable(Definition.CreateTable create) {
+  /** Widths bind only where the cluster can store declarations. */
+NewTable(Definition.CreateTable create, boolean bindsWidths) {
     List<String> names = create.columns().stream().map(column -> column.name().text()).toList();
     for (Name written : create.key()) {
       String name = written.find(names, each -> each);
@@ -38,6 +40,8 @@ final class NewTable {
         create.columns().stream()
             .filter(column -> column.type().stored() == ValueType.TIMESTAMP)
             .toList();
+    // A table whose key has no time keeps one row for each key, and its timestamps are fields.
+    boolean timeless = times.stream().noneMatch(time -> create.key().isEmpty() || key.contains(time.name().text()));
     for (Definition.NewColumn column : create.columns()) {
       String name = column.name().text();
       // Without PRIMARY KEY, the only time column is the key's.
@@ -45,7 +49,7 @@ final class NewTable {
       if ((column.isTag() || impliedTime) && !key.contains(name)) {
         key.add(name);
       }
-      columns.add(column(name, column, key.contains(name), times.isEmpty()));
+      columns.add(column(name, column, key.contains(name), timeless, bindsWidths));
     }
     if (!create.key().isEmpty() && key.size() > create.key().size()) {
       throw invalid("tag \"" + key.getLast() + "\" must be in the primary key");
@@ -54,8 +58,7 @@ final class NewTable {
       throw invalid(
           "a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
     }
-    if (!times.isEmpty()
-        && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
+    if (!timeless && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
       throw invalid(
           "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
@@ -74,28 +77,50 @@ final class NewTable {
   @Nullable String firstTag() {
     return key.stream()
         .filter(
-            name -> columns.contains(new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG)))
-        .findFirst()
+            name -> columns.stream().anyMatch(column -> column.name().equals(name) && column.role() == ColumnRole.TAG))
+.findFirst()
         .orElse(null);
   }
 
   static ColumnDefinition column(
-      String name, Definition.NewColumn column, boolean inKey, boolean timeless) {
+      String name, Definition.NewColumn column, boolean inKey, boolean timeless, boolean bindsWidths) {
     ValueType type = column.type().stored();
-    if (column.notNull() && !(inKey && (timeless || type == ValueType.TIMESTAMP))) {
-      throw Errors.unsupported(
-          "NOT NULL on " + column.name() + ", since any write may leave a tag or a field out,");
+    if (column.notNull() && !inKey) {
+      throw Errors.unsupported("NOT NULL on " + column.name() + ", since any write may leave a field out,");
     }
-    if (!column.type().modifiers().isEmpty()) {
-      throw Errors.unsupported(
-          "a length or a precision for " + column.name() + ", whose values are stored whole,");
+    int length = lengthOf(column);
+    if (inKey && type == ValueType.TIMESTAMP) {
+      return new ColumnDefinition(name, ColumnType.TIMESTAMP, ColumnRole.TIME);
     }
-    if (inKey && type != ValueType.TEXT && type != ValueType.TIMESTAMP) {
-      throw invalid("key column " + column.name() + " must be TEXT or TIMESTAMP");
+    if (inKey) {
+      Declaration.Type declared =
+          switch (type) {
+            case TEXT -> null;
+            case SMALLINT, INTEGER, BIGINT -> Declaration.Type.valueOf(type.name());
+            default -> throw invalid("key column " + column.name() + " must be TEXT or TIMESTAMP, or a signed integer");
+          };
+      return new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG, new Declaration(declared, length, column.notNull() && !timeless, null));
     }
-    ColumnRole role =
-        !inKey ? ColumnRole.FIELD : type == ValueType.TEXT ? ColumnRole.TAG : ColumnRole.TIME;
-    return new ColumnDefinition(name, ColumnType.valueOf(type.name()), role);
+    return switch (type) {
+      case SMALLINT, INTEGER, TIMESTAMP, DATE ->
+          new ColumnDefinition(name, ColumnType.BIGINT, ColumnRole.FIELD,
+              bindsWidths || !type.isInteger() ? new Declaration(Declaration.Type.valueOf(type.name()), 0, false, null) : null);
+      default -> new ColumnDefinition(name, ColumnType.valueOf(type.name()), ColumnRole.FIELD, new Declaration(null, length, false, null));
+    };
+  }
+
+  private static int lengthOf(Definition.NewColumn column) {
+    List<Integer> modifiers = column.type().modifiers();
+    if (modifiers.isEmpty()) {
+      return 0;
+    }
+    if (!column.type().name().equals("varchar")) {
+      throw Errors.unsupported("a precision for " + column.name() + ", whose values are stored whole,");
+    }
+    if (modifiers.getFirst() < 1) {
+      throw Errors.invalid("length for type varchar must be at least 1");
+    }
+    return modifiers.getFirst();
   }
 
   static TallowException invalid(String message) {

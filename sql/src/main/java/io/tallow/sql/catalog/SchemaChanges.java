@@ -1,4 +1,5 @@
 package io.tallow.sql.catalog;
+import io.tallow.sql.syntax.TypeName;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -251,7 +252,7 @@ public final class SchemaChanges {
   private SchemaChange createTable(Definition.CreateTable create) {
     String database = administered(create.name());
 
-    NewTable table = new NewTable(create);
+    NewTable table = new NewTable(create, backend.isVersionOn(5));
     Options options = new Options(create.options());
     int regions = options.regions();
     long ttl = options.ttl(() -> ttlOf(database));
@@ -269,25 +270,28 @@ public final class SchemaChanges {
   private SchemaChange alterTable(Definition.AlterTable alter) {
     String database = administered(alter.name());
     TableSchema table = catalog.find(database, alter.name().name());
+    if (table != null && table.isView() && alter.actions().size() == 1 && alter.actions().getFirst() instanceof Definition.RenameTable(Name newName)) {
+      return new SchemaChange.RenameView(database, table.name(), newName.text());
+    }
     var columns = new ColumnNames();
     if (table != null) {
       table.visibleColumns().forEach(column -> columns.add(column.name()));
     }
     List<AlterAction> actions = new ArrayList<>();
-    alter.actions().forEach(action -> actions.add(action(action, database, columns)));
+    alter.actions().forEach(action -> actions.add(action(action, database, table, columns)));
     return new SchemaChange.AlterTable(
         database, tableName(database, alter.name().name()), actions, alter.ifExists());
   }
 
   /** Keeps {@code columns} as the statement's next action will find them. */
-  private AlterAction action(Definition.Action action, String database, ColumnNames columns) {
-    return switch (action) {
+  private AlterAction action(Definition.Action action, String database, @Nullable TableSchema table, ColumnNames columns) {
+ return switch (action) {
       case Definition.AddColumn add -> {
         String name = exact(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
-        ColumnDefinition column = NewTable.column(name, add.column(), add.column().isTag(), false);
+        ColumnDefinition column = NewTable.column(name, add.column(), add.column().isTag(), false, backend.isVersionOn(5));
         if (column.role() == ColumnRole.TIME) {
-          throw NewTable.invalid("only a text column can be added as a tag");
+          throw NewTable.invalid("only a text or an integer column can be added as a tag");
         }
         yield new AlterAction.AddColumn(column, add.ifNotExists());
       }
@@ -300,6 +304,12 @@ public final class SchemaChanges {
         yield new AlterAction.RenameColumn(column, rename.newName().text());
       }
       case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
+      case Definition.SetComment(Name column, String comment) -> new AlterAction.SetComment(exact(column, columns.find(column)), comment);
+      case Definition.SetType(Name column, TypeName type) -> {
+        String name = exact(column, columns.find(column));
+        boolean inKey = table != null && table.key().stream().anyMatch(each -> each.name().equals(name));
+        yield new AlterAction.WidenColumn(NewTable.column(name, new Definition.NewColumn(column, type, false, false), inKey, false, true));
+      }
       case Definition.SetOptions set -> {
         Options options = new Options(set.options());
         long ttl = options.ttl(() -> ttlOf(database));

@@ -51,7 +51,7 @@ record CarriedEdits(Session session, TableSchema table) {
           Map<List<Column>, List<Correction.Edit>> byCleared = new LinkedHashMap<>();
           for (RowKey key : keys) {
             List<Column> cleared = fields.stream().filter(field -> idsOf.apply(key).contains(field.id())).toList();
-            List<Constant> nulls = cleared.stream().map(field -> Constant.nullOf(ValueType.of(field.type()))).toList();
+            List<Constant> nulls = cleared.stream().map(field -> Constant.nullOf(ValueType.of(field))).toList();
             List<Constant> before = found.get(key);
             Correction.Edit edit = Edits.edit(table, key, before, nulls);
             byCleared.computeIfAbsent(cleared, _ -> new ArrayList<>()).add(edit);

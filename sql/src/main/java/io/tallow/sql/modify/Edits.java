@@ -75,7 +75,7 @@ final class Edits {
 
   private static List<Expression.Column> inScan(List<Column> columns) {
     return columns.stream()
-        .map(column -> new Expression.Column(column.id(), ValueType.of(column.type())))
+        .map(column -> new Expression.Column(column.id(), ValueType.of(column)))
         .toList();
   }
 

@@ -13,7 +13,7 @@ import java.util.Set;
 final class CommandParser {
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
-          "merge grant revoke vacuum analyze prepare execute listen notify lock call do comment reindex"
+          "merge grant revoke vacuum analyze prepare execute listen notify lock call do reindex"
               + " cluster checkpoint refresh use");
 
   private final Tokens tokens;

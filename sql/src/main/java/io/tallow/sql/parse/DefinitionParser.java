@@ -42,7 +42,10 @@ final class DefinitionParser {
     if (tokens.accept("create", "table")) {
       return createTable();
     }
-    if (tokens.accept("alter", "table")) {
+    if (tokens.accept("comment", "on")) {
+ return comment();
+}
+if (tokens.accept("alter", "table") ) {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return new Definition.AlterTable(
@@ -82,6 +85,26 @@ final class DefinitionParser {
       throw tokens.peek(1).unexpected();
     }
     throw Errors.unsupported(tokens.peek(0).inCapitals() + " " + tokens.peek(1).inCapitals());
+  }
+
+  private Definition comment() {
+    refuseUnless("column", "COMMENT ON ");
+    TableName table = tokens.peek(3).is(".") ? qualifiedTable() : new TableName(null, tokens.name());
+    tokens.expect(".");
+    Name column = tokens.name();
+    tokens.expect("is");
+    Token text = tokens.take();
+    if (text.kind() != Token.Kind.STRING && !text.is("null")) {
+      throw text.unexpected();
+    }
+    String comment = text.kind() == Token.Kind.STRING && !text.text().isEmpty() ? text.text() : null;
+    return new Definition.AlterTable(table, List.of(new Definition.SetComment(column, comment)), false);
+  }
+
+  private TableName qualifiedTable() {
+    Name qualifier = tokens.name();
+    tokens.expect(".");
+    return new TableName(qualifier.text().equals("public") ? null : qualifier, tokens.name());
   }
 
   private TableName onlyTable(String command) {
@@ -192,8 +215,12 @@ final class DefinitionParser {
       tokens.inParentheses(tokens::name).forEach(option -> defaults.put(option.text(), "none"));
       return new Definition.SetOptions(defaults);
     }
-    if (tokens.peek(0).is("alter")) {
-      throw Errors.unsupported("ALTER COLUMN (add a new column instead)");
+    if (tokens.accept("alter")) {
+      tokens.accept("column");
+      Name column = tokens.name();
+      tokens.accept("set", "data");
+      refuseUnless("type", "ALTER COLUMN ... ");
+      return new Definition.SetType(column, TypeNames.expect(tokens));
     }
     refuseUnless("set", "ALTER TABLE ... ");
     return new Definition.SetOptions(options());

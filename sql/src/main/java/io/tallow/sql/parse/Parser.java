@@ -108,7 +108,7 @@ public final class Parser {
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();
           case "explain" -> explain(tokens);
-          case "create", "alter", "drop", "truncate", "undrop", "purge" ->
+          case "create", "alter", "drop", "truncate", "undrop", "purge", "comment" ->
               new DefinitionParser(tokens).parse();
           default -> new CommandParser(tokens).parse();
         };

@@ -111,7 +111,7 @@ public record PgRelation(
           .map(column ->
               new Attribute(
                   column.name(),
-                  ValueType.of(column.type()),
+                  ValueType.shownFor(column),
                   schema.requires(column),
                   column.role()))
           .toList();

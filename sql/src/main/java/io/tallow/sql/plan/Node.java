@@ -35,7 +35,7 @@ public sealed interface Node {
     }
 
     public Column column(io.tallow.model.Column stored) {
-      return new Column(firstId + stored.id(), ValueType.of(stored.type()));
+      return new Column(firstId + stored.id(), ValueType.of(stored));
     }
 
     public Column time() {

@@ -316,6 +316,6 @@ final class OverlaidScan implements Pages {
   }
 
   private static ValueType typeOf(Column column) {
-    return ValueType.of(column.type());
+    return ValueType.of(column);
   }
 }

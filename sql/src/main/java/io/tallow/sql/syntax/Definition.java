@@ -54,7 +54,11 @@ public sealed interface Definition extends Statement {
 
   record RenameColumn(Name column, Name newName) implements Action {}
 
-  record RenameTable(Name newName) implements Action {}
+  record SetType(Name column, TypeName type) implements Action {}
+
+record SetComment(Name column, @Nullable String comment) implements Action {}
+
+record RenameTable(Name newName) implements Action {}
 
   record SetOptions(Map<String, String> options) implements Action {}
 }

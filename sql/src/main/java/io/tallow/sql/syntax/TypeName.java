@@ -46,14 +46,13 @@ public record TypeName(
     return array ? type.array() : type;
   }
 
-  /** The type that a column declared so stores. */
+  /** The type of a column that is declared so. */
   public ValueType stored() {
     if (name.equals("bpchar") || name.equals("char")) {
       throw Errors.unsupported("a column of type CHAR, whose values are padded,");
     }
     return switch (type()) {
-      case BOOLEAN, UNSIGNED, TEXT -> type();
-      case SMALLINT, INTEGER, BIGINT -> ValueType.BIGINT;
+      case BOOLEAN, UNSIGNED, TEXT, SMALLINT, INTEGER, BIGINT, DATE -> type();
       case REAL, DOUBLE -> ValueType.DOUBLE;
       case TIMESTAMP, LOCAL_TIMESTAMP -> ValueType.TIMESTAMP;
       default -> throw Errors.unsupported("a column of type " + name + (array ? "[]" : ""));

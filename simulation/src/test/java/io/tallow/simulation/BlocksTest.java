@@ -182,7 +182,8 @@ final class BlocksTest {
     stage.hold("await_marks", true);
     CompletableFuture<Answer> cancelled = client.sql(DATABASE, block(1));
     stage.until("the block waits", () -> stage.isAt("block", "await_marks"));
-    stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("block").id())));
+    stage.world.runFor(Duration.ofSeconds(1));
+stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("block").id())));
     stage.hold("await_marks", false);
 
     assertThat(stage.await(cancelled).error()).contains("cancelled");

@@ -1,4 +1,5 @@
 package io.tallow.gateway.routing;
+import java.time.Duration;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param requireClient throws if the client no longer waits
  */
 public record ChangeDelivery(Router router, Deadline deadline, Runnable requireClient) {
+  /** A client without a key could not learn the outcome of its block by sending it again. */
+  private static final Duration LONGEST_WAIT_FOR_A_BLOCK = Duration.ofSeconds(60);
+
+private static final Duration PAUSE = Duration.ofMillis(50);
+
   /**
    * Gives a catalog that shows the change.
    *
@@ -27,10 +33,23 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   public CompletableFuture<Catalog> run(
       SchemaChange change, @Nullable String clientsKey, long databaseId) {
     String key = clientsKey == null ? router.randomKey() : clientsKey;
+    if (clientsKey == null && (change instanceof SchemaChange.Block || change instanceof SchemaChange.StageTable)) {
+      return sendUntil(Deadline.after(router.loop(), LONGEST_WAIT_FOR_A_BLOCK), ticket -> new ChangeSchema(change, key, databaseId, ticket, false));
+    }
     return router.isVersionOn(5)
         ? sendInTurn(
             ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null))
         : send(new ChangeSchema(change, key, databaseId));
+  }
+
+  private CompletableFuture<Catalog> sendUntil(Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
+    requireClient.run();
+    return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), requireClient)
+        .sendInTurn(request)
+        .exceptionallyCompose(failure ->
+            TallowException.of(failure).code() == ErrorCode.UNAVAILABLE && !last.hasPassed()
+                ? router.loop().sleep(PAUSE).thenCompose(_ -> sendUntil(last, request))
+                : failedFuture(failure));
   }
 
   private CompletableFuture<Catalog> sendInTurn(

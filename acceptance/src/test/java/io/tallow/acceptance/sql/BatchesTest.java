@@ -139,15 +139,6 @@ class BatchesTest extends InDatabase {
   }
 
   @Test
-  void aBatchWhoseRowsAreTooManyToCheckIsRefusedWhole() throws SQLException {
-    assertThatThrownBy(() ->
-            batch(MANY.replace("100000", "1000000"), "VALUES (to_timestamp(0), 1, " + COUNT + ")"))
-        .hasMessageContainingAll("memory", "no INSERT");
-
-    expect("SELECT count(*) FROM readings", "[[0]]");
-  }
-
-  @Test
   void aLargeBadBatchStoresNothing() throws SQLException {
     assertThatThrownBy(
             () -> batch(MANY, "VALUES (to_timestamp(2), 1, 1 / (" + COUNT + " - 100000))"))

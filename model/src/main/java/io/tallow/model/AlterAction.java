@@ -1,8 +1,8 @@
 package io.tallow.model;
-import io.tallow.model.version.Since;
-import org.jspecify.annotations.Nullable;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
 
 /** One part of an ALTER TABLE statement. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -1,17 +1,22 @@
 package io.tallow.model;
-import io.tallow.model.version.Since;
+
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /** One column. Stored data is keyed by {@code id}, which its table never reuses. */
-public record Column(int id, String name, ColumnType type, ColumnRole role, @Since(5) @Nullable Declaration declared) {
+public record Column(
+    int id,
+    String name,
+    ColumnType type,
+    ColumnRole role,
+    @Since(5) @Nullable Declaration declared) {
   private static final int LONGEST_SHARED_NAME = 64;
 
   /** Threads may overwrite each other's entries, which only loses some sharing. */
   private static final @Nullable Column[] RECENT = new Column[1 << 14];
 
-  
   public Column {
     declared = Declaration.orNull(declared);
   }
@@ -24,7 +29,7 @@ public record Column(int id, String name, ColumnType type, ColumnRole role, @Sin
     return requireNonNullElse(declared, Declaration.NONE);
   }
 
-/** An equal column, often one that is already in memory. A fleet's tables are much alike. */
+  /** An equal column, often one that is already in memory. A fleet's tables are much alike. */
   Column shared() {
     int slot = (id * 0x9e3779b1 + name.hashCode()) & (RECENT.length - 1);
     Column known = RECENT[slot];

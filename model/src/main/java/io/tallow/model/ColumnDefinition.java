@@ -1,11 +1,13 @@
 package io.tallow.model;
-import io.tallow.model.version.Since;
-import org.jspecify.annotations.Nullable;
+
 import static java.util.Objects.requireNonNullElse;
 
-/** A column that is asked for and has no id yet. */
-public record ColumnDefinition(String name, ColumnType type, ColumnRole role, @Since(5) @Nullable Declaration declared) {
+import io.tallow.model.version.Since;
+import org.jspecify.annotations.Nullable;
 
+/** A column that is asked for and has no id yet. */
+public record ColumnDefinition(
+    String name, ColumnType type, ColumnRole role, @Since(5) @Nullable Declaration declared) {
 
   public ColumnDefinition {
     declared = Declaration.orNull(declared);
@@ -18,5 +20,4 @@ public record ColumnDefinition(String name, ColumnType type, ColumnRole role, @S
   public Declaration declaration() {
     return requireNonNullElse(declared, Declaration.NONE);
   }
-
 }

@@ -1,4 +1,5 @@
 package io.tallow.model;
+
 import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param notNull for a tag that every row must have
  */
 @Since(5)
-public record Declaration(@Nullable Type type, int length, boolean notNull, @Nullable String comment) {
+public record Declaration(
+    @Nullable Type type, int length, boolean notNull, @Nullable String comment) {
   public static final Declaration NONE = new Declaration(null, 0, false, null);
 
   /** A type whose values are stored as integers in a field, and as their digits in a tag. */

@@ -1,4 +1,5 @@
 package io.tallow.model;
+
 import io.tallow.model.version.Since;
 
 /** What a block says about the rows with some keys. */

@@ -19,7 +19,8 @@ public sealed interface SchemaChange {
   default boolean onlyAdds() {
     return switch (this) {
       case CreateDatabase _, CreateTable _, EnsureTable _, Refusal _ -> true;
-      case Block block -> !block.changes().isEmpty() && block.changes().stream().allMatch(SchemaChange::onlyAdds);
+      case Block block ->
+          !block.changes().isEmpty() && block.changes().stream().allMatch(SchemaChange::onlyAdds);
       case CreateView view -> !view.orReplace();
       case AlterTable alter ->
           alter.actions().stream().allMatch(AlterAction.AddColumn.class::isInstance);
@@ -150,7 +151,8 @@ public sealed interface SchemaChange {
 
   /** In a block, changes rows of a table that existed before it. */
   @Since(5)
-  record PutRows(String database, String table, RowEffect effect, List<String> columns, RowValues rows)
+  record PutRows(
+      String database, String table, RowEffect effect, List<String> columns, RowValues rows)
       implements SchemaChange {}
 
   /**
@@ -171,6 +173,6 @@ public sealed interface SchemaChange {
   record AttachRows(String database, String table, String staged, List<Column> columns)
       implements SchemaChange {}
 
-@Since(5)
-record RenameView(String database, String name, String newName) implements SchemaChange {}
+  @Since(5)
+  record RenameView(String database, String name, String newName) implements SchemaChange {}
 }

@@ -190,7 +190,8 @@ public record TableSchema(
 
   /** Whether every row must have a value for the column. */
   public boolean requires(Column column) {
-    return column.declaration().notNull() || column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);
+    return column.declaration().notNull()
+        || column.role() == (hasTime() ? ColumnRole.TIME : ColumnRole.TAG);
   }
 
   /** Returns this version with another name and other columns, as a block's draft shows it. */

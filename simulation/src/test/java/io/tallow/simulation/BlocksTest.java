@@ -183,7 +183,7 @@ final class BlocksTest {
     CompletableFuture<Answer> cancelled = client.sql(DATABASE, block(1));
     stage.until("the block waits", () -> stage.isAt("block", "await_marks"));
     stage.world.runFor(Duration.ofSeconds(1));
-stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("block").id())));
+    stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("block").id())));
     stage.hold("await_marks", false);
 
     assertThat(stage.await(cancelled).error()).contains("cancelled");

@@ -1,18 +1,18 @@
 package io.tallow.sql;
-import io.tallow.sql.catalog.Catalog;
-import io.tallow.sql.syntax.Modification;
-import io.tallow.sql.api.Backend;
-import io.tallow.model.SchemaChange;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
+import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.SchemaChanges;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
@@ -58,7 +58,9 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
     session.setSafeToRepeat(key != null);
     if (key != null && session.transaction().block().isEmpty()) {
       // A key must be spent even on nothing, or its repeat could find later rows.
-      var nothing = new SchemaChange.Block(new Catalog(session).authorize(first, Backend.Access.WRITE), List.of(), List.of());
+      var nothing =
+          new SchemaChange.Block(
+              new Catalog(session).authorize(first, Backend.Access.WRITE), List.of(), List.of());
       return session.backend().changeSchema(nothing, key).thenApply(_ -> Result.done(COMMAND));
     }
     return session
@@ -80,7 +82,7 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
       case Statement.Insert insert -> insert.table();
       case Statement.InsertQuery insert -> insert.into().table();
       case Modification change when change.returning().isEmpty() -> change.table();
-default ->
+      default ->
           throw Errors.syntax(
               "only one statement can be sent at a time, unless all of them change tables, views or rows and return nothing");
     };

@@ -1,4 +1,5 @@
 package io.tallow.wire;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Column;

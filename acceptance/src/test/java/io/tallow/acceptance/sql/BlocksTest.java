@@ -1,5 +1,4 @@
 package io.tallow.acceptance.sql;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +6,12 @@ import io.tallow.client.Pause;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a transaction's own connection and the others see of its changes. */
@@ -139,13 +140,20 @@ class BlocksTest extends InDatabase {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"COMMIT | [[t1, null, n9, 1], [t3, 8.0, null, 1], [t4, null, null, null]]", "ROLLBACK | [[t1, 2050.0, n1], [t2, 1.0, n2], [t4, 4.0, n4]]"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "COMMIT | [[t1, null, n9, 1], [t3, 8.0, null, 1], [t4, null, null, null]]",
+        "ROLLBACK | [[t1, 2050.0, n1], [t2, 1.0, n2], [t4, 4.0, n4]]"
+      })
   void updatesAndDeletesWaitForTheCommit(String end, String rows) throws SQLException {
     String query = "SELECT * FROM assets ORDER BY 1";
     run("INSERT INTO assets VALUES ('t2', 1, 'n2'), ('t4', 4, 'n4')");
-    run("BEGIN; INSERT INTO assets VALUES ('t1', NULL, 'n9'), ('t3', 7, 'n3'); DELETE FROM assets WHERE rated < 5");
+    run(
+        "BEGIN; INSERT INTO assets VALUES ('t1', NULL, 'n9'), ('t3', 7, 'n3'); DELETE FROM assets WHERE rated < 5");
     run("ALTER TABLE assets ADD n BIGINT; UPDATE assets SET rated = rated + 1, n = 1");
-    run("INSERT INTO assets (turbine, node) VALUES ('t3', NULL); INSERT INTO assets (turbine) VALUES ('t4')");
+    run(
+        "INSERT INTO assets (turbine, node) VALUES ('t3', NULL); INSERT INTO assets (turbine) VALUES ('t4')");
 
     expect(query, "[[t1, null, n9, 1], [t3, 8.0, null, 1], [t4, null, null, null]]");
     expect("SELECT count(*), count(node) FROM assets", "[[3, 1]]");
@@ -156,13 +164,19 @@ class BlocksTest extends InDatabase {
 
   @Test
   void aBackfillAndANewTablesCorrectionsCommitWithTheBlock() throws Exception {
-    cluster.http().execute(database, """
-        ALTER TABLE t RENAME power TO kw; ALTER TABLE t ADD w FLOAT8; UPDATE t SET w = kw * 1000;
-        CREATE TABLE made (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO made VALUES ('a', 1), ('b', 2);
-        UPDATE made SET n = n + 10; DELETE FROM made WHERE k = 'a'; DELETE FROM assets
-        """);
+    cluster
+        .http()
+        .execute(
+            database,
+            """
+            ALTER TABLE t RENAME power TO kw; ALTER TABLE t ADD w FLOAT8; UPDATE t SET w = kw * 1000;
+            CREATE TABLE made (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO made VALUES ('a', 1), ('b', 2);
+            UPDATE made SET n = n + 10; DELETE FROM made WHERE k = 'a'; DELETE FROM assets
+            """);
 
-    expect("SELECT kw, w, k, n, (SELECT count(*) FROM assets) FROM t, made", "[[5.0, 5000.0, b, 12, 0]]");
+    expect(
+        "SELECT kw, w, k, n, (SELECT count(*) FROM assets) FROM t, made",
+        "[[5.0, 5000.0, b, 12, 0]]");
   }
 
   @Test
@@ -173,6 +187,19 @@ class BlocksTest extends InDatabase {
     refuse("COMMIT", "40001", "serialize");
     run("UPDATE assets SET rated = rated + 1");
     expect("SELECT power, rated FROM t, assets", "[[5.0, 8.0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"TRUNCATE assets", "DROP TABLE assets; CREATE TABLE assets (k TEXT PRIMARY KEY)"})
+  void aCommitRemovesNoRowThatCameAfterItsStatement(String removal) throws SQLException {
+    for (String row : List.of("('t2')", "('t3', 1) ON CONFLICT DO NOTHING")) {
+      run("BEGIN; " + removal);
+      Jdbc.execute(other, "INSERT INTO assets VALUES " + row);
+
+      refuse("COMMIT", "40001", "may have written");
+    }
+    expect("SELECT count(*) FROM assets", "[[3]]");
   }
 
   @Test

@@ -179,7 +179,8 @@ final class SchemaRequests {
           if (failure != null) {
             // Every repeat under its key gets this outcome, so it must not ask to be repeated.
             ErrorCode code = ErrorCode.valueOf(failure.code());
-            throw new TallowException(code.isTemporary() ? ErrorCode.CONFLICT : code, failure.message());
+            throw new TallowException(
+                code.isTemporary() ? ErrorCode.CONFLICT : code, failure.message());
           }
           return changed(id);
         });

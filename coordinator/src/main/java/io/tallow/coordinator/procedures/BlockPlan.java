@@ -1,13 +1,11 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.model.KeyRange;
-import io.tallow.wire.Codec;
-import io.tallow.model.draft.NetRows;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.KeyRange;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
@@ -15,7 +13,9 @@ import io.tallow.model.TableChange.Kind;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.CatalogDraft;
 import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.NetRows;
 import io.tallow.model.draft.SchemaEditor;
+import io.tallow.wire.Codec;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
@@ -184,9 +184,17 @@ final class BlockPlan {
 
   /** The rows that it updates or deletes are changed as those of any correction are (S20). */
   List<CorrectRows.Job> corrections(long id) {
-    return withRows().filter(NetRows::hasCorrection)
-        .map(table -> new CorrectRows.Job(id, table.schema().id(),
-            new NetRows(table).correction().where().scanOf(requireNonNull(table.origin())).keyRanges(KeyRange.ALL)))
+    return withRows()
+        .filter(NetRows::hasCorrection)
+        .map(table ->
+            new CorrectRows.Job(
+                id,
+                table.schema().id(),
+                new NetRows(table)
+                    .correction()
+                    .where()
+                    .scanOf(requireNonNull(table.origin()))
+                    .keyRanges(KeyRange.ALL)))
         .toList();
   }
 

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.procedures;
-import java.util.function.Supplier;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
@@ -11,6 +10,7 @@ import io.tallow.wire.RegionSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,9 +29,16 @@ sealed interface ChangeTables extends Task {
   /** How long the requests that waited for a failover get, before their table changes. */
   Duration AFTER_FAILOVER = Duration.ofMillis(500);
 
-  /** A block, the ids of the tables that it has marked, the regions that it has prepared, and its corrections. */
+  /**
+   * A block, the ids of the tables that it has marked, the regions that it has prepared, and its
+   * corrections.
+   */
   @Since(SINCE)
-  record Job(SchemaChange.Block block, List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) {
+  record Job(
+      SchemaChange.Block block,
+      List<Long> marked,
+      List<Prepared> prepared,
+      List<CorrectRows.Job> corrections) {
     List<Region> regions(Context context) {
       return regionsOf(
           context,
@@ -105,7 +112,11 @@ sealed interface ChangeTables extends Task {
       CorrectRows.Job correction = job.corrections().get(from);
       byte[] encoded = new BlockPlan(context, job.block()).encodedCorrection(correction.tableId());
       return new CorrectionRounds(context, correction)
-          .prepare(job.block().database(), encoded, Supplier::get, _ -> prepareCorrections(context, from + 1));
+          .prepare(
+              job.block().database(),
+              encoded,
+              Supplier::get,
+              _ -> prepareCorrections(context, from + 1));
     }
 
     private boolean onlyAlters() {
@@ -154,7 +165,7 @@ sealed interface ChangeTables extends Task {
             List<Long> altered = plan.alteredTables();
             if (!plan.tablesWithRows().isEmpty()) {
               changes.addAll(countings(job.corrections()));
- return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
+              return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
             }
             // A dropped table needs no news: its marked regions ask until they are closed.
             return altered.isEmpty()
@@ -171,7 +182,8 @@ sealed interface ChangeTables extends Task {
 
   /** Stores the block's rows in the held tables, and then lets requests in again. */
   @Since(SINCE)
-  record StoreRows(List<TableRows> rows, List<CorrectRows.Job> corrections, List<Long> altered) implements ChangeTables, Final {
+  record StoreRows(List<TableRows> rows, List<CorrectRows.Job> corrections, List<Long> altered)
+      implements ChangeTables, Final {
     @Override
     public boolean interruptsService() {
       return true;
@@ -182,8 +194,10 @@ sealed interface ChangeTables extends Task {
       List<Long> held = rows.stream().map(TableRows::tableId).toList();
       List<Change> release = new ArrayList<>(countings(corrections));
       release.addAll(unmarkings(held));
-      Supplier<Outcome<Task, Change>> store = () -> TableRows.store(context, rows, () -> context.next(new Publish(altered), release));
-      return settle(context, corrections, true, () -> context.whenConfirmed(regionsOf(context, held), store));
+      Supplier<Outcome<Task, Change>> store =
+          () -> TableRows.store(context, rows, () -> context.next(new Publish(altered), release));
+      return settle(
+          context, corrections, true, () -> context.whenConfirmed(regionsOf(context, held), store));
     }
   }
 
@@ -198,7 +212,8 @@ sealed interface ChangeTables extends Task {
 
   /** A region that has not yet heard that its mark is gone merely goes on asking. */
   @Since(SINCE)
-  record Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) implements ChangeTables, Final {
+  record Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections)
+      implements ChangeTables, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return settle(context, corrections, false, () -> undo(context));
@@ -231,13 +246,17 @@ sealed interface ChangeTables extends Task {
             return context.done(new BlockCommit(context, plan, prepared).changes());
           }
           changes.addAll(marks);
-long unusedId = prepared.isEmpty() ? context.state().nextId() : prepared.getLast().firstRegionId() + prepared.getLast().count();
-List<CorrectRows.Job> corrections = plan.corrections(unusedId);
-if (!corrections.isEmpty()) {
-changes.add(new Change.CorrectionBegun(unusedId));
-}
+          long unusedId =
+              prepared.isEmpty()
+                  ? context.state().nextId()
+                  : prepared.getLast().firstRegionId() + prepared.getLast().count();
+          List<CorrectRows.Job> corrections = plan.corrections(unusedId);
+          if (!corrections.isEmpty()) {
+            changes.add(new Change.CorrectionBegun(unusedId));
+          }
           List<Long> marked = marks.stream().map(Change.TableMarked::id).toList();
-          return next(context, new AwaitMarks(new Job(block, marked, prepared, corrections)), changes);
+          return next(
+              context, new AwaitMarks(new Job(block, marked, prepared, corrections)), changes);
         });
   }
 
@@ -247,15 +266,23 @@ changes.add(new Change.CorrectionBegun(unusedId));
   }
 
   private static Outcome<Task, Change> settle(
-      Context context, List<CorrectRows.Job> corrections, boolean takeEffect, Supplier<Outcome<Task, Change>> then) {
+      Context context,
+      List<CorrectRows.Job> corrections,
+      boolean takeEffect,
+      Supplier<Outcome<Task, Change>> then) {
     return corrections.isEmpty()
         ? then.get()
         : new CorrectionRounds(context, corrections.getFirst())
-            .settle(takeEffect, () -> settle(context, corrections.subList(1, corrections.size()), takeEffect, then));
+            .settle(
+                takeEffect,
+                () ->
+                    settle(context, corrections.subList(1, corrections.size()), takeEffect, then));
   }
 
   private static List<Change> countings(List<CorrectRows.Job> corrections) {
-    return corrections.stream().<Change>map(each -> new Change.CorrectionCounted(each.tableId())).toList();
+    return corrections.stream()
+        .<Change>map(each -> new Change.CorrectionCounted(each.tableId()))
+        .toList();
   }
 
   private static List<Change> unmarkings(List<Long> tableIds) {

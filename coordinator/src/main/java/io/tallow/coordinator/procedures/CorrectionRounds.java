@@ -59,12 +59,19 @@ final class CorrectionRounds {
 
   /** Has it staged everywhere, and goes on with the number of rows that it changes. */
   Outcome<Task, Change> prepare(CorrectionOrder order, LongFunction<Outcome<Task, Change>> then) {
-    return prepare(order.database(), requireNonNull(order.correction()), more -> Senders.ifAwaited(context, order.sender(), false, more), then);
+    return prepare(
+        order.database(),
+        requireNonNull(order.correction()),
+        more -> Senders.ifAwaited(context, order.sender(), false, more),
+        then);
   }
 
   /** The same, and {@code between} decides whether to go on after each round. */
-  Outcome<Task, Change> prepare(String database, byte[] correction,
-      Function<Supplier<Outcome<Task, Change>>, Outcome<Task, Change>> between, LongFunction<Outcome<Task, Change>> then) {
+  Outcome<Task, Change> prepare(
+      String database,
+      byte[] correction,
+      Function<Supplier<Outcome<Task, Change>>, Outcome<Task, Change>> between,
+      LongFunction<Outcome<Task, Change>> then) {
     List<Region> left = left();
     if (left.isEmpty()) {
       return then.apply(rows);
@@ -74,11 +81,10 @@ final class CorrectionRounds {
       throw new TallowException(
           ErrorCode.UNAVAILABLE, "storage nodes kept failing while they ran the statement");
     }
-    
+
     return round(
         left,
-        target ->
-            new RegionRequest.PrepareCorrection(target, job.id(), database, correction),
+        target -> new RegionRequest.PrepareCorrection(target, job.id(), database, correction),
         this::count,
         () ->
             left().isEmpty()

@@ -59,7 +59,9 @@ public final class SchemaChanges {
   }
 
   private static boolean changesView(SchemaChange change) {
-    return change instanceof SchemaChange.CreateView || change instanceof SchemaChange.DropView || change instanceof SchemaChange.RenameView;
+    return change instanceof SchemaChange.CreateView
+        || change instanceof SchemaChange.DropView
+        || change instanceof SchemaChange.RenameView;
   }
 
   private static String typeOf(SchemaChange change) {
@@ -70,7 +72,7 @@ public final class SchemaChanges {
       case SchemaChange.DropTable _ -> "drop_table";
       case SchemaChange.CreateView _ -> "create_view";
       case SchemaChange.RenameView _ -> "rename_view";
-case SchemaChange.DropView _ -> "drop_view";
+      case SchemaChange.DropView _ -> "drop_view";
       default -> "block";
     };
   }

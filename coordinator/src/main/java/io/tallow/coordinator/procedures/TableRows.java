@@ -1,5 +1,4 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.model.draft.NetRows;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,8 +9,8 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
-import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.NetRows;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
@@ -40,9 +39,9 @@ record TableRows(long tableId, byte[] batch) {
 
   static TableRows of(DraftTable table) {
     return new TableRows(table.schema().id(), new NetRows(table).batch());
-}
+  }
 
-/**
+  /**
    * Yields {@code then} once every region has stored its share. After a failure all are sent again.
    */
   static Outcome<Task, Change> store(

@@ -176,7 +176,8 @@ final class Version4Steps {
     record Rollback(Swap swap) implements Task.Final {
       @Override
       public Outcome<Task, Change> run(Context context) {
-        return new ChangeTables.Rollback(List.of(swap.tableId()), swap.prepared(), List.of()).run(context);
+        return new ChangeTables.Rollback(List.of(swap.tableId()), swap.prepared(), List.of())
+            .run(context);
       }
     }
 

@@ -1,9 +1,9 @@
 package io.tallow.gateway.catalog;
-import io.tallow.model.batch.RowRules;
 
 import io.tallow.model.Column;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowRules;
 import io.tallow.wire.Route;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,14 +18,14 @@ public final class TableView {
   private final TableSchema schema;
   private final List<Route> routes;
   private final long[] lastKeys;
- private final @Nullable RowRules rules;
+  private final @Nullable RowRules rules;
 
   /** Made at first use, since a gateway serves few of the tables that it knows. */
   private volatile @Nullable Map<String, Column> columns;
 
   public TableView(TableSchema schema, Collection<Route> routes) {
     this.schema = schema;
- this.rules = RowRules.of(schema).orElse(null);
+    this.rules = RowRules.of(schema).orElse(null);
     this.routes = routes.stream().sorted(Comparator.comparingLong(r -> r.range().first())).toList();
     this.lastKeys = this.routes.stream().mapToLong(route -> route.range().last()).toArray();
   }
@@ -44,10 +44,10 @@ public final class TableView {
   }
 
   public @Nullable RowRules rules() {
- return rules;
-}
+    return rules;
+  }
 
-public List<Route> routes() {
+  public List<Route> routes() {
     return routes;
   }
 

@@ -1,5 +1,4 @@
 package io.tallow.gateway.ingest;
-import io.tallow.model.batch.RowRules;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.batch.RowRules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
@@ -194,11 +194,11 @@ public final class TablePlan {
               + " bytes, which the smallest node's memory allows");
     }
     RowRules rules = view.rules();
- String fault = rules == null ? null : rules.faultOf(row);
- if (fault != null) {
- throw refuse(fault);
-}
-if (activeSeries != null
+    String fault = rules == null ? null : rules.faultOf(row);
+    if (fault != null) {
+      throw refuse(fault);
+    }
+    if (activeSeries != null
         && !activeSeries.admit(
             view.schema().id(), row.key(firstTagId), plan.nowNanos(), newSeries)) {
       throw plan.refuseSeries(activeSeries);

@@ -1,5 +1,4 @@
 package io.tallow.gateway.postgres;
-import io.tallow.sql.bind.DeclaredValues;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,6 +13,7 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.sql.Load;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.DeclaredValues;
 import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.CopyFormat;
 import java.util.ArrayList;
@@ -52,7 +52,8 @@ final class CopyIn {
     columns = emptyColumns();
     decoder =
         format.kind() == CopyFormat.Kind.BINARY
-            ? new BinaryCopyDecoder(load.columns().stream().map(ValueType::shownFor).map(PgType::of).toList())
+            ? new BinaryCopyDecoder(
+                load.columns().stream().map(ValueType::shownFor).map(PgType::of).toList())
             : new TextCopyDecoder(format, load.columns().stream().map(Column::name).toList());
   }
 
@@ -162,7 +163,8 @@ final class CopyIn {
   private @Nullable Object valueOf(String cell, int position) {
     ValueType type = types.get(position);
     try {
-      return type == ValueType.TEXT ? DeclaredValues.textToStore(load.columns().get(position), cell)
+      return type == ValueType.TEXT
+          ? DeclaredValues.textToStore(load.columns().get(position), cell)
           : Values.of(ValueText.parse(type, cell, session.settings().zone()));
     } catch (TallowException bad) {
       throw new TallowException(

@@ -249,6 +249,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<List<Long>> writeCounts(TableSchema table) {
+    return statement().await(WriteCounts.of(router, table.id()));
+  }
+
+  @Override
   public StagingLease leaseStagedName(String database) {
     return new RenewedStagingLease(router, database);
   }

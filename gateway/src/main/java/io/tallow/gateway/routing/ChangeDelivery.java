@@ -1,5 +1,4 @@
 package io.tallow.gateway.routing;
-import java.time.Duration;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.TakeTicket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   /** A client without a key could not learn the outcome of its block by sending it again. */
   private static final Duration LONGEST_WAIT_FOR_A_BLOCK = Duration.ofSeconds(60);
 
-private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PAUSE = Duration.ofMillis(50);
 
   /**
    * Gives a catalog that shows the change.
@@ -33,8 +33,11 @@ private static final Duration PAUSE = Duration.ofMillis(50);
   public CompletableFuture<Catalog> run(
       SchemaChange change, @Nullable String clientsKey, long databaseId) {
     String key = clientsKey == null ? router.randomKey() : clientsKey;
-    if (clientsKey == null && (change instanceof SchemaChange.Block || change instanceof SchemaChange.StageTable)) {
-      return sendUntil(Deadline.after(router.loop(), LONGEST_WAIT_FOR_A_BLOCK), ticket -> new ChangeSchema(change, key, databaseId, ticket, false));
+    if (clientsKey == null
+        && (change instanceof SchemaChange.Block || change instanceof SchemaChange.StageTable)) {
+      return sendUntil(
+          Deadline.after(router.loop(), LONGEST_WAIT_FOR_A_BLOCK),
+          ticket -> new ChangeSchema(change, key, databaseId, ticket, false));
     }
     return router.isVersionOn(5)
         ? sendInTurn(
@@ -42,7 +45,8 @@ private static final Duration PAUSE = Duration.ofMillis(50);
         : send(new ChangeSchema(change, key, databaseId));
   }
 
-  private CompletableFuture<Catalog> sendUntil(Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
+  private CompletableFuture<Catalog> sendUntil(
+      Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
     requireClient.run();
     return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), requireClient)
         .sendInTurn(request)

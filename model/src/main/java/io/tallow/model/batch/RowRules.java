@@ -1,16 +1,18 @@
 package io.tallow.model.batch;
-import io.tallow.model.Declaration;
-import io.tallow.model.bytes.ByteSource;
-import java.util.List;
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.tallow.model.TableSchema;
-import io.tallow.model.bytes.Bytes;
-import org.jspecify.annotations.Nullable;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.Column;
+import io.tallow.model.Declaration;
+import io.tallow.model.TableSchema;
+import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.bytes.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Holds rows to their table's declarations, whichever way they come in. */
 public final class RowRules {
   private final int[] ids;
@@ -25,7 +27,8 @@ public final class RowRules {
 
   /** Gives nothing for the usual table, which declares nothing. */
   public static Optional<RowRules> of(TableSchema table) {
-    List<Column> restricted = table.columns().stream().filter(column -> column.declaration().restricts()).toList();
+    List<Column> restricted =
+        table.columns().stream().filter(column -> column.declaration().restricts()).toList();
     return restricted.isEmpty() ? Optional.empty() : Optional.of(new RowRules(restricted));
   }
 
@@ -43,12 +46,15 @@ public final class RowRules {
       Column column = restricted(tags.getCount());
       int length = tags.getCount();
       int offset = tags.skip(length);
-      if (column != null && !fits(column.declaration(), new String(tags.array(), offset, length, UTF_8))) {
+      if (column != null
+          && !fits(column.declaration(), new String(tags.array(), offset, length, UTF_8))) {
         return misfit(column);
       }
       lacking.remove(column);
     }
-    return lacking.isEmpty() ? null : "tag '" + lacking.getFirst().name() + "' is declared NOT NULL";
+    return lacking.isEmpty()
+        ? null
+        : "tag '" + lacking.getFirst().name() + "' is declared NOT NULL";
   }
 
   private @Nullable Column restricted(int id) {
@@ -60,7 +66,8 @@ public final class RowRules {
     Declaration declared = field.declaration();
     int offset = cell >>> Cells.SCALE_BITS;
     if (declared.type() == null) {
-      return declared.fits(new String(tail, offset + Integer.BYTES, Bytes.getInt(tail, offset), UTF_8));
+      return declared.fits(
+          new String(tail, offset + Integer.BYTES, Bytes.getInt(tail, offset), UTF_8));
     }
     boolean isInTail = (cell & Cells.IN_TAIL) == Cells.IN_TAIL;
     return declared.type().holds(isInTail ? Bytes.getLong(tail, offset) : cell >> Cells.SCALE_BITS);
@@ -82,7 +89,8 @@ public final class RowRules {
   private static String misfit(Column column) {
     Declaration declared = column.declaration();
     return declared.type() == null
-        ? "the value of '%s' is longer than its %d characters".formatted(column.name(), declared.length())
+        ? "the value of '%s' is longer than its %d characters"
+            .formatted(column.name(), declared.length())
         : "the value of '%s' is no plain %s".formatted(column.name(), declared.type());
   }
 }

@@ -1,9 +1,9 @@
 package io.tallow.model.draft;
-import io.tallow.model.RowEffect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.Column;
+import io.tallow.model.RowEffect;
 import io.tallow.model.RowValues;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.bytes.ByteSink;

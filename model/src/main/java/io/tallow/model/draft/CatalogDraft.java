@@ -75,7 +75,7 @@ public final class CatalogDraft {
       case SchemaChange.CreateView create -> new ViewEditor(this, new Views(this)).create(create);
       case SchemaChange.DropView drop -> new ViewEditor(this, new Views(this)).drop(drop);
       case SchemaChange.RenameView rename -> new ViewEditor(this, new Views(this)).rename(rename);
-case SchemaChange.PutRows put -> put(put);
+      case SchemaChange.PutRows put -> put(put);
       case SchemaChange.AttachRows attach -> attach(attach);
       case SchemaChange.Refusal(_, String code, String message) ->
           throw new TallowException(ErrorCode.valueOf(code), message);

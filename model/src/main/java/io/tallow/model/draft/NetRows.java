@@ -1,33 +1,34 @@
 package io.tallow.model.draft;
-import java.util.LinkedHashMap;
-import io.tallow.model.batch.RowBuilder;
-import io.tallow.model.batch.RowBatchWriter;
-import io.tallow.model.SeenTable;
-import io.tallow.model.ColumnRole;
-import io.tallow.model.expression.Expression;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.List;
-import io.tallow.model.scan.Correction;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.function.IntFunction;
-import io.tallow.model.TableSchema;
-import java.util.Objects;
-import java.util.Map;
-import io.tallow.model.RowEffect;
+
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.RowEffect;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
-import io.tallow.model.Column;
+import io.tallow.model.scan.Correction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all of a block's statements together do to the rows of one table.
  *
- * <p>The rows that it has updated or deleted become one correction, which fails unless they are still
- * as the block found them. Everything else is a plain write. That includes the values of columns which
- * the block adds, since regions prepare the correction before they know those.
+ * <p>The rows that it has updated or deleted become one correction, which fails unless they are
+ * still as the block found them. Everything else is a plain write. That includes the values of
+ * columns which the block adds, since regions prepare the correction before they know those.
  */
 public final class NetRows {
   private static final class Row {
@@ -52,8 +53,12 @@ public final class NetRows {
     List<CarriedRows> all = drafted.rows();
     onlyMerged = all.stream().allMatch(rows -> rows.effect() == RowEffect.MERGE) ? all : List.of();
     if (onlyMerged.isEmpty()) {
-      all.stream().filter(NetRows::tellsCommitted).forEach(rows -> rows.forEach(values -> begin(rows, values)));
-      all.stream().filter(rows -> !tellsCommitted(rows)).forEach(rows -> rows.forEach(values -> apply(rows, values)));
+      all.stream()
+          .filter(NetRows::tellsCommitted)
+          .forEach(rows -> rows.forEach(values -> begin(rows, values)));
+      all.stream()
+          .filter(rows -> !tellsCommitted(rows))
+          .forEach(rows -> rows.forEach(values -> apply(rows, values)));
     }
   }
 
@@ -86,7 +91,11 @@ public final class NetRows {
       case REMOVE -> row.now = null;
       case READ_AS_ABSENT -> require(now == null);
       case READ ->
-          require(now != null && rows.columns().stream().allMatch(column -> Objects.equals(now.get(column.id()), fields.get(column.id()))));
+          require(
+              now != null
+                  && rows.columns().stream()
+                      .allMatch(
+                          column -> Objects.equals(now.get(column.id()), fields.get(column.id()))));
       default -> {
         Map<Integer, Constant> next = now == null ? new TreeMap<>() : now;
         if (rows.effect() == RowEffect.ASSIGN) {
@@ -105,14 +114,15 @@ public final class NetRows {
   }
 
   /** A row's fields, or else its key, without the NULLs. */
-  private Map<Integer, Constant> part(CarriedRows rows, IntFunction<Constant> values, boolean ofFields) {
+  private Map<Integer, Constant> part(
+      CarriedRows rows, IntFunction<Constant> values, boolean ofFields) {
     Map<Integer, Constant> part = new TreeMap<>();
     for (int i = 0; i < rows.columns().size(); i++) {
       Column column = rows.columns().get(i);
       if ((column.role() == ColumnRole.FIELD) == ofFields && values.apply(i).hasValue()) {
         // The block may have widened the column since.
-ValueType type = ValueType.of(columnsById.getOrDefault(column.id(), column));
-part.put(column.id(), new Constant(type, values.apply(i).bits(), values.apply(i).text()));
+        ValueType type = ValueType.of(columnsById.getOrDefault(column.id(), column));
+        part.put(column.id(), new Constant(type, values.apply(i).bits(), values.apply(i).text()));
       }
     }
     return part;
@@ -135,12 +145,16 @@ part.put(column.id(), new Constant(type, values.apply(i).bits(), values.apply(i)
       }
     });
     List<Expression.Column> inScan =
-        fields.stream().map(field -> new Expression.Column(field.id(), ValueType.of(field))).toList();
+        fields.stream()
+            .map(field -> new Expression.Column(field.id(), ValueType.of(field)))
+            .toList();
     return new Correction.Listed(tags.stream().map(Column::id).toList(), inScan, inScan, edits);
   }
 
   private List<Column> committedColumns(ColumnRole role) {
-    return table.columns().stream().filter(column -> column.role() == role && column.id() < firstAddedId).toList();
+    return table.columns().stream()
+        .filter(column -> column.role() == role && column.id() < firstAddedId)
+        .toList();
   }
 
   private static List<Constant> valuesOf(List<Column> columns, Map<Integer, Constant> byId) {
@@ -161,11 +175,15 @@ part.put(column.id(), new Constant(type, values.apply(i).bits(), values.apply(i)
         return;
       }
       Map<Integer, Constant> values = new TreeMap<>(row.now);
-      values.keySet().removeIf(id -> !columnsById.containsKey(id) || (row.isCorrected && id < firstAddedId));
+      values
+          .keySet()
+          .removeIf(id -> !columnsById.containsKey(id) || (row.isCorrected && id < firstAddedId));
       if (!row.isCorrected || !values.isEmpty()) {
         values.putAll(key);
-        List<Column> columns = values.keySet().stream().map(id -> requireNonNull(columnsById.get(id))).toList();
-        writer.append(builder, CarriedRows.fill(columns, List.copyOf(values.values())::get, builder));
+        List<Column> columns =
+            values.keySet().stream().map(id -> requireNonNull(columnsById.get(id))).toList();
+        writer.append(
+            builder, CarriedRows.fill(columns, List.copyOf(values.values())::get, builder));
       }
     });
     return writer.toBytes();

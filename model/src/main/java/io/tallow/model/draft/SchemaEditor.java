@@ -1,30 +1,31 @@
 package io.tallow.model.draft;
-import io.tallow.model.Declaration;
-import io.tallow.model.expression.ValueType;
-import java.util.function.UnaryOperator;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
 public final class SchemaEditor {
   private static final int LONGEST_COMMENT = 1024;
- private static final List<ValueType> WIDER_INTEGERS = List.of(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT);
+  private static final List<ValueType> WIDER_INTEGERS =
+      List.of(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT);
 
-private final List<Column> columns;
+  private final List<Column> columns;
   private final Set<String> names = new HashSet<>();
   private String name;
   private int nextColumnId;
@@ -186,7 +187,8 @@ private final List<Column> columns;
       }
       case AlterAction.WidenColumn(ColumnDefinition column) -> widen(column);
       case AlterAction.SetComment(String column, String comment) -> {
-        Checks.checkCount("characters in a comment", comment == null ? 0 : comment.length(), LONGEST_COMMENT);
+        Checks.checkCount(
+            "characters in a comment", comment == null ? 0 : comment.length(), LONGEST_COMMENT);
         redeclare(column, old -> new Declaration(old.type(), old.length(), old.notNull(), comment));
       }
       case AlterAction.RenameTable(String newName) -> {
@@ -217,31 +219,39 @@ private final List<Column> columns;
     if (column.role() == ColumnRole.TAG && column.type() != ColumnType.TEXT) {
       throw invalid("tag \"" + column.name() + "\" must be TEXT");
     }
-    columns.add(new Column(nextColumnId++, column.name(), column.type(), column.role(), column.declared()));
+    columns.add(
+        new Column(nextColumnId++, column.name(), column.type(), column.role(), column.declared()));
   }
 
   private void widen(ColumnDefinition wanted) {
     Column old = columns.get(require(wanted.name()));
     Declaration next = wanted.declaration();
     ValueType from = ValueType.shownFor(old);
-    ValueType to = ValueType.shownFor(new Column(old.id(), old.name(), wanted.type(), wanted.role(), next));
+    ValueType to =
+        ValueType.shownFor(new Column(old.id(), old.name(), wanted.type(), wanted.role(), next));
     int oldLength = old.declaration().length();
     boolean holdsAll =
         from == to
             ? next.length() == 0 || (oldLength != 0 && oldLength <= next.length())
-            : WIDER_INTEGERS.contains(from) && WIDER_INTEGERS.indexOf(from) < WIDER_INTEGERS.indexOf(to);
+            : WIDER_INTEGERS.contains(from)
+                && WIDER_INTEGERS.indexOf(from) < WIDER_INTEGERS.indexOf(to);
     if (!holdsAll || wanted.type() != old.type()) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
-          describe(old.name()) + " can only become a wider integer or a longer text; add a new column instead");
+          describe(old.name())
+              + " can only become a wider integer or a longer text; add a new column instead");
     }
-    redeclare(old.name(), kept -> new Declaration(next.type(), next.length(), kept.notNull(), kept.comment()));
+    redeclare(
+        old.name(),
+        kept -> new Declaration(next.type(), next.length(), kept.notNull(), kept.comment()));
   }
 
   private void redeclare(String column, UnaryOperator<Declaration> change) {
     int index = require(column);
     Column old = columns.get(index);
-    columns.set(index, new Column(old.id(), old.name(), old.type(), old.role(), change.apply(old.declaration())));
+    columns.set(
+        index,
+        new Column(old.id(), old.name(), old.type(), old.role(), change.apply(old.declaration())));
   }
 
   private void drop(String column) {

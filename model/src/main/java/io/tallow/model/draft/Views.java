@@ -1,15 +1,14 @@
 package io.tallow.model.draft;
-import io.tallow.model.expression.ValueType;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
-import io.tallow.model.ColumnType;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.expression.ValueType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,4 @@
 package io.tallow.model.expression;
-import io.tallow.model.version.Since;
 
 import static io.tallow.model.expression.Operation.Family.ARITHMETIC;
 import static io.tallow.model.expression.Operation.Family.ARRAYS;
@@ -132,9 +131,9 @@ public enum Operation {
   LPAD(TEXTS),
   RPAD(TEXTS),
   REPEAT(TEXTS),
-/** A text, and the length past which it is refused. */
-@Since(5)
-FIT_TEXT(TEXTS),
+  /** A text, and the length past which it is refused. */
+  @Since(5)
+  FIT_TEXT(TEXTS),
   REVERSE(TEXTS),
   INITCAP(TEXTS),
   TRANSLATE(TEXTS),

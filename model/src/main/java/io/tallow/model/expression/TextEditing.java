@@ -22,7 +22,7 @@ final class TextEditing {
       case RPAD -> row -> pad(row.text(0), row.integer(1), row.text(2), false);
       case REPEAT -> row -> repeat(row.text(0), row.integer(1));
       case FIT_TEXT -> row -> TextLimits.fit(row.text(0), row.integer(1));
-case REVERSE -> row -> new StringBuilder(row.text(0)).reverse().toString();
+      case REVERSE -> row -> new StringBuilder(row.text(0)).reverse().toString();
       case INITCAP -> row -> capitalize(row.text(0));
       case TRANSLATE -> row -> translate(row.text(0), row.text(1), row.text(2));
       case ASCII -> row -> Long.valueOf(row.text(0).codePoints().findFirst().orElse(0));

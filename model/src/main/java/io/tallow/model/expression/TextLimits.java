@@ -39,10 +39,11 @@ public final class TextLimits {
     }
   }
 
-/** Refuses a text that is longer than its column allows. A length of 0 allows any. */
+  /** Refuses a text that is longer than its column allows. A length of 0 allows any. */
   public static String fit(String text, long length) {
     if (length > 0 && text.codePointCount(0, text.length()) > length) {
-      throw new TallowException(ErrorCode.TEXT_TOO_LONG, "value too long for type character varying(" + length + ")");
+      throw new TallowException(
+          ErrorCode.TEXT_TOO_LONG, "value too long for type character varying(" + length + ")");
     }
     return text;
   }

@@ -1,9 +1,9 @@
 package io.tallow.model.expression;
-import io.tallow.model.Declaration;
-import io.tallow.model.ColumnRole;
-import io.tallow.model.Column;
 
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import org.jspecify.annotations.Nullable;

@@ -102,6 +102,14 @@ public interface Backend {
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 
+  /**
+   * Gives numbers that differ from an earlier call's if any client has changed the table's rows
+   * since.
+   */
+  default CompletableFuture<List<Long>> writeCounts(TableSchema table) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
   /** A new name for a staged table. A table of that name is kept until the lease is closed. */
   default StagingLease leaseStagedName(String database) {
     throw new UnsupportedOperationException("this cluster takes no blocks");

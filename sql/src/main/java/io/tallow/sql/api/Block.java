@@ -1,12 +1,11 @@
 package io.tallow.sql.api;
-import io.tallow.model.RowEffect;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.RowEffect;
 import io.tallow.model.RowValues;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
@@ -45,8 +44,8 @@ public final class Block {
   private static final int BYTES_PER_CHANGE = 256;
   private static final int BYTES_PER_NAME = 8;
 
-/** The leader works on each value of an updated or deleted row several times. */
-private static final int BYTES_PER_CORRECTED_VALUE = 32;
+  /** The leader works on each value of an updated or deleted row several times. */
+  private static final int BYTES_PER_CORRECTED_VALUE = 32;
 
   /** How far the block had got at a savepoint. */
   record Position(int changes, long stagedWrites) {}
@@ -69,6 +68,7 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
   private final Backend connection;
   private final List<Entry> entries = new ArrayList<>();
   private final StagedTables staged = new StagedTables();
+  private final RemovedRows removed = new RemovedRows();
 
   /** The tables whose rows were copied after the block had altered them. */
   private final Set<Long> copied = new HashSet<>();
@@ -151,7 +151,8 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
       return new Entry(change, last.definitions() + 1, last.rowBytes(), last.memory() + bytes);
     }
     long names = put.columns().stream().mapToLong(name -> BYTES_PER_NAME + name.length()).sum();
-    long listed = put.effect() == RowEffect.COMMITTED ? (long) put.rows().count() * put.columns().size() : 0;
+    long listed =
+        put.effect() == RowEffect.COMMITTED ? (long) put.rows().count() * put.columns().size() : 0;
     long bytes = put.rows().bytes().length + BYTES_PER_CORRECTED_VALUE * listed;
     long rowBytes =
         last.rowBytes()
@@ -170,7 +171,15 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
     return earlier instanceof SchemaChange.PutRows first
         && later instanceof SchemaChange.PutRows next
         && first.table().equals(next.table())
-        && first.effect() == next.effect() && first.columns().equals(next.columns());
+        && first.effect() == next.effect()
+        && first.columns().equals(next.columns());
+  }
+
+  /**
+   * Call it before a client that can act on the answer hears that a schema change has succeeded.
+   */
+  public CompletableFuture<?> watchRemovedRows(Backend statement) {
+    return removed.watch(statement, draft());
   }
 
   /** Notes that a statement stores rows which it reads from these tables. */
@@ -216,10 +225,11 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
         !clientHasSeen && entries.size() == 1 && entries.getFirst().definitions() == 1
             ? entries.getFirst().change()
             : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
+    CompletableFuture<?> checked = removed.requireUnwritten(statement);
     Runnable release = staged.handOver();
     clear();
-    return completedFuture(whole)
-        .thenCompose(change -> statement.changeSchema(change, key))
+    return checked
+        .thenCompose(_ -> statement.changeSchema(whole, key))
         .whenComplete((_, _) -> release.run());
   }
 
@@ -243,7 +253,9 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
       joined.add(
           new SchemaChange.PutRows(
               first.database(),
-              first.table(), first.effect(), first.columns(),
+              first.table(),
+              first.effect(),
+              first.columns(),
               new RowValues(count, bytes.toByteArray())));
     }
     return joined;
@@ -260,6 +272,11 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
     }
     entries.subList(position.changes(), entries.size()).clear();
     draft = null;
+    if (isEmpty()) {
+      removed.clear();
+    } else {
+      removed.keepOnlyThoseOf(draft());
+    }
     return true;
   }
 
@@ -267,6 +284,7 @@ private static final int BYTES_PER_CORRECTED_VALUE = 32;
     staged.handOver().run();
     entries.clear();
     copied.clear();
+    removed.clear();
     draft = null;
     if (memory != null) {
       memory.close();

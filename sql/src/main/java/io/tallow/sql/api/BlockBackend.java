@@ -1,8 +1,4 @@
 package io.tallow.sql.api;
-import io.tallow.model.expression.Expression;
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import io.tallow.model.RowEffect;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
+import io.tallow.model.RowEffect;
 import io.tallow.model.RowValues;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
@@ -18,13 +15,16 @@ import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.draft.CatalogDraft;
 import io.tallow.model.draft.DraftTable;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as a statement within a block sees it: with the block's tables and rows. */
@@ -168,7 +168,6 @@ final class BlockBackend extends ForwardingBackend {
     return cluster.rehearse(drafted == null ? table : requireNonNull(drafted.origin()), rows);
   }
 
-
   /** Gives a staged table that has the drafted one's present columns. */
   private CompletableFuture<TableSchema> stage(DraftTable drafted) {
     Database database = block.database();
@@ -213,7 +212,11 @@ final class BlockBackend extends ForwardingBackend {
     }
   }
 
-  void carry(TableSchema table, RowEffect effect, List<Column> columns, List<IntFunction<Expression.Constant>> rows) {
+  void carry(
+      TableSchema table,
+      RowEffect effect,
+      List<Column> columns,
+      List<IntFunction<Expression.Constant>> rows) {
     if (rows.isEmpty()) {
       return;
     }
@@ -224,7 +227,14 @@ final class BlockBackend extends ForwardingBackend {
     rows.forEach(row -> CarriedRows.encode(columns, row, sink));
     Database database = requireNonNull(database(table.databaseId()));
     List<String> names = columns.stream().map(Column::name).toList();
-    block.add(database, new SchemaChange.PutRows(database.name(), table.name(), effect, names, new RowValues(rows.size(), sink.toArray())));
+    block.add(
+        database,
+        new SchemaChange.PutRows(
+            database.name(),
+            table.name(),
+            effect,
+            names,
+            new RowValues(rows.size(), sink.toArray())));
     closeOverlay();
   }
 

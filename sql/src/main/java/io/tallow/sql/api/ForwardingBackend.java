@@ -2,10 +2,12 @@ package io.tallow.sql.api;
 
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -141,5 +143,10 @@ abstract class ForwardingBackend implements Backend {
   @Override
   public RowChanges rowChanges() {
     return cluster.rowChanges();
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> writeCounts(TableSchema table) {
+    return cluster.writeCounts(table);
   }
 }

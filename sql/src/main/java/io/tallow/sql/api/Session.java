@@ -1,18 +1,19 @@
 package io.tallow.sql.api;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.expression.Expression;
-import java.util.function.IntFunction;
-import io.tallow.model.RowEffect;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.tallow.model.Column;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.RowEffect;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class Session {
   private final boolean lasting;
   private boolean readsMicroseconds;
   private long cancellations;
- private boolean seesCarriedRows = true;
+  private boolean seesCarriedRows = true;
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
   private List<TableSchema> tablesRead = List.of();
@@ -147,11 +148,18 @@ public final class Session {
     return transaction.defersDefinitions() && inBlock().carries(table);
   }
 
-  public void carry(TableSchema table, RowEffect effect, List<Column> columns, List<IntFunction<Expression.Constant>> rows) {
+  public void carry(
+      TableSchema table,
+      RowEffect effect,
+      List<Column> columns,
+      List<IntFunction<Expression.Constant>> rows) {
     inBlock().carry(table, effect, columns, rows);
   }
 
-  /** The table to correct, unless its changes are carried: this one, or the one that stages its rows. */
+  /**
+   * The table to correct, unless its changes are carried: this one, or the one that stages its
+   * rows.
+   */
   public CompletableFuture<TableSchema> correctable(TableSchema table) {
     return transaction.defersDefinitions() ? inBlock().correctable(table) : completedFuture(table);
   }

@@ -124,7 +124,6 @@ public final class Transaction {
         .thenRun(() -> committing = false);
   }
 
-
   Settings settings() {
     return settings;
   }

@@ -1,5 +1,5 @@
 package io.tallow.sql.api;
-import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class WaitingRows implements AutoCloseable {
 
     private Constant[] values = NO_VALUES;
     private int size;
- private boolean removed;
+    private boolean removed;
     private Stored stored = Stored.UNKNOWN;
 
     public @Nullable Constant value(int columnId) {
@@ -70,11 +71,11 @@ public final class WaitingRows implements AutoCloseable {
     }
 
     /** Whether a block has deleted it. It then only hides the stored row. */
- public boolean isRemoved() {
- return removed;
-}
+    public boolean isRemoved() {
+      return removed;
+    }
 
-public Stored stored() {
+    public Stored stored() {
       return stored;
     }
 
@@ -125,12 +126,13 @@ public Stored stored() {
 
   private Row written(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
     Row row =
-        requireNonNull(byTable.get(table.id())).computeIfAbsent(
-            keyOf(columns, values),
-            _ -> {
-              memory.charge(BYTES_PER_ROW);
-              return new Row();
-            });
+        requireNonNull(byTable.get(table.id()))
+            .computeIfAbsent(
+                keyOf(columns, values),
+                _ -> {
+                  memory.charge(BYTES_PER_ROW);
+                  return new Row();
+                });
     row.removed = false;
     merge(row, columns, values, true);
     return row;

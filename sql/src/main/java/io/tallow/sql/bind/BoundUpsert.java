@@ -88,7 +88,9 @@ public record BoundUpsert(
   private static Relation rowAt(int first, List<Column> columns) {
     List<Expression> values = new ArrayList<>();
     columns.forEach(column ->
-        values.add(DeclaredValues.shown(column, new Expression.Column(first + values.size(), ValueType.of(column)))));
+        values.add(
+            DeclaredValues.shown(
+                column, new Expression.Column(first + values.size(), ValueType.of(column)))));
     return Relation.of(Node.ONE_ROW, columns.stream().map(Column::name).toList(), values);
   }
 

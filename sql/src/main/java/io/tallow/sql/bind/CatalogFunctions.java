@@ -114,7 +114,7 @@ final class CatalogFunctions {
           describe(
               Snapshot::keyed, PgRelation.Table::constraintOid, PgRelation.Table::keyDefinition);
       case "col_description" -> columnComment();
-case "pg_get_indexdef" -> indexDefinition();
+      case "pg_get_indexdef" -> indexDefinition();
       case "pg_table_is_visible" -> isVisible();
       case "pg_type_is_visible",
           "pg_function_is_visible",
@@ -158,7 +158,11 @@ case "pg_get_indexdef" -> indexDefinition();
         }
       }
     }
-    Expression key = inSql("a::bigint * " + KEY_POSITIONS + " + b", arguments.expect(2, 2).get(0, OID), arguments.get(1, BIGINT));
+    Expression key =
+        inSql(
+            "a::bigint * " + KEY_POSITIONS + " + b",
+            arguments.expect(2, 2).get(0, OID),
+            arguments.get(1, BIGINT));
     return CatalogValues.textByOid(key, comments);
   }
 

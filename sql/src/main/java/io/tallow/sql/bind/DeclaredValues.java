@@ -1,12 +1,13 @@
 package io.tallow.sql.bind;
-import java.time.ZoneOffset;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.ValueText;
-import io.tallow.model.expression.TextLimits;
-import io.tallow.model.expression.Operation;
 
 import io.tallow.model.Column;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TextLimits;
+import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
+import java.time.ZoneOffset;
+
 /** Converts between a column's values as its users see them, and as scans and writes hold them. */
 public final class DeclaredValues {
   private DeclaredValues() {}

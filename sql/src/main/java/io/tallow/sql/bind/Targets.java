@@ -58,7 +58,13 @@ public final class Targets {
         (into.onConflict() != null && !into.onConflict().key().isEmpty())
             || IntStream.range(0, into.columns().size())
                 .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
-    required = table.hasTime() ? table.columns().stream().filter(column -> column.role() == ColumnRole.TIME || column.declaration().notNull()).toList() : table.key();
+    required =
+        table.hasTime()
+            ? table.columns().stream()
+                .filter(
+                    column -> column.role() == ColumnRole.TIME || column.declaration().notNull())
+                .toList()
+            : table.key();
     upserts = into.onConflict() != null && !into.onConflict().updates().isEmpty();
     if (into.onConflict() != null) {
       requireMerge(into.onConflict());

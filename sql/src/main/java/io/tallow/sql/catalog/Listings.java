@@ -1,10 +1,10 @@
 package io.tallow.sql.catalog;
-import io.tallow.model.Declaration;
 
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
+import io.tallow.model.Declaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.expression.Interval;
@@ -133,7 +133,10 @@ public final class Listings {
     for (Column column : table.visibleColumns()) {
       String name = Keywords.quote(column.name());
       Declaration declared = column.declaration();
-      String type = declared.length() > 0 ? "VARCHAR(" + declared.length() + ")" : ValueType.shownFor(column).sqlName().toUpperCase(Locale.ROOT);
+      String type =
+          declared.length() > 0
+              ? "VARCHAR(" + declared.length() + ")"
+              : ValueType.shownFor(column).sqlName().toUpperCase(Locale.ROOT);
       parts.add(name + " " + type + (declared.notNull() ? " NOT NULL" : ""));
     }
     List<String> key = table.key().stream().map(column -> Keywords.quote(column.name())).toList();

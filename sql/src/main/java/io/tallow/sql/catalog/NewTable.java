@@ -1,9 +1,9 @@
 package io.tallow.sql.catalog;
-import io.tallow.model.Declaration;
 
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
@@ -20,7 +20,7 @@ final class NewTable {
   private final List<String> key = new ArrayList<>();
 
   /** Widths bind only where the cluster can store declarations. */
-NewTable(Definition.CreateTable create, boolean bindsWidths) {
+  NewTable(Definition.CreateTable create, boolean bindsWidths) {
     List<String> names = create.columns().stream().map(column -> column.name().text()).toList();
     for (Name written : create.key()) {
       String name = written.find(names, each -> each);
@@ -41,7 +41,9 @@ NewTable(Definition.CreateTable create, boolean bindsWidths) {
             .filter(column -> column.type().stored() == ValueType.TIMESTAMP)
             .toList();
     // A table whose key has no time keeps one row for each key, and its timestamps are fields.
-    boolean timeless = times.stream().noneMatch(time -> create.key().isEmpty() || key.contains(time.name().text()));
+    boolean timeless =
+        times.stream()
+            .noneMatch(time -> create.key().isEmpty() || key.contains(time.name().text()));
     for (Definition.NewColumn column : create.columns()) {
       String name = column.name().text();
       // Without PRIMARY KEY, the only time column is the key's.
@@ -58,7 +60,8 @@ NewTable(Definition.CreateTable create, boolean bindsWidths) {
       throw invalid(
           "a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
     }
-    if (!timeless && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
+    if (!timeless
+        && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
       throw invalid(
           "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
@@ -76,17 +79,23 @@ NewTable(Definition.CreateTable create, boolean bindsWidths) {
 
   @Nullable String firstTag() {
     return key.stream()
-        .filter(
-            name -> columns.stream().anyMatch(column -> column.name().equals(name) && column.role() == ColumnRole.TAG))
-.findFirst()
+        .filter(name ->
+            columns.stream()
+                .anyMatch(column -> column.name().equals(name) && column.role() == ColumnRole.TAG))
+        .findFirst()
         .orElse(null);
   }
 
   static ColumnDefinition column(
-      String name, Definition.NewColumn column, boolean inKey, boolean timeless, boolean bindsWidths) {
+      String name,
+      Definition.NewColumn column,
+      boolean inKey,
+      boolean timeless,
+      boolean bindsWidths) {
     ValueType type = column.type().stored();
     if (column.notNull() && !inKey) {
-      throw Errors.unsupported("NOT NULL on " + column.name() + ", since any write may leave a field out,");
+      throw Errors.unsupported(
+          "NOT NULL on " + column.name() + ", since any write may leave a field out,");
     }
     int length = lengthOf(column);
     if (inKey && type == ValueType.TIMESTAMP) {
@@ -97,15 +106,33 @@ NewTable(Definition.CreateTable create, boolean bindsWidths) {
           switch (type) {
             case TEXT -> null;
             case SMALLINT, INTEGER, BIGINT -> Declaration.Type.valueOf(type.name());
-            default -> throw invalid("key column " + column.name() + " must be TEXT or TIMESTAMP, or a signed integer");
+            default ->
+                throw invalid(
+                    "key column "
+                        + column.name()
+                        + " must be TEXT or TIMESTAMP, or a signed integer");
           };
-      return new ColumnDefinition(name, ColumnType.TEXT, ColumnRole.TAG, new Declaration(declared, length, column.notNull() && !timeless, null));
+      return new ColumnDefinition(
+          name,
+          ColumnType.TEXT,
+          ColumnRole.TAG,
+          new Declaration(declared, length, column.notNull() && !timeless, null));
     }
     return switch (type) {
       case SMALLINT, INTEGER, TIMESTAMP, DATE ->
-          new ColumnDefinition(name, ColumnType.BIGINT, ColumnRole.FIELD,
-              bindsWidths || !type.isInteger() ? new Declaration(Declaration.Type.valueOf(type.name()), 0, false, null) : null);
-      default -> new ColumnDefinition(name, ColumnType.valueOf(type.name()), ColumnRole.FIELD, new Declaration(null, length, false, null));
+          new ColumnDefinition(
+              name,
+              ColumnType.BIGINT,
+              ColumnRole.FIELD,
+              bindsWidths || !type.isInteger()
+                  ? new Declaration(Declaration.Type.valueOf(type.name()), 0, false, null)
+                  : null);
+      default ->
+          new ColumnDefinition(
+              name,
+              ColumnType.valueOf(type.name()),
+              ColumnRole.FIELD,
+              new Declaration(null, length, false, null));
     };
   }
 
@@ -115,7 +142,8 @@ NewTable(Definition.CreateTable create, boolean bindsWidths) {
       return 0;
     }
     if (!column.type().name().equals("varchar")) {
-      throw Errors.unsupported("a precision for " + column.name() + ", whose values are stored whole,");
+      throw Errors.unsupported(
+          "a precision for " + column.name() + ", whose values are stored whole,");
     }
     if (modifiers.getFirst() < 1) {
       throw Errors.invalid("length for type varchar must be at least 1");

@@ -1,5 +1,4 @@
 package io.tallow.sql.catalog;
-import io.tallow.sql.syntax.TypeName;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,6 +20,7 @@ import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
+import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,9 @@ public final class SchemaChanges {
     if (backend.isVersionOn(Block.SINCE) && transaction.defersDefinitions()) {
       if (definition instanceof Definition.InBlock) {
         transaction.block().add(new Catalog(session).database(change.database()), change);
-        return completedFuture(change);
+        return transaction.state() == Transaction.State.IN_BLOCK
+            ? transaction.block().watchRemovedRows(backend)
+            : completedFuture(change);
       }
       transaction.requireNoBlock(command(definition));
     }
@@ -270,7 +272,10 @@ public final class SchemaChanges {
   private SchemaChange alterTable(Definition.AlterTable alter) {
     String database = administered(alter.name());
     TableSchema table = catalog.find(database, alter.name().name());
-    if (table != null && table.isView() && alter.actions().size() == 1 && alter.actions().getFirst() instanceof Definition.RenameTable(Name newName)) {
+    if (table != null
+        && table.isView()
+        && alter.actions().size() == 1
+        && alter.actions().getFirst() instanceof Definition.RenameTable(Name newName)) {
       return new SchemaChange.RenameView(database, table.name(), newName.text());
     }
     var columns = new ColumnNames();
@@ -284,12 +289,15 @@ public final class SchemaChanges {
   }
 
   /** Keeps {@code columns} as the statement's next action will find them. */
-  private AlterAction action(Definition.Action action, String database, @Nullable TableSchema table, ColumnNames columns) {
- return switch (action) {
+  private AlterAction action(
+      Definition.Action action, String database, @Nullable TableSchema table, ColumnNames columns) {
+    return switch (action) {
       case Definition.AddColumn add -> {
         String name = exact(add.column().name(), columns.find(add.column().name()));
         columns.add(name);
-        ColumnDefinition column = NewTable.column(name, add.column(), add.column().isTag(), false, backend.isVersionOn(5));
+        ColumnDefinition column =
+            NewTable.column(
+                name, add.column(), add.column().isTag(), false, backend.isVersionOn(5));
         if (column.role() == ColumnRole.TIME) {
           throw NewTable.invalid("only a text or an integer column can be added as a tag");
         }
@@ -304,11 +312,15 @@ public final class SchemaChanges {
         yield new AlterAction.RenameColumn(column, rename.newName().text());
       }
       case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
-      case Definition.SetComment(Name column, String comment) -> new AlterAction.SetComment(exact(column, columns.find(column)), comment);
+      case Definition.SetComment(Name column, String comment) ->
+          new AlterAction.SetComment(exact(column, columns.find(column)), comment);
       case Definition.SetType(Name column, TypeName type) -> {
         String name = exact(column, columns.find(column));
-        boolean inKey = table != null && table.key().stream().anyMatch(each -> each.name().equals(name));
-        yield new AlterAction.WidenColumn(NewTable.column(name, new Definition.NewColumn(column, type, false, false), inKey, false, true));
+        boolean inKey =
+            table != null && table.key().stream().anyMatch(each -> each.name().equals(name));
+        yield new AlterAction.WidenColumn(
+            NewTable.column(
+                name, new Definition.NewColumn(column, type, false, false), inKey, false, true));
       }
       case Definition.SetOptions set -> {
         Options options = new Options(set.options());

@@ -1,29 +1,30 @@
 package io.tallow.sql.modify;
-import io.tallow.model.scan.Correction;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import io.tallow.sql.plan.Expressions;
-import io.tallow.sql.api.RowChanges;
-import java.util.ArrayList;
-import java.util.List;
-import io.tallow.model.TableSchema;
-import io.tallow.model.RowEffect;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.sql.bind.RowKey;
-import io.tallow.model.ColumnRole;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.tallow.sql.api.Session;
-import io.tallow.model.expression.Expression;
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
+
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.RowEffect;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
-import io.tallow.model.Column;
+import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.plan.Expressions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
 record CarriedEdits(Session session, TableSchema table) {
@@ -34,15 +35,34 @@ record CarriedEdits(Session session, TableSchema table) {
     return committed(edits.keySet())
         .thenApply(found -> {
           List<Correction.Edit> asCommitted = new ArrayList<>();
-          edits.forEach((each, edit) -> asCommitted.add(new Correction.Edit(edit.tags(), edit.time(), found.get(each), null)));
-          carry(asCommitted, Correction.Edit::before, fields(), RowEffect.COMMITTED, RowEffect.NOT_COMMITTED);
-          carry(listed.edits(), Correction.Edit::before, named(listed.compared()), RowEffect.READ, RowEffect.READ_AS_ABSENT);
-          carry(listed.edits(), Correction.Edit::after, named(listed.assigned()), RowEffect.ASSIGN, RowEffect.REMOVE);
+          edits.forEach((each, edit) ->
+              asCommitted.add(
+                  new Correction.Edit(edit.tags(), edit.time(), found.get(each), null)));
+          carry(
+              asCommitted,
+              Correction.Edit::before,
+              fields(),
+              RowEffect.COMMITTED,
+              RowEffect.NOT_COMMITTED);
+          carry(
+              listed.edits(),
+              Correction.Edit::before,
+              named(listed.compared()),
+              RowEffect.READ,
+              RowEffect.READ_AS_ABSENT);
+          carry(
+              listed.edits(),
+              Correction.Edit::after,
+              named(listed.assigned()),
+              RowEffect.ASSIGN,
+              RowEffect.REMOVE);
           return new RowChanges.Count(edits.size(), false);
         });
   }
 
-  /** Takes away the fields with some ids under each key. Only a committed value needs a correction. */
+  /**
+   * Takes away the fields with some ids under each key. Only a committed value needs a correction.
+   */
   CompletableFuture<?> clear(List<RowKey> keys, Function<RowKey, Set<Integer>> idsOf) {
     List<Column> fields = fields();
     return committed(new LinkedHashSet<>(keys))
@@ -50,17 +70,27 @@ record CarriedEdits(Session session, TableSchema table) {
           List<Correction.Edit> corrected = new ArrayList<>();
           Map<List<Column>, List<Correction.Edit>> byCleared = new LinkedHashMap<>();
           for (RowKey key : keys) {
-            List<Column> cleared = fields.stream().filter(field -> idsOf.apply(key).contains(field.id())).toList();
-            List<Constant> nulls = cleared.stream().map(field -> Constant.nullOf(ValueType.of(field))).toList();
+            List<Column> cleared =
+                fields.stream().filter(field -> idsOf.apply(key).contains(field.id())).toList();
+            List<Constant> nulls =
+                cleared.stream().map(field -> Constant.nullOf(ValueType.of(field))).toList();
             List<Constant> before = found.get(key);
             Correction.Edit edit = Edits.edit(table, key, before, nulls);
             byCleared.computeIfAbsent(cleared, _ -> new ArrayList<>()).add(edit);
-            if (before != null && cleared.stream().anyMatch(field -> before.get(fields.indexOf(field)).hasValue())) {
+            if (before != null
+                && cleared.stream()
+                    .anyMatch(field -> before.get(fields.indexOf(field)).hasValue())) {
               corrected.add(edit);
             }
           }
-          carry(corrected, Correction.Edit::before, fields, RowEffect.COMMITTED, RowEffect.NOT_COMMITTED);
-          byCleared.forEach((cleared, edits) -> carry(edits, Correction.Edit::after, cleared, RowEffect.ASSIGN, RowEffect.REMOVE));
+          carry(
+              corrected,
+              Correction.Edit::before,
+              fields,
+              RowEffect.COMMITTED,
+              RowEffect.NOT_COMMITTED);
+          byCleared.forEach((cleared, edits) ->
+              carry(edits, Correction.Edit::after, cleared, RowEffect.ASSIGN, RowEffect.REMOVE));
         });
   }
 
@@ -70,8 +100,11 @@ record CarriedEdits(Session session, TableSchema table) {
 
   /** Carries one side of the edits: with its values where it has a row, and else the key alone. */
   private void carry(
-      List<Correction.Edit> edits, Function<Correction.Edit, @Nullable List<Constant>> side,
-      List<Column> fields, RowEffect ofRow, RowEffect ofNone) {
+      List<Correction.Edit> edits,
+      Function<Correction.Edit, @Nullable List<Constant>> side,
+      List<Column> fields,
+      RowEffect ofRow,
+      RowEffect ofNone) {
     List<IntFunction<Constant>> rows = new ArrayList<>();
     List<IntFunction<Constant>> keys = new ArrayList<>();
     for (Correction.Edit edit : edits) {
@@ -88,12 +121,15 @@ record CarriedEdits(Session session, TableSchema table) {
 
   /** In the order of an edit's: the tags, and then the time if the table shows one. */
   private List<Column> keyColumns() {
-    List<Column> tags = table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
+    List<Column> tags =
+        table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
     return table.hasTime() ? Expressions.concat(tags, List.of(table.timeColumn())) : tags;
   }
 
   private List<Constant> keyOf(Correction.Edit edit) {
-    return table.hasTime() ? Expressions.concat(edit.tags(), List.of(Constant.of(ValueType.TIMESTAMP, edit.time()))) : edit.tags();
+    return table.hasTime()
+        ? Expressions.concat(edit.tags(), List.of(Constant.of(ValueType.TIMESTAMP, edit.time())))
+        : edit.tags();
   }
 
   private List<Column> fields() {
@@ -101,7 +137,8 @@ record CarriedEdits(Session session, TableSchema table) {
   }
 
   private List<Column> named(List<Expression.Column> inScan) {
-    Map<Integer, Column> byId = table.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
+    Map<Integer, Column> byId =
+        table.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
     return inScan.stream().map(column -> requireNonNull(byId.get(column.id()))).toList();
   }
 }

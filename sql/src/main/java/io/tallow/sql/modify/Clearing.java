@@ -1,6 +1,6 @@
 package io.tallow.sql.modify;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
@@ -94,7 +94,9 @@ public final class Clearing implements InsertedRows {
 
   private CompletableFuture<Boolean> clear(List<RowKey> keys, List<Column> fields) {
     if (session.carries(table)) {
-      return new CarriedEdits(session, table).clear(keys, key -> requireNonNull(cleared.get(key))).thenApply(_ -> true);
+      return new CarriedEdits(session, table)
+          .clear(keys, key -> requireNonNull(cleared.get(key)))
+          .thenApply(_ -> true);
     }
     return Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
         .thenCompose(stored -> {
@@ -113,7 +115,9 @@ public final class Clearing implements InsertedRows {
           return edits.isEmpty()
               ? completedFuture(false)
               : backend
-                  .rehearse(table, this).thenCompose(_ -> session.correctable(table)).thenCompose(target ->
+                  .rehearse(table, this)
+                  .thenCompose(_ -> session.correctable(table))
+                  .thenCompose(target ->
                       backend
                           .rowChanges()
                           .correct(target, Edits.of(table, fields, fields, edits), null))

@@ -1,10 +1,10 @@
 package io.tallow.sql.modify;
-import io.tallow.model.TableSchema;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Backend;
@@ -83,15 +83,22 @@ public record Modifications(SqlLimits limits) {
     }
     TableSchema table = effect.table();
     if (session.carries(table)) {
-      return new CarriedEdits(session, table).add((Correction.Listed) requireNonNull(effect.correction()));
+      return new CarriedEdits(session, table)
+          .add((Correction.Listed) requireNonNull(effect.correction()));
     }
-    return session.correctable(table).thenCompose(target ->
-        session.defers(table)
-            ? session.backend().rowChanges().correct(target, requireNonNull(effect.correction()), null)
-            : atOnce(session, effect, key));
+    return session
+        .correctable(table)
+        .thenCompose(target ->
+            session.defers(table)
+                ? session
+                    .backend()
+                    .rowChanges()
+                    .correct(target, requireNonNull(effect.correction()), null)
+                : atOnce(session, effect, key));
   }
 
-  private static CompletableFuture<RowChanges.Count> atOnce(Session session, Effect effect, @Nullable String key) {
+  private static CompletableFuture<RowChanges.Count> atOnce(
+      Session session, Effect effect, @Nullable String key) {
     RowChanges changes = session.backend().rowChanges();
     Correction correction = effect.correction();
     return (correction == null

@@ -55,7 +55,9 @@ record Updates(
   }
 
   private CompletableFuture<Effect> cheapestEffect() {
-    if (update.returning().isEmpty() && update.others() == null && !context.session().defers(bound.table())) {
+    if (update.returning().isEmpty()
+        && update.others() == null
+        && !context.session().defers(bound.table())) {
       if (update.assignments().isEmpty() && update.where() == null) {
         return emptying();
       }

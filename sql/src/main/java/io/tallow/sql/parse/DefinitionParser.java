@@ -43,9 +43,9 @@ final class DefinitionParser {
       return createTable();
     }
     if (tokens.accept("comment", "on")) {
- return comment();
-}
-if (tokens.accept("alter", "table") ) {
+      return comment();
+    }
+    if (tokens.accept("alter", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return new Definition.AlterTable(
@@ -89,7 +89,8 @@ if (tokens.accept("alter", "table") ) {
 
   private Definition comment() {
     refuseUnless("column", "COMMENT ON ");
-    TableName table = tokens.peek(3).is(".") ? qualifiedTable() : new TableName(null, tokens.name());
+    TableName table =
+        tokens.peek(3).is(".") ? qualifiedTable() : new TableName(null, tokens.name());
     tokens.expect(".");
     Name column = tokens.name();
     tokens.expect("is");
@@ -97,8 +98,10 @@ if (tokens.accept("alter", "table") ) {
     if (text.kind() != Token.Kind.STRING && !text.is("null")) {
       throw text.unexpected();
     }
-    String comment = text.kind() == Token.Kind.STRING && !text.text().isEmpty() ? text.text() : null;
-    return new Definition.AlterTable(table, List.of(new Definition.SetComment(column, comment)), false);
+    String comment =
+        text.kind() == Token.Kind.STRING && !text.text().isEmpty() ? text.text() : null;
+    return new Definition.AlterTable(
+        table, List.of(new Definition.SetComment(column, comment)), false);
   }
 
   private TableName qualifiedTable() {

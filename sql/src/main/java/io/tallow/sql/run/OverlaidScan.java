@@ -152,7 +152,11 @@ final class OverlaidScan implements Pages {
         .work(
             (long) rows.size() * table.columns().size(),
             () -> {
-              others.add(answerFor(where(plan.rowFilter(), rows.stream().filter(row -> !row.isRemoved()).toList())));
+              others.add(
+                  answerFor(
+                      where(
+                          plan.rowFilter(),
+                          rows.stream().filter(row -> !row.isRemoved()).toList())));
               return replacing.isEmpty() ? plan : without(replacing);
             })
         .thenCompose(rest -> {

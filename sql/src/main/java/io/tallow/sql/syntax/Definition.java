@@ -56,9 +56,9 @@ public sealed interface Definition extends Statement {
 
   record SetType(Name column, TypeName type) implements Action {}
 
-record SetComment(Name column, @Nullable String comment) implements Action {}
+  record SetComment(Name column, @Nullable String comment) implements Action {}
 
-record RenameTable(Name newName) implements Action {}
+  record RenameTable(Name newName) implements Action {}
 
   record SetOptions(Map<String, String> options) implements Action {}
 }

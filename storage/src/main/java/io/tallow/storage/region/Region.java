@@ -76,6 +76,11 @@ public final class Region {
         spec.regionId(), spec.epoch(), writtenBytes, scans, store().storedBytes());
   }
 
+  /** A correction logs no bytes, but whoever compares two loads must see that rows have changed. */
+  public void corrected() {
+    writtenBytes++;
+  }
+
   public void scanned(int[] fields) {
     hotFields.add(fields);
     scans++;

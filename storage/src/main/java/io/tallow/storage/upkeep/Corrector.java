@@ -91,6 +91,7 @@ public final class Corrector {
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
           if (work.hasChangedRows) {
+            region.corrected();
             // Each correction adds a run, and they can come much faster than the compactor looks.
             var _ = housekeeper.rewriterOf(region).compactUnlessHeld();
           }

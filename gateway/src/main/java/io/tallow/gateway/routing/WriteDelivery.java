@@ -1,5 +1,7 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.wire.runtime.Chain;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Backoff;
@@ -79,7 +81,7 @@ final class WriteDelivery extends Steps<Delivered> {
     }
   }
 
-  private final WriteDeliveries all;
+  
   private final Links links;
   private final Loop loop;
   private final Job job;
@@ -97,12 +99,13 @@ final class WriteDelivery extends Steps<Delivered> {
 
   private long longestTry;
   private String obstacle = "there was no time left to ask its owner";
-  private Loop.@Nullable Timer expiry;
+  private Chain.@Nullable Link<?> listening;
+ private Loop.@Nullable Timer expiry;
   private @Nullable TallowException doubt;
 
   WriteDelivery(
-      WriteDeliveries all, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
-    this.all = all;
+      Supplier<@Nullable ChangeId> ids, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
+    
     this.links = links;
     this.loop = deadline.loop();
     this.job = job;
@@ -111,11 +114,13 @@ final class WriteDelivery extends Steps<Delivered> {
     stored = new ArrayList<>(unsettled);
     parts = new Part[unsettled];
     for (int i = 0; i < parts.length; i++) {
-      parts[i] = new Part(batches.get(i), all.nextId());
+      parts[i] = new Part(batches.get(i), ids.get());
     }
   }
 
-  void start() {
+  /** {@code link} is its place among those that hear of changes to the catalog. */
+ void start(Chain.Link<?> link) {
+ listening = link;
     job.whenStopped(onStop);
     advance();
   }
@@ -278,7 +283,7 @@ final class WriteDelivery extends Steps<Delivered> {
   /** Tells the nodes that still work on the write to stop. */
   @Override
   protected void release() {
-    all.forget(this);
+    requireNonNull(listening).remove();
     job.forgetWhenStopped(onStop);
     if (expiry != null) {
       expiry.cancel();

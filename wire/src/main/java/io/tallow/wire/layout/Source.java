@@ -19,11 +19,13 @@ public final class Source {
   /** A whole message, which throws when asked for bytes that it does not have. */
   public interface Message {
     byte[] copy(int offset, int length);
+
+ default int firstInt() { return lengthAt(copy(0, Integer.BYTES), 0); }
   }
 
   Source(Message message) {
     this.message = message;
-    this.bytes = message.copy(Integer.BYTES, lengthAt(message.copy(0, Integer.BYTES), 0));
+    this.bytes = message.copy(Integer.BYTES, message.firstInt());
   }
 
   long number() {

@@ -1,14 +1,15 @@
 package io.tallow.wire.netty;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.layout.Sink;
+import io.tallow.wire.layout.Source;
 
 /**
  * Calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a failure, and
@@ -96,7 +97,21 @@ final class Frames {
   }
 
   private static Object decode(Layout layout, ByteBuf frame) {
-    int start = frame.readerIndex();
-    return layout.decode((offset, length) -> ByteBufUtil.getBytes(frame, start + offset, length));
+    return layout.decode(new Unread(frame));
+  }
+
+  private record Unread(ByteBuf frame) implements Source.Message {
+    @Override
+    public byte[] copy(int offset, int length) {
+      Objects.checkFromIndexSize(offset, length, frame.readableBytes());
+      byte[] bytes = new byte[length];
+      frame.getBytes(frame.readerIndex() + offset, bytes, 0, length);
+      return bytes;
+    }
+
+    @Override
+    public int firstInt() {
+      return frame.getInt(frame.readerIndex());
+    }
   }
 }

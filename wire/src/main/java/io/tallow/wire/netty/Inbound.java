@@ -89,11 +89,17 @@ final class Inbound extends Link {
     Class<?> type = request.getClass();
     boolean mayBeDropped = request.cancellable();
     CompletableFuture<?> answer = network.handle(request);
-    if (request.cancellable() && !answer.isDone()) {
+    if (answer.isDone() && !answer.isCompletedExceptionally()) {
+      reply(context, callId, type, mayBeDropped, answer.join(), null);
+      return;
+    }
+    if (mayBeDropped) {
       cancellable.put(callId, answer);
-      answer.whenComplete((_, _) -> cancellable.remove(callId));
     }
     answer.whenComplete((value, failure) -> {
+      if (mayBeDropped) {
+        cancellable.remove(callId);
+      }
       if (!answer.isCancelled()) {
         reply(context, callId, type, mayBeDropped, value, failure);
       }

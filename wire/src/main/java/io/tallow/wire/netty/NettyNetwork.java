@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import io.tallow.wire.runtime.Network.Handler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -33,14 +34,26 @@ public final class NettyNetwork implements Network {
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
   private final UnsentReplies unsentReplies;
-  private final Address address;
+  private final CallTimeouts timeouts;
+ private final Address address;
 
   /** The one that was used longest ago comes first. */
   private final Map<Lane, Outbound> connections = new LinkedHashMap<>(16, 0.75f, true);
 
   private volatile @Nullable Handler handler;
 
-  private record Lane(Address to, boolean bulk) {}
+  /** It spells its comparison out for the same reason as {@link Address}. */
+  private record Lane(Address to, boolean bulk) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Lane lane && bulk == lane.bulk && to.equals(lane.to);
+    }
+
+    @Override
+    public int hashCode() {
+      return 2 * to.hashCode() + (bulk ? 1 : 0);
+    }
+  }
 
   NettyNetwork(Transport transport, NettyLoop loop, Address address, long mostUnsentBytes) {
     this.unsentReplies = new UnsentReplies(mostUnsentBytes);
@@ -48,6 +61,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
     this.address = address;
+ this.timeouts = new CallTimeouts(loop);
   }
 
   UnsentReplies unsentReplies() {
@@ -110,7 +124,7 @@ public final class NettyNetwork implements Network {
     Outbound connection = connections.get(lane);
     if (connection == null) {
       closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
-      connection = new Outbound(transport, loop, lane.to(), () -> connections.remove(lane));
+      connection = new Outbound(transport, loop, timeouts, lane.to(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }
@@ -133,7 +147,7 @@ public final class NettyNetwork implements Network {
 
   /** Asks a node of any cluster, and of any release, what it says of itself. */
   public CompletableFuture<Hello> greet(Address of) {
-    var connection = new Outbound(transport, loop, of, () -> {});
+    var connection = new Outbound(transport, loop, timeouts, of, () -> {});
     return connection.open().whenComplete((_, _) -> connection.disconnect());
   }
 

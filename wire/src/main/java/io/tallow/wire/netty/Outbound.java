@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import io.tallow.wire.runtime.Chain;
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -27,9 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class Outbound extends Link {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
 
-  private final Transport transport;
+  /** No limit, but short enough that deadlines can be subtracted. */
+ private static final long LONGEST_CALL_NANOS = Long.MAX_VALUE / 4;
+
+ private final Transport transport;
   private final NettyLoop loop;
-  private final Address peer;
+  private final CallTimeouts timeouts;
+ private final Address peer;
   private final Runnable onClose;
   private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
@@ -43,19 +49,68 @@ final class Outbound extends Link {
   private @Nullable Channel greeted;
   private boolean closed;
 
-  private record Call<R>(
-      Class<?> requestType, boolean cancellable, CompletableFuture<R> reply, Loop.Timer timeout) {
+  /** One call, and the future of its reply. */
+  private final class Call<R> extends CompletableFuture<R> implements CallTimeouts.Call {
+    private final long id;
+    private final Class<?> requestType;
+    private final boolean cancellable;
+    private final long deadline;
+    private final Chain.Link<?> watch;
+
+    Call(long id, Request<R> request, Duration timeout) {
+      this.id = id;
+      requestType = request.getClass();
+      cancellable = request.cancellable();
+      deadline = loop.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), LONGEST_CALL_NANOS);
+      watch = timeouts.watch(this);
+    }
+
     void answer(ByteBuf frame) {
-      timeout.cancel();
+      watch.remove();
       try {
-        reply.complete(Frames.readReply(frame, requestType));
+        complete(Frames.readReply(frame, requestType));
       } catch (RuntimeException failure) {
-        reply.completeExceptionally(TallowException.of(failure));
+        completeExceptionally(TallowException.of(failure));
       }
+    }
+
+    void fail(CallFailure failure) {
+      watch.remove();
+      completeExceptionally(failure);
+    }
+
+    @Override
+    public long deadline() {
+      return deadline;
+    }
+
+    @Override
+    public void expire() {
+      if (calls.remove(id) == null) {
+        return;
+      }
+      ByteBuf frame = unsent.remove(id);
+      if (frame != null) {
+        unsentBytes -= frame.readableBytes();
+        frame.release();
+      } else if (cancellable && greeted != null) {
+        send(Frames.cancel(greeted.alloc(), id));
+      }
+      fail(new CallFailure(frame == null ? Kind.TIMED_OUT : Kind.UNSENT, peer));
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      boolean cancelled = super.cancel(mayInterruptIfRunning);
+      if (cancelled && cancellable) {
+        expire();
+      }
+      return cancelled;
     }
   }
 
-  Outbound(Transport transport, NettyLoop loop, Address peer, Runnable onClose) {
+  Outbound(Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
+ this.timeouts = timeouts;
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;
@@ -86,22 +141,9 @@ final class Outbound extends Link {
     } catch (RuntimeException unencodable) {
       return failLater(TallowException.of(unencodable));
     }
-    CompletableFuture<R> reply = new CompletableFuture<>();
-    calls.put(
-        id,
-        new Call<>(
-            request.getClass(),
-            request.cancellable(),
-            reply,
-            loop.schedule(timeout, () -> expire(id))));
-    if (request.cancellable()) {
-      reply.whenComplete((_, _) -> {
-        if (reply.isCancelled()) {
-          expire(id);
-        }
-      });
-    }
-    if (greeted == null) {
+    Call<R> reply = new Call<>(id, request, timeout);
+ calls.put(id, reply);
+if (greeted == null) {
       unsent.put(id, frame);
       unsentBytes += frame.readableBytes();
     } else if (request.urgent()) {
@@ -200,23 +242,6 @@ final class Outbound extends Link {
     greeting.complete(theirs);
   }
 
-  private void expire(long id) {
-    Call<?> call = calls.remove(id);
-    ByteBuf frame = unsent.remove(id);
-    if (frame != null) {
-      unsentBytes -= frame.readableBytes();
-      frame.release();
-    }
-    if (call != null) {
-      call.timeout().cancel();
-      if (frame == null && call.cancellable() && greeted != null) {
-        send(Frames.cancel(greeted.alloc(), id));
-      }
-      Kind kind = frame == null ? Kind.TIMED_OUT : Kind.UNSENT;
-      call.reply().completeExceptionally(new CallFailure(kind, peer));
-    }
-  }
-
   private void close(Kind kind) {
     if (closed) {
       return;
@@ -230,8 +255,7 @@ final class Outbound extends Link {
     var failure = new CallFailure(kind, peer);
     greeting.completeExceptionally(failure);
     for (Call<?> call : failed) {
-      call.timeout().cancel();
-      call.reply().completeExceptionally(failure);
+      call.fail(failure);
     }
   }
 

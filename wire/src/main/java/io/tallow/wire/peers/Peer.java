@@ -1,5 +1,7 @@
 package io.tallow.wire.peers;
 
+import io.tallow.wire.runtime.Chain;
+import java.util.ArrayList;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -12,10 +14,8 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,7 @@ final class Peer {
   final Punctuality punctuality = new Punctuality();
   private final Loop loop;
   private final Network direct;
-  private final Set<Call<?>> calls = new LinkedHashSet<>();
+  private final Chain<Call<?>> calls = new Chain<>();
   private @Nullable Address relay;
   private @Nullable Address offeredRelay;
   private long relayedSince;
@@ -79,9 +79,9 @@ final class Peer {
   <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
     neededAt = loop.nanoTime();
     Call<R> call = new Call<>(request, neededAt, timeout);
-    calls.add(call);
+    
     call.send(timeout);
-    return call.reply;
+    return call;
   }
 
   @Nullable Address relay() {
@@ -124,8 +124,8 @@ final class Peer {
     if (samplesOwed < MOST_SAMPLES_OWED) {
       samplesOwed++;
       Call<?> call = new Call<>(PING, loop.nanoTime(), SAMPLE_LIMIT);
-      calls.add(call);
-      call.reply.whenComplete((_, _) -> samplesOwed--);
+      
+      call.whenComplete((_, _) -> samplesOwed--);
       call.send(SAMPLE_LIMIT);
     }
   }
@@ -168,15 +168,10 @@ final class Peer {
     if (now - heardAt < patience) {
       return false;
     }
-    for (Call<?> call : calls) {
-      if (now - call.dueAt >= patience) {
-        return true;
-      }
-    }
-    return failing && now - neededAt < LATELY_NANOS;
-  }
+    return calls.anyMatch(call -> now - call.dueAt >= patience) || (failing && now - neededAt < LATELY_NANOS);
+ }
 
-  private void ping(@Nullable Address through) {
+private void ping(@Nullable Address through) {
     long sentAt = loop.nanoTime();
     // However late it is, a direct answer shows that there is no cut.
     send(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
@@ -206,10 +201,12 @@ final class Peer {
     }
     relay = through;
     heard();
-    for (Call<?> call : List.copyOf(calls)) {
-      if (!call.request.repeatable()) {
-        calls.remove(call);
-        call.reply.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
+    for (Call<?> call : calls.toList()) {
+      if (call.isDone()) { continue; }
+ if (!call.request.repeatable()) {
+        call.waiting.remove();
+ call.cancelTries();
+        call.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
       } else if (call.endsAt - now > 0) {
         call.send(Duration.ofNanos(call.endsAt - now));
       }
@@ -225,11 +222,10 @@ final class Peer {
 
   /** How long the receiver may keep the request on purpose. */
   private static int holdMillis(Request<?> request) {
-    return switch (request) {
-      case Probe probe -> probe.holdMillis();
-      case CoordinatorRequest.FetchCatalog fetch -> fetch.waitMillis();
-      default -> 0;
-    };
+    if (request instanceof Probe probe) {
+      return probe.holdMillis();
+    }
+    return request instanceof CoordinatorRequest.FetchCatalog fetch ? fetch.waitMillis() : 0;
   }
 
   /** Whether a sound node answers it at once, whatever it is about. */
@@ -241,15 +237,17 @@ final class Peer {
   }
 
   /** Any try may answer a call, but only the latest may fail it. */
-  private final class Call<R> {
+  private final class Call<R> extends CompletableFuture<R> {
     final Request<R> request;
-    final CompletableFuture<R> reply = new CompletableFuture<>();
+    final Chain.Link<?> waiting;
+ final List<CompletableFuture<R>> underWay = new ArrayList<>(1);
     final long dueAt;
     final long endsAt;
     int tries;
 
     Call(Request<R> request, long now, Duration timeout) {
       this.request = request;
+ waiting = calls.add(this);
       dueAt = now + TimeUnit.MILLISECONDS.toNanos(holdMillis(request));
       endsAt = now + TimeUnit.NANOSECONDS.convert(timeout);
     }
@@ -257,12 +255,21 @@ final class Peer {
     void send(Duration timeout) {
       int attempt = ++tries;
       CompletableFuture<R> sent = Peer.this.send(relay, request, timeout);
+      underWay.add(sent);
       sent.whenComplete((value, failure) -> ended(attempt, value, failure));
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      if (request.cancellable() && waiting.remove()) {
+        cancelTries();
+      }
+      return super.cancel(mayInterruptIfRunning);
+    }
+
+    void cancelTries() {
       if (request.cancellable()) {
-        reply.whenComplete((_, _) -> {
-          calls.remove(this);
-          sent.cancel(false);
-        });
+        underWay.forEach(sent -> sent.cancel(false));
       }
     }
 
@@ -272,11 +279,12 @@ final class Peer {
         return;
       }
       if (cause instanceof CallFailure unanswered) {
-        if (attempt == tries && calls.remove(this)) {
+        if (attempt == tries && waiting.remove()) {
           failing = true;
+ cancelTries();
           // An earlier try may have arrived, whatever became of this one.
           boolean inDoubt = tries > 1 && !unanswered.mayBeDelivered();
-          reply.completeExceptionally(
+          completeExceptionally(
               inDoubt ? new CallFailure(CallFailure.Kind.LOST, address) : unanswered);
         }
         return;
@@ -284,17 +292,18 @@ final class Peer {
       if (attempt == tries) {
         heard();
       }
-      if (!calls.remove(this)) {
+      if (!waiting.remove()) {
         return;
       }
-      if (isTimed(request)) {
+      if (tries > 1) { cancelTries(); }
+ if (isTimed(request)) {
         boolean ping = request instanceof PeerRequest.Ping || request instanceof Probe;
         punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
       }
       if (cause == null) {
-        reply.complete(Objects.requireNonNull(value));
+        complete(Objects.requireNonNull(value));
       } else {
-        reply.completeExceptionally(cause);
+        completeExceptionally(cause);
       }
     }
   }

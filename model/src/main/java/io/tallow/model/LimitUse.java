@@ -1,5 +1,6 @@
 package io.tallow.model;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,14 +20,16 @@ public record LimitUse(boolean refused, long aheadNanos, long rows) {
   private static final int ROWS = AHEAD - Long.SIZE;
 
   public ColumnUse asNames() {
-    IntStream.Builder names = IntStream.builder().add(ROWS + bitsOf(rows));
+    int[] names = new int[3];
+    int count = 0;
+    names[count++] = ROWS + bitsOf(rows);
     if (aheadNanos > 0) {
-      names.add(AHEAD + bitsOf(aheadNanos));
+      names[count++] = AHEAD + bitsOf(aheadNanos);
     }
     if (refused) {
-      names.add(REFUSED);
+      names[count++] = REFUSED;
     }
-    return new ColumnUse(names.build().toArray(), new long[0]);
+    return new ColumnUse(Arrays.copyOf(names, count), new long[0]);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.tallow.gateway.endpoints;
 
+import java.io.InputStream;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -11,44 +14,78 @@ import java.util.Objects;
 import org.xerial.snappy.Snappy;
 
 /** Inflates bodies, within the limit and the share of memory that they were admitted under. */
-final class Decompression {
-  private static final int GZIP_BUFFER_BYTES = 16 << 10;
-  private static final int GZIP_BEST_RATIO = 1032;
+enum Decompression {
+  GZIP {
+    private static final int BUFFER_BYTES = 16 << 10;
+    private static final int BEST_RATIO = 1032;
 
-  private Decompression() {}
-
-  static BodyBuffer gunzip(BodyBuffer packed) {
-    BodyBuffer plain = packed.sibling();
-    var source = new ByteArrayInputStream(packed.bytes(), 0, packed.length());
-    try (var stream = new WholeGzipStream(source, GZIP_BUFFER_BYTES)) {
-      // The trailer's length saves growing the buffer, but it is only the sender's claim.
-      int claimed = Bytes.getInt(packed.bytes(), packed.length() - Integer.BYTES);
-      if (claimed > 0 && claimed <= plain.limit() && claimed / GZIP_BEST_RATIO <= packed.length()) {
-        plain.reserve(claimed);
+    @Override
+    BodyBuffer unpack(BodyBuffer packed) throws IOException {
+      BodyBuffer plain = packed.sibling();
+      try (InputStream stream = open(packed)) {
+        int claimed = claimedLength(packed);
+        if (claimed > 0 && claimed <= plain.limit() && claimed / BEST_RATIO <= packed.length()) {
+          plain.reserve(claimed);
+        }
+        plain.append(stream);
+        return plain;
       }
-      plain.append(stream);
-      return plain;
-    } catch (IOException broken) {
-      throw invalid("gzip", broken);
     }
-  }
 
-  static BodyBuffer unsnappy(BodyBuffer packed) {
-    BodyBuffer plain = packed.sibling();
-    try {
-      // The library writes as many bytes as the block claims, so exactly that is reserved first.
-      plain.reserve(
-          Integer.toUnsignedLong(Snappy.uncompressedLength(packed.bytes(), 0, packed.length())));
+    @Override
+    @Nullable BodyBuffer unpackUpTo(BodyBuffer packed, int most) throws IOException {
+      int claimed = claimedLength(packed);
+      if (claimed <= 0 || claimed > most) {
+        return null;
+      }
+      BodyBuffer plain = packed.sibling();
+      plain.reserve(claimed);
+      try (InputStream stream = open(packed)) {
+        plain.advance(stream.readNBytes(plain.bytes(), 0, claimed));
+        return stream.read() < 0 ? plain : null;
+      }
+    }
+
+    /** The trailer's length saves growing the buffer, but it is only the sender's claim. */
+    private static int claimedLength(BodyBuffer packed) {
+      int trailer = packed.length() - Integer.BYTES;
+      return trailer < 0 ? 0 : Bytes.getInt(packed.bytes(), trailer);
+    }
+
+    private static InputStream open(BodyBuffer packed) throws IOException {
+      var source = new ByteArrayInputStream(packed.bytes(), 0, packed.length());
+      return new WholeGzipStream(source, Math.clamp(packed.length(), 1, BUFFER_BYTES));
+    }
+  },
+
+  SNAPPY {
+    /** The library writes as many bytes as the block claims, so exactly that is reserved first. */
+    @Override
+    BodyBuffer unpack(BodyBuffer packed) throws IOException {
+      BodyBuffer plain = packed.sibling();
+      plain.reserve(claimedLength(packed));
       plain.advance(Snappy.uncompress(packed.bytes(), 0, packed.length(), plain.bytes(), 0));
       return plain;
-    } catch (IOException broken) {
-      throw invalid("snappy", broken);
     }
-  }
 
-  private static TallowException invalid(String format, IOException cause) {
+    @Override
+    @Nullable BodyBuffer unpackUpTo(BodyBuffer packed, int most) throws IOException {
+      return claimedLength(packed) <= most ? unpack(packed) : null;
+    }
+
+    private static long claimedLength(BodyBuffer packed) throws IOException {
+      return Integer.toUnsignedLong(Snappy.uncompressedLength(packed.bytes(), 0, packed.length()));
+    }
+  };
+
+  abstract BodyBuffer unpack(BodyBuffer packed) throws IOException;
+
+  /** Gives null, having unpacked no more than so many bytes, if the body may hold more. */
+  abstract @Nullable BodyBuffer unpackUpTo(BodyBuffer packed, int most) throws IOException;
+
+  TallowException invalid(IOException cause) {
     String detail = Objects.requireNonNullElse(cause.getMessage(), "it ends early");
     return new TallowException(
-        ErrorCode.INVALID_VALUE, "the body is not valid " + format + ": " + detail);
+        ErrorCode.INVALID_VALUE, "the body is not valid " + name().toLowerCase(Locale.ROOT) + ": " + detail);
   }
 }

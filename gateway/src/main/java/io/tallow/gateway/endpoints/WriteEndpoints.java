@@ -1,5 +1,6 @@
 package io.tallow.gateway.endpoints;
 
+import io.tallow.wire.runtime.Loop;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -10,7 +11,6 @@ import io.tallow.gateway.ingest.LineEncoder;
 import io.tallow.gateway.ingest.RowSource;
 import io.tallow.gateway.ingest.SampleEncoder;
 import io.tallow.gateway.ingest.WriteOutcome;
-import io.tallow.gateway.ingest.WritePlan;
 import io.tallow.gateway.ingest.Writer;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Precision;
@@ -25,26 +25,21 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** InfluxDB's write endpoints and Prometheus remote write, which share one write path. */
 public final class WriteEndpoints {
   private static final int MAX_BODY_BYTES = 32 << 20;
   private static final int USUAL_COMPRESSION = 5;
 
-  /** Handing a body to a worker and back costs more than parsing this much on the loop. */
-  private static final int PARSED_IN_PLACE_BYTES = 8 << 10;
-
   private final Writer writer;
-  private final SharedWorkers workers;
+  private final ParsingThreads threads;
   private final Latencies latencies;
 
-  public WriteEndpoints(Writer writer, SharedWorkers workers, Latencies latencies) {
+  public WriteEndpoints(Loop loop, Writer writer, SharedWorkers workers, Latencies latencies) {
     this.latencies = latencies;
     this.writer = writer;
-    this.workers = workers;
+    this.threads = new ParsingThreads(loop, workers);
   }
 
   public void addTo(Endpoints endpoints) {
@@ -95,8 +90,8 @@ public final class WriteEndpoints {
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
       case "identity" ->
-          write(call, lines(sent, precision), sent.length() <= PARSED_IN_PLACE_BYTES);
-      case "gzip" -> write(call, once(() -> lines(Decompression.gunzip(sent), precision)), false);
+          write(call, lines(sent, precision), parserOfPlain(call));
+      case "gzip" -> write(call, new PackedRows(sent, Decompression.GZIP, plain -> lines(plain, precision)));
       default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
     };
   }
@@ -133,7 +128,7 @@ public final class WriteEndpoints {
     if (!encodingOf(call, "snappy").equals("snappy")) {
       throw HttpRefusal.unsupportedMedia("Content-Encoding must be snappy");
     }
-    return write(call, once(() -> samples(Decompression.unsnappy(call.body()))), false);
+    return write(call, new PackedRows(call.body(), Decompression.SNAPPY, WriteEndpoints::samples));
   }
 
   private static RowSource samples(BodyBuffer body) {
@@ -145,24 +140,22 @@ public final class WriteEndpoints {
         .toLowerCase(Locale.ROOT);
   }
 
-  /** Decompresses on the worker that first encodes the rows, and not again for later attempts. */
-  private static RowSource once(Supplier<RowSource> decompress) {
-    return new RowSource() {
-      private @Nullable RowSource rows;
-
-      @Override
-      public void encode(WritePlan plan) {
-        rows = rows == null ? decompress.get() : rows;
-        rows.encode(plan);
-      }
-    };
+  private Executor parserOfPlain(HttpCall call) {
+    int length = call.body().length();
+    return length <= ParsingThreads.TINY_BYTES
+        ? Runnable::run
+        : threads.of(call.job(), () -> length <= ParsingThreads.SMALL_BYTES);
   }
 
-  private CompletableFuture<Response> write(HttpCall call, RowSource rows, boolean inPlace) {
+  private CompletableFuture<Response> write(HttpCall call, PackedRows rows) {
+    return write(call, rows, threads.of(call.job(), rows::unpackIfSmall));
+  }
+
+  private CompletableFuture<Response> write(HttpCall call, RowSource rows, Executor encoder) {
     String database = databaseOf(call);
     Job job = call.job();
     call.atEnd(job::close);
-    Executor encoder = inPlace ? Runnable::run : workers.of(job);
+    
     countBody(call, call.body().length());
     // Asked again at each plan, since the name may by then be another tenant's.
     RowSource permitted =

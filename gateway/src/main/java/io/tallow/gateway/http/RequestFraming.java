@@ -12,21 +12,31 @@ final class RequestFraming {
   /** A header's entry and its two strings. */
   private static final int BYTES_PER_LINE = 128;
 
-  private long bodyLeft;
+  /** A longer head is decoded in several pieces, each of which is charged first. */
+ private static final int USUAL_HEAD_BYTES = 512;
+
+ private long bodyLeft;
   private long headBytes;
   private int line;
 
   /** The decoder keeps a buffer for it. */
   private int longestLine;
 
-  /** Gives the length of the next piece of a head, which is a line at most. */
+  /** Gives the length of the next piece of a head, which ends at the first line that may be empty. */
   int ofHead(ByteBuf arrived) {
-    int end = arrived.bytesBefore((byte) '\n');
-    int length = end < 0 ? arrived.readableBytes() : end + 1;
-    headBytes += 2L * length + (end < 0 ? 0 : BYTES_PER_LINE);
-    longestLine = Math.max(longestLine, line + length);
-    line = end < 0 ? line + length : 0;
-    return length;
+    int next = arrived.readerIndex();
+    int limit = arrived.writerIndex();
+    int lineLength;
+    do {
+      int end = arrived.indexOf(next, limit, (byte) '\n');
+      int length = (end < 0 ? limit : end + 1) - next;
+      lineLength = line + length;
+      headBytes += 2L * length + (end < 0 ? 0 : BYTES_PER_LINE);
+      longestLine = Math.max(longestLine, lineLength);
+      line = end < 0 ? lineLength : 0;
+      next += length;
+    } while (next < limit && lineLength > "\r\n".length() && next - arrived.readerIndex() < USUAL_HEAD_BYTES);
+    return next - arrived.readerIndex();
   }
 
   /** A body of unknown length ends with an empty line, so its pieces do too. */

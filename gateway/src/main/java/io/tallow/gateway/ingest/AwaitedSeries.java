@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AwaitedSeries {
   private final WritePlan plan;
-  private final LongSet awaited = new LongOpenHashSet();
+  private final LongSet awaited = new LongOpenHashSet(0);
 
   AwaitedSeries(WritePlan plan) {
     this.plan = plan;

@@ -1,5 +1,7 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.gateway.lineprotocol.LineShape;
+import io.tallow.model.TableSchema;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
@@ -28,6 +30,14 @@ public final class LineEncoder implements LineParser.Sink {
 
     /** Every field is a float, for a float column. */
     boolean allFloats;
+
+    /** What the parser expects, until the first line has borne that out or not. */
+    UsualLines.@Nullable Usual usual;
+
+    /** Whether {@link #columns} and {@link #ids} are a remembered line's, and must not be changed. */
+    boolean isShared;
+
+    boolean hasHadLine;
 
     Binding(TablePlan table) {
       this.table = table;
@@ -61,6 +71,18 @@ public final class LineEncoder implements LineParser.Sink {
   }
 
   @Override
+  public @Nullable LineShape expect(Name table, int tableNumber) {
+    UsualLines lines = plan.usualLines();
+    TableSchema schema = plan.schemaOf(table.text());
+    UsualLines.Usual usual = lines == null || schema == null ? null : lines.of(schema);
+    if (usual == null) {
+      return null;
+    }
+    bindingOf(table, tableNumber).usual = usual;
+    return usual.shape();
+  }
+
+  @Override
   public void refuse(int lineNumber, String cause) {
     plan.refusals().add("line", lineNumber, cause, refusingTable);
     refusingTable = null;
@@ -68,7 +90,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   @Override
   public void accept(Line line) {
-    Binding binding = bindingOf(line);
+    Binding binding = bindingOf(line.table(), line.tableNumber());
     if (binding.table.isSettled()) {
       return;
     }
@@ -82,7 +104,9 @@ public final class LineEncoder implements LineParser.Sink {
 
   private void encode(Line line, Binding binding) {
     boolean admitted = binding.table.admits(line.time());
-    if (line.isReshaped()) {
+    if (!binding.hasHadLine) {
+      bindFirst(line, binding);
+    } else if (line.isReshaped()) {
       bind(line, binding);
     }
     if (!binding.missing.isEmpty()) {
@@ -181,14 +205,13 @@ public final class LineEncoder implements LineParser.Sink {
     }
   }
 
-  private Binding bindingOf(Line line) {
-    int number = line.tableNumber();
+  private Binding bindingOf(Name table, int number) {
     if (number >= bindings.length) {
       bindings = Arrays.copyOf(bindings, 2 * number);
     }
     Binding binding = bindings[number];
     if (binding == null) {
-      binding = new Binding(plan.table(line.table().text()));
+      binding = new Binding(plan.table(table.text()));
       bindings[number] = binding;
     }
     return binding;
@@ -196,6 +219,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   private @Nullable Column find(Binding binding, Name name, ColumnRole role, ColumnType type) {
     int number = name.number();
+ if (number < 0) { return binding.table.find(name.text(), role, type); }
     if (number >= foundByName.length) {
       foundByName = Arrays.copyOf(foundByName, 2 * number);
     }
@@ -211,8 +235,28 @@ public final class LineEncoder implements LineParser.Sink {
     return column;
   }
 
+  private void bindFirst(Line line, Binding binding) {
+    binding.hasHadLine = true;
+    UsualLines.Usual usual = binding.usual;
+    if (usual != null && !line.isReshaped()) {
+      binding.columns = usual.columns();
+      binding.ids = usual.ids();
+      binding.allFloats = usual.allFloats();
+      binding.isShared = true;
+      binding.table.useAll(usual.used());
+      return;
+    }
+    bind(line, binding);
+    UsualLines lines = plan.usualLines();
+    TableSchema schema = binding.table.schema();
+    if (lines != null && schema != null && binding.missing.isEmpty()) {
+      lines.remember(schema, line, binding.columns, binding.allFloats);
+    }
+  }
+
   private void bind(Line line, Binding binding) {
-    if (binding.ids.length < line.count()) {
+    if (binding.isShared || binding.ids.length < line.count()) {
+      binding.isShared = false;
       binding.ids = new int[line.count()];
       binding.columns = new Column[line.count()];
     }

@@ -35,6 +35,16 @@ final class Rounds {
   }
 
   List<RegionBatch> next() {
+    long weight = 0;
+    for (RegionBatch batch : unsent) {
+      weight += batch.weight();
+    }
+    // A region has a second batch only after a full one.
+    if (weight < MOST_WEIGHT) {
+      List<RegionBatch> all = unsent;
+      unsent = List.of();
+      return all;
+    }
     List<RegionBatch> round = new ArrayList<>(unsent.size());
     List<RegionBatch> later = new ArrayList<>(0);
     Set<Long> regions = new HashSet<>();

@@ -33,7 +33,7 @@ final class Shipment {
   private final CatalogMirror mirror;
   private final Rounds rounds;
   private final boolean mayOutliveTruncation;
-  private final Set<Long> taken = new HashSet<>();
+  private final List<Delivered> ended = new ArrayList<>(1);
   private final Set<Long> withdrawn = new HashSet<>();
 
   Shipment(WritePlan plan, CatalogMirror mirror, boolean mayOutliveTruncation) {
@@ -48,7 +48,7 @@ final class Shipment {
   }
 
   void noteStored(Delivered delivered) {
-    delivered.stored().forEach(target -> taken.add(target.tableId()));
+    ended.add(delivered);
   }
 
   WritePlan plan() {
@@ -63,15 +63,17 @@ final class Shipment {
   /** Gives what is left of a round. The mirror must have been confirmed since the refusals. */
   List<RegionBatch> remainderOf(Delivered delivered) {
     Map<Long, TableSchema> planned = plan.schemasById();
-    List<RegionBatch> remainder = new ArrayList<>();
+    Set<Long> taken = new HashSet<>();
+ ended.forEach(round -> round.stored().forEach(target -> taken.add(target.tableId())));
+ List<RegionBatch> remainder = new ArrayList<>();
     for (RegionBatch batch : delivered.refused()) {
-      remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId()))));
+      remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId())), taken));
     }
     rounds.dropTables(withdrawn);
     return remainder;
   }
 
-  private List<RegionBatch> sendOn(RegionBatch batch, TableSchema planned) {
+  private List<RegionBatch> sendOn(RegionBatch batch, TableSchema planned, Set<Long> taken) {
     long id = planned.id();
     TableView table = mirror.table(id);
     if (!taken.contains(id)) {

@@ -96,7 +96,9 @@ public final class TablePlan {
     foundIds.set(ColumnUse.bitOf(column.id()));
   }
 
-  /** Asks for the columns that an otherwise good row lacks. */
+  void useAll(BitSet columnBits) { foundIds.or(columnBits); }
+
+/** Asks for the columns that an otherwise good row lacks. */
   public void want(List<ColumnDefinition> columns) {
     String whyFixed = plan.whyFixed(name);
     if (whyFixed != null) {

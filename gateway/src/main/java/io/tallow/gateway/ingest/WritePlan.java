@@ -45,7 +45,10 @@ public final class WritePlan {
   private final Map<String, TablePlan> tables = new LinkedHashMap<>();
   private final Refusals refusals = new Refusals();
   private final List<RegionBatch> batches = new ArrayList<>();
-  private @Nullable ActiveSeries activeSeries;
+  private final List<EnsureTable> missing = new ArrayList<>(0);
+ private final List<TableSchema> backfilled = new ArrayList<>(0);
+ private @Nullable UsualLines usualLines;
+ private @Nullable ActiveSeries activeSeries;
   private final List<ByteSink> sinks = new ArrayList<>();
 
   /** The samples that earlier plans have stored, by table. */
@@ -60,6 +63,7 @@ public final class WritePlan {
   private int wantedColumns;
   private long censuses;
   private boolean refusedByOption;
+ private boolean tableNeedsConfirmation;
   private long latestRow = Long.MIN_VALUE;
   private long rows;
 
@@ -82,6 +86,11 @@ public final class WritePlan {
     }
     return tables.computeIfAbsent(
         name, _ -> new TablePlan(this, name, database.tables().get(name)));
+  }
+
+  @Nullable TableSchema schemaOf(String table) {
+    TableView view = database.tables().get(table);
+    return view == null ? null : view.schema();
   }
 
   /** Raises the limit on a row to what this cluster's nodes have room for. */
@@ -201,13 +210,14 @@ public final class WritePlan {
 
   /** The tables that must be rid of their expired rows before all good rows can be encoded. */
   List<TableSchema> backfilled() {
-    return tables.values().stream()
-        .filter(TablePlan::reachesExpiredTimes)
-        .map(table -> requireNonNull(table.schema()))
-        .toList();
-  }
+    return backfilled;
+ }
 
-  void limitTo(@Nullable ActiveSeries series) {
+ void predictWith(UsualLines lines) { usualLines = lines; }
+
+ @Nullable UsualLines usualLines() { return usualLines; }
+
+void limitTo(@Nullable ActiveSeries series) {
     activeSeries = series;
   }
 
@@ -223,6 +233,13 @@ public final class WritePlan {
     for (TablePlan table : tables.values()) {
       table.drainTo(batches, ofLimits);
       samples += table.samples();
+      tableNeedsConfirmation |= table.needsConfirmation();
+      if (table.isIncomplete()) {
+        missing.add(new EnsureTable(database().name(), table.name(), table.wanted(), table.firstTag()));
+      }
+      if (table.reachesExpiredTimes()) {
+        backfilled.add(requireNonNull(table.schema()));
+      }
     }
     sinks.forEach(SpareSinks.ofThisThread()::giveBack);
     sinks.clear();
@@ -244,12 +261,6 @@ public final class WritePlan {
 
   /** What must exist before all good rows can be encoded. */
   public List<EnsureTable> missing() {
-    List<EnsureTable> missing = new ArrayList<>();
-    tables.forEach((name, table) -> {
-      if (table.isIncomplete()) {
-        missing.add(new EnsureTable(database().name(), name, table.wanted(), table.firstTag()));
-      }
-    });
     return missing;
   }
 
@@ -259,6 +270,6 @@ public final class WritePlan {
    */
   boolean needsConfirmation() {
     return (refusedByOption && batches.isEmpty())
-        || tables.values().stream().anyMatch(TablePlan::needsConfirmation);
+        || tableNeedsConfirmation;
   }
 }

@@ -36,12 +36,23 @@ public final class Line {
   /** The tags in this many first slots are known to differ. */
   private int distinctTags;
 
-  Line(Name table, int tableNumber, Body body, Unescaped unescaped) {
+  Line(Name table, int tableNumber, Body body, Unescaped unescaped, @Nullable LineShape expected) {
     this.table = table;
     this.tableNumber = tableNumber;
     this.body = body.bytes();
     this.unescaped = unescaped;
-    grow();
+    if (expected == null) {
+      grow();
+    } else {
+      count = expected.names.length;
+      tagCount = expected.tagCount;
+      distinctTags = tagCount;
+      names = expected.names.clone();
+      types = expected.types.clone();
+      values = new long[count];
+      rawFloats = new boolean[count];
+      reshaped = false;
+    }
   }
 
   public Name table() {
@@ -53,7 +64,7 @@ public final class Line {
     return tableNumber;
   }
 
-  /** False if the names and types are those of this table's last accepted line. */
+  /** False if the names and types are those of this table's last accepted line, or at first of its expected shape. */
   public boolean isReshaped() {
     return reshaped;
   }
@@ -129,7 +140,7 @@ public final class Line {
 
   void grow() {
     int old = names.length;
-    int slots = Math.max(INITIAL_SLOTS, 2 * old);
+    int slots = Math.clamp(2L * old, INITIAL_SLOTS, LineParser.MAX_VALUES_IN_LINE);
     names = Arrays.copyOf(names, slots);
     types = Arrays.copyOf(types, slots);
     values = Arrays.copyOf(values, slots);
@@ -167,9 +178,9 @@ public final class Line {
   }
 
   private void requireDistinctTags() {
-    Set<Name> seen = new HashSet<>();
+    Set<String> seen = new HashSet<>();
     for (int slot = 0; slot < tagCount; slot++) {
-      if (!seen.add(names[slot])) {
+      if (!seen.add(names[slot].text())) {
         throw new BadLine("tag '" + names[slot].text() + "' appears twice");
       }
     }

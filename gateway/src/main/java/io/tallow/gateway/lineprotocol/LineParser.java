@@ -27,6 +27,11 @@ public final class LineParser {
 
     /** Lines are numbered from 1. */
     void refuse(int lineNumber, String cause);
+
+    /** Says what a table's first line will probably look like. It changes no result. */
+    default @Nullable LineShape expect(Name table, int tableNumber) {
+      return null;
+    }
   }
 
   private final Body body;
@@ -127,7 +132,7 @@ public final class LineParser {
     if (lines.size() >= MAX_TABLES) {
       throw new BadLine("the request writes to more than " + MAX_TABLES + " tables");
     }
-    return new Line(table, lines.size(), body, unescaped);
+    return new Line(table, lines.size(), body, unescaped, sink.expect(table, lines.size()));
   }
 
   private int readTags(Line line) {

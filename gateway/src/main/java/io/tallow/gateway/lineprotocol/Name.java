@@ -39,12 +39,14 @@ public final class Name {
     return text;
   }
 
-  /** Tells the keys of one request apart. They are numbered from 0. */
+  /** Tells the keys of one request apart. They are numbered from 0, and a remembered one has -1. */
   public int number() {
     return number;
   }
 
-  int writtenLength() {
+  Name withoutNumber() { return number < 0 ? this : new Name(text, written, -1); }
+
+ int writtenLength() {
     return length;
   }
 

@@ -1,0 +1,323 @@
+package io.tallow.gateway.ingest;
+
+import io.tallow.wire.runtime.Steps;
+import java.util.ArrayList;
+import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+import io.tallow.gateway.catalog.Catalog;
+import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.Delivered;
+import io.tallow.gateway.routing.Door;
+import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write at its gateway. It passes the door, is encoded against the catalog, and is shipped. If
+ * the catalog lacks something or has changed, it is encoded again (S5).
+ */
+final class PendingWrite extends Steps<WriteOutcome> {
+  /** A request that brings many new tables makes them in rounds, and leaves room for others. */
+  private static final int CHANGES_PER_ROUND = 64;
+
+  private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(5);
+
+  /** By then a write that waits for the coordinators stores the lines that need none. */
+  private static final Duration LAST_CHANCE = Duration.ofMillis(750);
+
+
+  private final Writer writer;
+  private final Router router;
+  private final Loop loop;
+  private final Job job;
+  private final String database;
+  private final RowSource rows;
+  private final Executor encoder;
+  private final Deadline deadline;
+  private final long nowNanos;
+  private final long expiryNanos;
+  private final List<Target> stored = new ArrayList<>();
+  private Map<String, String> unalterable = Map.of();
+  private @Nullable Shipment shipped;
+  private boolean confirmed;
+  private boolean sent;
+  private long chargedAtRate;
+
+  /** Null while a delivery is under way, which ends at the deadline by itself. */
+  private @Nullable String waitingFor;
+
+  private Loop.@Nullable Timer expiry;
+  private Door.@Nullable Pass pass;
+  private @Nullable WritePlan latest;
+  private @Nullable WriteOutcome outcome;
+
+  PendingWrite(Writer writer, Router router, Job job, String database, RowSource rows, Executor encoder) {
+    this.writer = writer;
+    this.router = router;
+    this.loop = router.loop();
+    this.job = job;
+    this.database = database;
+    this.rows = rows;
+    this.encoder = encoder;
+    deadline = new Deadline(loop, loop.nanoTime() + Router.PATIENCE.toNanos() - job.heldUpNanos());
+    nowNanos = loop.wallNanos();
+    expiryNanos = router.expiryNanos();
+  }
+
+  void start(Door door) {
+    CompletableFuture<Door.Pass> admitted = door.admit(job, Kind.ofWrite(job));
+    if (!admitted.isDone()) {
+      waitFor("admission; the cluster is overloaded");
+      admitted = admitted.thenApply(late -> {
+        if (hasEnded()) {
+          late.leave();
+        }
+        return late;
+      });
+    }
+    after(admitted, granted -> {
+      pass = granted;
+      plan();
+    });
+  }
+
+  private void plan() {
+      Catalog catalog = router.mirror().current();
+      if (!confirmed && !catalog.databases().containsKey(database)) {
+        confirmThenPlan(null);
+        return;
+      }
+      WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
+      releasePlan();
+      latest = plan;
+      plan.chargeTo(job.memory());
+      plan.expireBy(expiryNanos);
+      plan.allowRowsOf(router.mirror().mostRowBytes());
+      if (shipped != null) {
+        plan.follow(shipped);
+      }
+      plan.limitTo(writer.quotas.seriesOf(catalog, plan.database()));
+      plan.predictWith(writer.usualLines);
+    var filled = CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder);
+    if (!filled.isDone()) {
+      waitFor("a free thread; the gateway is overloaded");
+    }
+    after(loop.adopt(filled), this::act);
+  }
+
+  /** A plan is charged only while it is in use, since its job may go on to further writes. */
+  private void releasePlan() {
+      if (latest != null) {
+        latest.keepCharged(0);
+      }
+    }
+
+  private WritePlan fillUnlessLate(WritePlan plan) {
+      job.check();
+      return isDone() ? plan : plan.fill(rows);
+    }
+
+  private void act(WritePlan plan) {
+      List<EnsureTable> missing = plan.missing();
+      List<TableSchema> backfilled = plan.backfilled();
+      if (!missing.isEmpty()) {
+ var made =
+            missing.stream()
+                .limit(CHANGES_PER_ROUND)
+                .map(change -> make(plan.database().id(), change));
+        planAfter(
+            CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
+            "new tables or columns",
+            plan);
+      } else if (!backfilled.isEmpty()) {
+        planAfter(
+            writer.backfills.prepare(database, backfilled.getFirst()),
+            "the removal of rows that expired under the table's earlier TTL",
+            plan);
+      } else if (plan.needsConfirmation() && !confirmed) {
+        confirmThenPlan(plan);
+      } else {
+        deliver(plan);
+      }
+    }
+
+    /**
+     * A final refusal, such as of too many columns, costs only the lines that needed the change.
+     */
+  private CompletableFuture<Catalog> make(long databaseId, EnsureTable change) {
+      return writer.ensure(databaseId, change)
+          .exceptionallyCompose(failure -> {
+            TallowException error = TallowException.of(failure);
+            ErrorCode code = error.code();
+            if (code == ErrorCode.CANCELLED) {
+              throw new TallowException(ErrorCode.UNAVAILABLE, "a schema change was cancelled");
+            } else if (code.httpStatus() >= 500) {
+              throw error;
+            } else if (code.httpStatus() == 400) {
+              // An earlier plan keeps the map that it was given.
+ unalterable = new HashMap<>(unalterable);
+ unalterable.put(change.table(), error.getMessage());
+            }
+            return router.mirror().confirmed();
+          });
+    }
+
+  private void charge(WritePlan plan) {
+      long rate = plan.database().options().maxSamplesPerSecond();
+      if (rate != chargedAtRate) {
+        writer.quotas.charge(plan.database(), plan.samples());
+        chargedAtRate = rate;
+      }
+    }
+
+  private void deliver(WritePlan plan) {
+      charge(plan);
+      Shipment shipment = new Shipment(plan, router.mirror(), rows.mayOutliveTruncation());
+      ship(shipment, shipment.rounds().next());
+    }
+
+  private void ship(Shipment shipment, List<RegionBatch> batches) {
+      waitingFor = null;
+      after(
+          send(batches),
+          delivered -> {
+            noteStored(delivered.stored());
+            shipment.noteStored(delivered);
+            if (delivered.stale()) {
+              waitingFor = "a schema change";
+              after(
+                  loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
+                  _ -> ship(shipment, shipment.remainderOf(delivered)));
+            } else if (shipment.rounds().hasNext()) {
+              ship(shipment, shipment.rounds().next());
+            } else if (shipment.withdrawn().isEmpty()) {
+              WritePlan plan = shipment.plan();
+              outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());
+ succeed(outcome);
+            } else {
+              shipped = shipment;
+              confirmed = true;
+              plan();
+            }
+          });
+    }
+
+  /** A region can appear again only in a later round. */
+  private void noteStored(List<Target> round) {
+    if (!stored.isEmpty()) {
+      stored.removeAll(new HashSet<>(round));
+    }
+    stored.addAll(round);
+  }
+
+  private void confirmThenPlan(@Nullable WritePlan plan) {
+      planAfter(router.mirror().confirmed().thenRun(() -> confirmed = true), "a coordinator", plan);
+    }
+
+    /**
+     * Plans again after a step that needs the coordinators. If it fails or takes too long, the
+     * plan's complete lines are stored before the 503, so that one new label does not hold back a
+     * farm's readings.
+     */
+  private void planAfter(CompletableFuture<?> step, String what, @Nullable WritePlan plan) {
+      waitFor(what);
+ requireNonNull(pass).leave();
+      if (plan == null || plan.batches().isEmpty() || rows.isAllOrNothing()) {
+        after(step, _ -> plan());
+        return;
+      }
+      after(
+          Deadline.after(loop, deadline.remaining().minus(LAST_CHANCE))
+              .bound(step, timedOut(what))
+              .handle((_, failure) -> failure),
+          failure -> {
+            if (failure == null) {
+              plan();
+            } else {
+              charge(plan);
+              waitingFor = null;
+              after(
+                  storeUntilRefused(new Rounds(plan.batches(), router.mirror())),
+                  _ -> fail(partlyStored(failure)));
+            }
+          });
+    }
+
+  private CompletableFuture<Delivered> storeUntilRefused(Rounds rounds) {
+      return send(rounds.next())
+          .thenCompose(delivered ->
+              !delivered.stale() && rounds.hasNext()
+                  ? storeUntilRefused(rounds)
+                  : CompletableFuture.completedFuture(delivered));
+    }
+
+  private CompletableFuture<Delivered> send(List<RegionBatch> batches) {
+      sent = true;
+      return router.write(job, batches, deadline);
+    }
+
+
+  /** Only a write that waits for something other than its delivery needs a timer. */
+  private void waitFor(String what) {
+    waitingFor = what;
+    if (expiry == null) {
+      expiry = loop.schedule(deadline.remaining(), () -> {
+        if (waitingFor != null) {
+          fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
+        }
+      });
+    }
+  }
+
+  /** A write that never left is in no doubt, so a try under the same key may run. */
+  @Override
+  protected void fail(Throwable failure) {
+    if (!sent && TallowException.unwrap(failure) instanceof TallowException error) {
+      super.fail(error.withoutEffect());
+    } else {
+      super.fail(stored.isEmpty() ? failure : partlyStored(failure));
+    }
+  }
+
+  @Override
+  protected void release() {
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    job.answered();
+    releasePlan();
+    writer.counts().count(router.mirror().current(), database, outcome);
+    if (pass != null && stored.isEmpty()) {
+      pass.leave();
+    } else if (pass != null) {
+      pass.finish();
+    }
+  }
+
+    /** A final refusal says that nothing is stored, so after that only a 503 is true. */
+    private static Throwable partlyStored(Throwable failure) {
+      TallowException error = TallowException.of(failure);
+      return error.code().httpStatus() >= 500
+          ? failure
+          : new TallowException(
+              ErrorCode.UNAVAILABLE, "some lines are stored; " + error.getMessage());
+    }
+
+  private static String timedOut(String waitingFor) {
+    return "the write timed out waiting for " + waitingFor;
+  }
+}

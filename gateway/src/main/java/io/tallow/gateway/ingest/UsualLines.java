@@ -1,0 +1,61 @@
+package io.tallow.gateway.ingest;
+
+import io.tallow.gateway.lineprotocol.Line;
+import io.tallow.gateway.lineprotocol.LineShape;
+import io.tallow.model.Column;
+import io.tallow.model.ColumnUse;
+import io.tallow.model.TableSchema;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+/**
+ * Remembers how each table's lines last began a request. Collectors send the same names every time,
+ * so the parser then only compares them, and no column is looked up. It is thread-safe.
+ */
+final class UsualLines {
+  /** About 7 MB. */
+  private static final int MOST_COLUMNS = 50_000;
+
+  /** What a table costs beside its columns, counted in columns. */
+  private static final int COLUMNS_PER_TABLE = 4;
+
+  /** When it is full, it starts afresh only after so many misses, or it would only ever fill. */
+  private static final int MISSES_BEFORE_CLEARING = 100_000;
+
+  /** A shape with its columns in one version of its table. Nothing here is ever changed. */
+  record Usual(long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean allFloats) {}
+
+  private final Map<Long, Usual> byTable = new ConcurrentHashMap<>();
+  private int heldColumns;
+  private int missesWhileFull;
+
+  @Nullable Usual of(TableSchema table) {
+    Usual usual = byTable.get(table.id());
+    return usual != null && usual.version == table.version() ? usual : null;
+  }
+
+  /** Takes a line for all of whose slots there are columns. */
+  synchronized void remember(TableSchema table, Line line, Column[] bySlot, boolean allFloats) {
+    Usual old = byTable.get(table.id());
+    int added = line.count() + (old == null ? COLUMNS_PER_TABLE : -old.ids.length);
+    if (heldColumns + added > MOST_COLUMNS) {
+      if (++missesWhileFull == MISSES_BEFORE_CLEARING) {
+        byTable.clear();
+        heldColumns = 0;
+        missesWhileFull = 0;
+      }
+      return;
+    }
+    heldColumns += added;
+    Column[] columns = Arrays.copyOf(bySlot, line.count());
+    int[] ids = new int[columns.length];
+    BitSet used = new BitSet();
+    for (int slot = 0; slot < ids.length; slot++) {
+      ids[slot] = columns[slot].id();
+      used.set(ColumnUse.bitOf(ids[slot]));
+    }
+    byTable.put(table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, allFloats));
+  }
+}

@@ -28,6 +28,9 @@ final class Journal {
   private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
+/** Writing this much adds little to the time of a sync. */
+ private static final int SMALL_GROUP_BYTES = 256 << 10;
+
   /**
    * Space is freed by the file. A file that fills slowly therefore ends after this many ticks, once
    * it holds a sixteenth of the full size.
@@ -116,7 +119,7 @@ final class Journal {
     boolean marking = group.stream().anyMatch(write -> write.entries().isEmpty());
     List<Mark> due = marking ? marks.due() : List.of();
     condition
-        .writeJournal(() -> {
+        .writeJournal(!fresh && queuedBytes <= SMALL_GROUP_BYTES, () -> {
           if (fresh) {
             files.prepare(file);
           }
@@ -136,8 +139,8 @@ final class Journal {
           }
           committing = !queued.isEmpty();
           if (committing) {
-            commit();
-          }
+ // In a task of its own, so that the replies leave before the loop may wait again.
+ loop.execute(this::commit); }
         });
   }
 
@@ -202,7 +205,8 @@ final class Journal {
     }
     output.flush();
     preallocate(file, output, start);
-    List<Mark> exposed = due.stream().filter(mark -> mark.sharesSectorWith(file, start)).toList();
+    List<Mark> exposed = new ArrayList<>(due);
+ exposed.removeIf(mark -> !mark.sharesSectorWith(file, start));
     if (!exposed.isEmpty()) {
       // Beyond the journal's end, where later entries write over them.
       int ahead = Marks.nextSector(frames.getLast().end());

@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import java.util.Arrays;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
@@ -50,6 +51,7 @@ final class JournalFile {
 
   private final long number;
   private final long salt;
+ private final String path;
   private @Nullable JournalFile spare;
   private volatile Volume.@Nullable File handle;
   private volatile @Nullable Object identity;
@@ -67,6 +69,7 @@ final class JournalFile {
     this.spare = spare;
     this.number = number;
     this.salt = salt;
+ path = String.format(Locale.ROOT, "%s/%012d-%016x.journal", FOLDER, number, salt);
   }
 
   static Optional<JournalFile> named(String name) {
@@ -83,7 +86,7 @@ final class JournalFile {
   }
 
   String path() {
-    return String.format(Locale.ROOT, "%s/%012d-%016x.journal", FOLDER, number, salt);
+    return path;
   }
 
   void create(Volume volume) throws IOException {
@@ -140,7 +143,7 @@ final class JournalFile {
     try {
       byte[] found = read(frame.position(), FRAME_BYTES);
       byte[] written = encode(frame);
-      return IntStream.range(0, FRAME_BYTES).filter(i -> found[i] != written[i]).count()
+      return !Arrays.equals(found, written) && IntStream.range(0, FRAME_BYTES).filter(i -> found[i] != written[i]).count()
           > Integer.BYTES;
     } catch (IOException _) {
       return false;

@@ -28,7 +28,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
-  private final RandomGenerator random = new SplittableRandom();
+  private final QuickWork quickWork = new QuickWork(this);
+ private final RandomGenerator random = new SplittableRandom();
 
   public NettyLoop(String name) {
     var threads = new DefaultThreadFactory(name, true);
@@ -100,7 +101,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return runOn(Pools.of(place), work);
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
+  @Override
+ public <T extends @Nullable Object> CompletableFuture<T> runIfQuick(Callable<T> work) { return quickWork.run(work); }
+
+ private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pool.execute(() -> {
       try {

@@ -1,5 +1,6 @@
 package io.tallow.gateway.http;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tallow.model.ErrorCode;
@@ -10,6 +11,9 @@ import io.tallow.wire.netty.LoopbackHost;
 public final class BrowserGuard {
   private final boolean localOnly;
 
+/** Clients all send the same Host, so it is judged only when it changes. */
+ private volatile @Nullable String lastLocalHost;
+
   /** If {@code localOnly}, being on this machine is the only credential that clients have. */
   public BrowserGuard(boolean localOnly) {
     this.localOnly = localOnly;
@@ -17,9 +21,9 @@ public final class BrowserGuard {
 
   void check(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST);
-    if (localOnly && LoopbackHost.isForeign(host)) {
-      throw forbid("without tokens, this server answers only as localhost or 127.0.0.1");
-    }
+    if (localOnly && (host == null || !host.equals(lastLocalHost))) {
+ if (LoopbackHost.isForeign(host)) { throw forbid("without tokens, this server answers only as localhost or 127.0.0.1"); }
+ lastLocalHost = host; }
     // A proxy may change Host, but the browser's own word on the origin still holds.
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     boolean foreign =

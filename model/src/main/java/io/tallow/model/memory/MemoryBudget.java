@@ -32,16 +32,24 @@ public final class MemoryBudget {
   /** As a share of the capacity: what work that can wait leaves to work that cannot. */
   private static final int KEPT_BY_WAITERS = 16;
 
-  private final String what;
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and cannot be changed.
+ private static final TallowException ENDED = new TallowException(ErrorCode.CANCELLED, "the request has ended");
+
+ private final String what;
   private final long capacity;
   private final ErrorCode pastLargest;
-  private final Map<String, Long> heldByTenant = new HashMap<>();
-  private final Map<String, Long> smallByTenant = new HashMap<>();
+  private final Map<String, Account> accounts = new HashMap<>();
   private final Map<String, NavigableSet<Waiter>> waitersByTenant = new TreeMap<>();
   private long waits;
   private long heldByWaiters;
   private long free;
   private long mostHeld;
+
+  /** What one tenant holds, in all and in small reservations. It is listed only while it holds any. */
+  private static final class Account {
+    long held;
+    long small;
+  }
 
   private record Waiter(
       Reservation reservation,
@@ -86,12 +94,13 @@ public final class MemoryBudget {
   }
 
   public synchronized long heldBy(String tenant) {
-    return heldByTenant.getOrDefault(tenant, 0L);
+    Account account = accounts.get(tenant);
+ return account == null ? 0 : account.held;
   }
 
   /** Why work fails that outlives its request. */
   public static TallowException ended() {
-    return new TallowException(ErrorCode.CANCELLED, "the request has ended");
+    return ENDED;
   }
 
   /** The refusal of work that has found no room. */
@@ -165,7 +174,8 @@ public final class MemoryBudget {
   public final class Reservation implements AutoCloseable {
     private final String tenant;
     private final List<Waiter> waiters = new ArrayList<>(0);
-    private long amount;
+    private @Nullable Account account;
+ private long amount;
     private long borrowed;
     private volatile @Nullable TallowException stopped;
 
@@ -248,7 +258,7 @@ public final class MemoryBudget {
       if (bytes > largest() - amount) {
         throw excess();
       }
-      long own = heldBy(tenant);
+      long own = account().held;
       boolean pastShare = !standsAlone(bytes) && own + bytes + spare > free - bytes - spare;
       if (bytes > 0 && (bytes > free || (pastShare && !staysSmall(bytes)))) {
         return false;
@@ -269,8 +279,8 @@ public final class MemoryBudget {
 
     /** Small ones do not count against a large one, as a DECLARE must not against its cursor. */
     private boolean standsAlone(long bytes) {
-      long others = heldBy(tenant) - amount;
-      long smallOthers = smallByTenant.getOrDefault(tenant, 0L) - ifSmall(amount);
+      long others = account().held - amount;
+      long smallOthers = account().small - ifSmall(amount);
       return others == 0
           || (others == smallOthers
               && others <= capacity / ALL_SMALL
@@ -279,7 +289,7 @@ public final class MemoryBudget {
 
     private boolean staysSmall(long bytes) {
       return ifSmall(amount + bytes) > 0
-          && smallByTenant.getOrDefault(tenant, 0L) + bytes <= capacity / ALL_SMALL;
+          && account().small + bytes <= capacity / ALL_SMALL;
     }
 
     private long ifSmall(long bytes) {
@@ -288,19 +298,23 @@ public final class MemoryBudget {
 
     private void add(long bytes) {
       if (bytes != 0) {
-        count(smallByTenant, ifSmall(amount + bytes) - ifSmall(amount));
+        Account own = account();
+ if (own.held == 0) { accounts.put(tenant, own); }
+ own.small += ifSmall(amount + bytes) - ifSmall(amount);
         amount += bytes;
         heldByWaiters += waiters.isEmpty() ? 0 : bytes;
         free -= bytes;
         mostHeld = Math.max(mostHeld, capacity - free);
-        count(heldByTenant, bytes);
+        own.held += bytes;
+ if (own.held == 0) { accounts.remove(tenant); }
       }
     }
 
-    private void count(Map<String, Long> byTenant, long bytes) {
-      if (bytes != 0) {
-        byTenant.merge(tenant, bytes, (own, more) -> own + more == 0 ? null : own + more);
+    private Account account() {
+      if (account == null || account.held == 0) {
+        account = accounts.getOrDefault(tenant, account == null ? new Account() : account);
       }
+      return account;
     }
 
     public void release(long bytes) {

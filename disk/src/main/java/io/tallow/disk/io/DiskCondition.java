@@ -47,11 +47,8 @@ public final class DiskCondition {
 
   /** Runs a write. If it fails, the disk is out of use until a write to the journal succeeds. */
   public <T> CompletableFuture<T> write(Callable<T> work) {
-    return judged(loop.offload(work));
- }
-
- private <T> CompletableFuture<T> judged(CompletableFuture<T> write) {
- return write.exceptionally(failure -> {
+    return loop.offload(work)
+        .exceptionally(failure -> {
           Throwable cause = TallowException.unwrap(failure);
           if (cause instanceof TallowException refusal) {
             throw refusal;
@@ -67,10 +64,11 @@ public final class DiskCondition {
   }
 
   /** Runs the journal's one outstanding write, by which the disk's speed is judged. */
-  public <T> CompletableFuture<T> writeJournal(boolean isSmall, Callable<T> work) {
+  public <T> CompletableFuture<T> writeJournal(Callable<T> work) {
     syncing = true;
     syncStartedAt = loop.nanoTime();
-    return judged(isSmall ? loop.runIfQuick(work) : loop.offload(work)).whenComplete((_, failure) -> {
+    return write(work)
+        .whenComplete((_, failure) -> {
           if (syncIsLate()) {
             slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
           }

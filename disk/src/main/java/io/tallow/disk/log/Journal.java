@@ -28,8 +28,7 @@ final class Journal {
   private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
-/** Writing this much adds little to the time of a sync. */
- private static final int SMALL_GROUP_BYTES = 256 << 10;
+
 
   /**
    * Space is freed by the file. A file that fills slowly therefore ends after this many ticks, once
@@ -119,7 +118,7 @@ final class Journal {
     boolean marking = group.stream().anyMatch(write -> write.entries().isEmpty());
     List<Mark> due = marking ? marks.due() : List.of();
     condition
-        .writeJournal(!fresh && queuedBytes <= SMALL_GROUP_BYTES, () -> {
+        .writeJournal( () -> {
           if (fresh) {
             files.prepare(file);
           }
@@ -139,8 +138,7 @@ final class Journal {
           }
           committing = !queued.isEmpty();
           if (committing) {
- // In a task of its own, so that the replies leave before the loop may wait again.
- loop.execute(this::commit); }
+ commit(); }
         });
   }
 

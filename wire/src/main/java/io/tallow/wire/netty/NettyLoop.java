@@ -28,8 +28,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
-  private final QuickWork quickWork = new QuickWork(this);
- private final RandomGenerator random = new SplittableRandom();
+  private final RandomGenerator random = new SplittableRandom();
 
   public NettyLoop(String name) {
     var threads = new DefaultThreadFactory(name, true);
@@ -101,10 +100,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return runOn(Pools.of(place), work);
   }
 
-  @Override
- public <T extends @Nullable Object> CompletableFuture<T> runIfQuick(Callable<T> work) { return quickWork.run(work); }
-
- private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
+  private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pool.execute(() -> {
       try {

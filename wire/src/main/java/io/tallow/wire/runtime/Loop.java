@@ -46,14 +46,6 @@ public interface Loop extends Executor {
     return offload(work);
   }
 
-  /**
-   * Runs blocking work on the loop itself while such work has lately been quick, which saves waking
-   * two threads. Otherwise it is {@link #offload}. The future may be complete on return.
-   */
-  default <T extends @Nullable Object> CompletableFuture<T> runIfQuick(Callable<T> work) {
-    return offload(work);
-  }
-
   default CompletableFuture<@Nullable Void> sleep(Duration delay) {
     CompletableFuture<@Nullable Void> woken = new CompletableFuture<>();
     schedule(delay, () -> woken.complete(null));

@@ -106,7 +106,7 @@ public final class Gateway {
     statements = new Statements(router, latencies, config.slowQuery());
     backends = new Backends(router, writer, authenticator, resources, statements);
 
-    new WriteEndpoints(router.loop(),writer, workers, latencies).addTo(endpoints);
+    new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
     new InfluxQlEndpoint(router).addTo(endpoints);
     var keys = new IdempotencyKeys(config.keepResults());

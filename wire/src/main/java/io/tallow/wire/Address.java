@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import org.jspecify.annotations.Nullable;
+
 /** Where a node listens for other nodes. */
 public record Address(String host, int port) {
   @Override

@@ -236,10 +236,6 @@ final class RepairPlan {
   }
 
   private void move(DiskBalance.Move move) {
-    // A split has to roll back if a child that it is preparing gets other disks (S14).
-    if (move.region().hidden() && move.region().contents().manifest() == null) {
-      return;
-    }
     List<String> placed = new ArrayList<>(move.region().contents().disks());
     placed.remove(move.from());
     placed.add(move.to());

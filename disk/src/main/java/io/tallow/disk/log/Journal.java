@@ -28,8 +28,6 @@ final class Journal {
   private static final int TICKS_UNTIL_IDLE = 3;
   private static final int STAGING_BYTES = 512 << 10;
 
-
-
   /**
    * Space is freed by the file. A file that fills slowly therefore ends after this many ticks, once
    * it holds a sixteenth of the full size.
@@ -118,7 +116,7 @@ final class Journal {
     boolean marking = group.stream().anyMatch(write -> write.entries().isEmpty());
     List<Mark> due = marking ? marks.due() : List.of();
     condition
-        .writeJournal( () -> {
+        .writeJournal(() -> {
           if (fresh) {
             files.prepare(file);
           }
@@ -138,7 +136,8 @@ final class Journal {
           }
           committing = !queued.isEmpty();
           if (committing) {
- commit(); }
+            commit();
+          }
         });
   }
 
@@ -204,7 +203,7 @@ final class Journal {
     output.flush();
     preallocate(file, output, start);
     List<Mark> exposed = new ArrayList<>(due);
- exposed.removeIf(mark -> !mark.sharesSectorWith(file, start));
+    exposed.removeIf(mark -> !mark.sharesSectorWith(file, start));
     if (!exposed.isEmpty()) {
       // Beyond the journal's end, where later entries write over them.
       int ahead = Marks.nextSector(frames.getLast().end());

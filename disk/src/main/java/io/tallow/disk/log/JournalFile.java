@@ -1,6 +1,5 @@
 package io.tallow.disk.log;
 
-import java.util.Arrays;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
@@ -9,6 +8,7 @@ import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,7 +51,7 @@ final class JournalFile {
 
   private final long number;
   private final long salt;
- private final String path;
+  private final String path;
   private @Nullable JournalFile spare;
   private volatile Volume.@Nullable File handle;
   private volatile @Nullable Object identity;
@@ -69,7 +69,7 @@ final class JournalFile {
     this.spare = spare;
     this.number = number;
     this.salt = salt;
- path = String.format(Locale.ROOT, "%s/%012d-%016x.journal", FOLDER, number, salt);
+    path = String.format(Locale.ROOT, "%s/%012d-%016x.journal", FOLDER, number, salt);
   }
 
   static Optional<JournalFile> named(String name) {
@@ -143,8 +143,9 @@ final class JournalFile {
     try {
       byte[] found = read(frame.position(), FRAME_BYTES);
       byte[] written = encode(frame);
-      return !Arrays.equals(found, written) && IntStream.range(0, FRAME_BYTES).filter(i -> found[i] != written[i]).count()
-          > Integer.BYTES;
+      return !Arrays.equals(found, written)
+          && IntStream.range(0, FRAME_BYTES).filter(i -> found[i] != written[i]).count()
+              > Integer.BYTES;
     } catch (IOException _) {
       return false;
     }

@@ -1,8 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import java.io.InputStream;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -10,7 +7,10 @@ import io.tallow.model.bytes.Bytes;
 import io.tallow.model.bytes.WholeGzipStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 
 /** Inflates bodies, within the limit and the share of memory that they were admitted under. */
@@ -86,6 +86,7 @@ enum Decompression {
   TallowException invalid(IOException cause) {
     String detail = Objects.requireNonNullElse(cause.getMessage(), "it ends early");
     return new TallowException(
-        ErrorCode.INVALID_VALUE, "the body is not valid " + name().toLowerCase(Locale.ROOT) + ": " + detail);
+        ErrorCode.INVALID_VALUE,
+        "the body is not valid " + name().toLowerCase(Locale.ROOT) + ": " + detail);
   }
 }

@@ -6,7 +6,11 @@ import io.tallow.gateway.ingest.WritePlan;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-/** A compressed body's rows. It is unpacked by whoever first needs it, and not again for later plans. */
+
+/**
+ * A compressed body's rows. It is unpacked by whoever first needs it, and not again for later
+ * plans.
+ */
 final class PackedRows implements RowSource {
   private final BodyBuffer packed;
   private final Decompression format;

@@ -6,6 +6,7 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+
 /**
  * Chooses the thread that parses a write. Waking a worker, and then the loop again, costs about as
  * much as parsing a farm's batch. So the loop parses small bodies itself while that takes little of
@@ -44,7 +45,8 @@ final class ParsingThreads {
         workers.of(job).execute(parse);
       }
       if (hasTime) {
-        restsUntil = Math.max(restsUntil, start - PARTS * BURST_NANOS) + PARTS * (loop.nanoTime() - start);
+        restsUntil =
+            Math.max(restsUntil, start - PARTS * BURST_NANOS) + PARTS * (loop.nanoTime() - start);
       }
     };
   }

@@ -1,6 +1,5 @@
 package io.tallow.gateway.endpoints;
 
-import io.tallow.wire.runtime.Loop;
 import io.tallow.gateway.http.BodyBuffer;
 import io.tallow.gateway.http.Endpoint;
 import io.tallow.gateway.http.Endpoints;
@@ -20,6 +19,7 @@ import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.runtime.Loop;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -89,9 +89,9 @@ public final class WriteEndpoints {
     Precision precision = precisionOf(call, usualPrecision);
     BodyBuffer sent = call.body();
     return switch (encodingOf(call, "identity")) {
-      case "identity" ->
-          write(call, lines(sent, precision), parserOfPlain(call));
-      case "gzip" -> write(call, new PackedRows(sent, Decompression.GZIP, plain -> lines(plain, precision)));
+      case "identity" -> write(call, lines(sent, precision), parserOfPlain(call));
+      case "gzip" ->
+          write(call, new PackedRows(sent, Decompression.GZIP, plain -> lines(plain, precision)));
       default -> throw HttpRefusal.unsupportedMedia("Content-Encoding must be gzip or absent");
     };
   }
@@ -155,7 +155,7 @@ public final class WriteEndpoints {
     String database = databaseOf(call);
     Job job = call.job();
     call.atEnd(job::close);
-    
+
     countBody(call, call.body().length());
     // Asked again at each plan, since the name may by then be another tenant's.
     RowSource permitted =

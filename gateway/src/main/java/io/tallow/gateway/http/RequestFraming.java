@@ -13,16 +13,18 @@ final class RequestFraming {
   private static final int BYTES_PER_LINE = 128;
 
   /** A longer head is decoded in several pieces, each of which is charged first. */
- private static final int USUAL_HEAD_BYTES = 512;
+  private static final int USUAL_HEAD_BYTES = 512;
 
- private long bodyLeft;
+  private long bodyLeft;
   private long headBytes;
   private int line;
 
   /** The decoder keeps a buffer for it. */
   private int longestLine;
 
-  /** Gives the length of the next piece of a head, which ends at the first line that may be empty. */
+  /**
+   * Gives the length of the next piece of a head, which ends at the first line that may be empty.
+   */
   int ofHead(ByteBuf arrived) {
     int next = arrived.readerIndex();
     int limit = arrived.writerIndex();
@@ -35,7 +37,9 @@ final class RequestFraming {
       longestLine = Math.max(longestLine, lineLength);
       line = end < 0 ? lineLength : 0;
       next += length;
-    } while (next < limit && lineLength > "\r\n".length() && next - arrived.readerIndex() < USUAL_HEAD_BYTES);
+    } while (next < limit
+        && lineLength > "\r\n".length()
+        && next - arrived.readerIndex() < USUAL_HEAD_BYTES);
     return next - arrived.readerIndex();
   }
 

@@ -1,17 +1,17 @@
 package io.tallow.gateway.ingest;
 
-import io.tallow.gateway.lineprotocol.LineShape;
-import io.tallow.model.TableSchema;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.gateway.lineprotocol.Line;
 import io.tallow.gateway.lineprotocol.LineParser;
+import io.tallow.gateway.lineprotocol.LineShape;
 import io.tallow.gateway.lineprotocol.Name;
 import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +34,9 @@ public final class LineEncoder implements LineParser.Sink {
     /** What the parser expects, until the first line has borne that out or not. */
     UsualLines.@Nullable Usual usual;
 
-    /** Whether {@link #columns} and {@link #ids} are a remembered line's, and must not be changed. */
+    /**
+     * Whether {@link #columns} and {@link #ids} are a remembered line's, and must not be changed.
+     */
     boolean isShared;
 
     boolean hasHadLine;
@@ -219,7 +221,9 @@ public final class LineEncoder implements LineParser.Sink {
 
   private @Nullable Column find(Binding binding, Name name, ColumnRole role, ColumnType type) {
     int number = name.number();
- if (number < 0) { return binding.table.find(name.text(), role, type); }
+    if (number < 0) {
+      return binding.table.find(name.text(), role, type);
+    }
     if (number >= foundByName.length) {
       foundByName = Arrays.copyOf(foundByName, 2 * number);
     }

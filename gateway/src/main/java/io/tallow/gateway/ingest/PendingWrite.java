@@ -1,9 +1,7 @@
 package io.tallow.gateway.ingest;
 
-import io.tallow.wire.runtime.Steps;
-import java.util.ArrayList;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
+
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Delivered;
@@ -18,8 +16,11 @@ import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,6 @@ final class PendingWrite extends Steps<WriteOutcome> {
 
   /** By then a write that waits for the coordinators stores the lines that need none. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(750);
-
 
   private final Writer writer;
   private final Router router;
@@ -65,7 +65,8 @@ final class PendingWrite extends Steps<WriteOutcome> {
   private @Nullable WritePlan latest;
   private @Nullable WriteOutcome outcome;
 
-  PendingWrite(Writer writer, Router router, Job job, String database, RowSource rows, Executor encoder) {
+  PendingWrite(
+      Writer writer, Router router, Job job, String database, RowSource rows, Executor encoder) {
     this.writer = writer;
     this.router = router;
     this.loop = router.loop();
@@ -82,36 +83,39 @@ final class PendingWrite extends Steps<WriteOutcome> {
     CompletableFuture<Door.Pass> admitted = door.admit(job, Kind.ofWrite(job));
     if (!admitted.isDone()) {
       waitFor("admission; the cluster is overloaded");
-      admitted = admitted.thenApply(late -> {
-        if (hasEnded()) {
-          late.leave();
-        }
-        return late;
-      });
+      admitted =
+          admitted.thenApply(late -> {
+            if (hasEnded()) {
+              late.leave();
+            }
+            return late;
+          });
     }
-    after(admitted, granted -> {
-      pass = granted;
-      plan();
-    });
+    after(
+        admitted,
+        granted -> {
+          pass = granted;
+          plan();
+        });
   }
 
   private void plan() {
-      Catalog catalog = router.mirror().current();
-      if (!confirmed && !catalog.databases().containsKey(database)) {
-        confirmThenPlan(null);
-        return;
-      }
-      WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
-      releasePlan();
-      latest = plan;
-      plan.chargeTo(job.memory());
-      plan.expireBy(expiryNanos);
-      plan.allowRowsOf(router.mirror().mostRowBytes());
-      if (shipped != null) {
-        plan.follow(shipped);
-      }
-      plan.limitTo(writer.quotas.seriesOf(catalog, plan.database()));
-      plan.predictWith(writer.usualLines);
+    Catalog catalog = router.mirror().current();
+    if (!confirmed && !catalog.databases().containsKey(database)) {
+      confirmThenPlan(null);
+      return;
+    }
+    WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
+    releasePlan();
+    latest = plan;
+    plan.chargeTo(job.memory());
+    plan.expireBy(expiryNanos);
+    plan.allowRowsOf(router.mirror().mostRowBytes());
+    if (shipped != null) {
+      plan.follow(shipped);
+    }
+    plan.limitTo(writer.quotas.seriesOf(catalog, plan.database()));
+    plan.predictWith(writer.usualLines);
     var filled = CompletableFuture.supplyAsync(() -> fillUnlessLate(plan), encoder);
     if (!filled.isDone()) {
       waitFor("a free thread; the gateway is overloaded");
@@ -121,100 +125,99 @@ final class PendingWrite extends Steps<WriteOutcome> {
 
   /** A plan is charged only while it is in use, since its job may go on to further writes. */
   private void releasePlan() {
-      if (latest != null) {
-        latest.keepCharged(0);
-      }
+    if (latest != null) {
+      latest.keepCharged(0);
     }
+  }
 
   private WritePlan fillUnlessLate(WritePlan plan) {
-      job.check();
-      return isDone() ? plan : plan.fill(rows);
-    }
+    job.check();
+    return isDone() ? plan : plan.fill(rows);
+  }
 
   private void act(WritePlan plan) {
-      List<EnsureTable> missing = plan.missing();
-      List<TableSchema> backfilled = plan.backfilled();
-      if (!missing.isEmpty()) {
- var made =
-            missing.stream()
-                .limit(CHANGES_PER_ROUND)
-                .map(change -> make(plan.database().id(), change));
-        planAfter(
-            CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
-            "new tables or columns",
-            plan);
-      } else if (!backfilled.isEmpty()) {
-        planAfter(
-            writer.backfills.prepare(database, backfilled.getFirst()),
-            "the removal of rows that expired under the table's earlier TTL",
-            plan);
-      } else if (plan.needsConfirmation() && !confirmed) {
-        confirmThenPlan(plan);
-      } else {
-        deliver(plan);
-      }
+    List<EnsureTable> missing = plan.missing();
+    List<TableSchema> backfilled = plan.backfilled();
+    if (!missing.isEmpty()) {
+      var made =
+          missing.stream()
+              .limit(CHANGES_PER_ROUND)
+              .map(change -> make(plan.database().id(), change));
+      planAfter(
+          CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
+          "new tables or columns",
+          plan);
+    } else if (!backfilled.isEmpty()) {
+      planAfter(
+          writer.backfills.prepare(database, backfilled.getFirst()),
+          "the removal of rows that expired under the table's earlier TTL",
+          plan);
+    } else if (plan.needsConfirmation() && !confirmed) {
+      confirmThenPlan(plan);
+    } else {
+      deliver(plan);
     }
+  }
 
-    /**
-     * A final refusal, such as of too many columns, costs only the lines that needed the change.
-     */
+  /** A final refusal, such as of too many columns, costs only the lines that needed the change. */
   private CompletableFuture<Catalog> make(long databaseId, EnsureTable change) {
-      return writer.ensure(databaseId, change)
-          .exceptionallyCompose(failure -> {
-            TallowException error = TallowException.of(failure);
-            ErrorCode code = error.code();
-            if (code == ErrorCode.CANCELLED) {
-              throw new TallowException(ErrorCode.UNAVAILABLE, "a schema change was cancelled");
-            } else if (code.httpStatus() >= 500) {
-              throw error;
-            } else if (code.httpStatus() == 400) {
-              // An earlier plan keeps the map that it was given.
- unalterable = new HashMap<>(unalterable);
- unalterable.put(change.table(), error.getMessage());
-            }
-            return router.mirror().confirmed();
-          });
-    }
+    return writer
+        .ensure(databaseId, change)
+        .exceptionallyCompose(failure -> {
+          TallowException error = TallowException.of(failure);
+          ErrorCode code = error.code();
+          if (code == ErrorCode.CANCELLED) {
+            throw new TallowException(ErrorCode.UNAVAILABLE, "a schema change was cancelled");
+          } else if (code.httpStatus() >= 500) {
+            throw error;
+          } else if (code.httpStatus() == 400) {
+            // An earlier plan keeps the map that it was given.
+            unalterable = new HashMap<>(unalterable);
+            unalterable.put(change.table(), error.getMessage());
+          }
+          return router.mirror().confirmed();
+        });
+  }
 
   private void charge(WritePlan plan) {
-      long rate = plan.database().options().maxSamplesPerSecond();
-      if (rate != chargedAtRate) {
-        writer.quotas.charge(plan.database(), plan.samples());
-        chargedAtRate = rate;
-      }
+    long rate = plan.database().options().maxSamplesPerSecond();
+    if (rate != chargedAtRate) {
+      writer.quotas.charge(plan.database(), plan.samples());
+      chargedAtRate = rate;
     }
+  }
 
   private void deliver(WritePlan plan) {
-      charge(plan);
-      Shipment shipment = new Shipment(plan, router.mirror(), rows.mayOutliveTruncation());
-      ship(shipment, shipment.rounds().next());
-    }
+    charge(plan);
+    Shipment shipment = new Shipment(plan, router.mirror(), rows.mayOutliveTruncation());
+    ship(shipment, shipment.rounds().next());
+  }
 
   private void ship(Shipment shipment, List<RegionBatch> batches) {
-      waitingFor = null;
-      after(
-          send(batches),
-          delivered -> {
-            noteStored(delivered.stored());
-            shipment.noteStored(delivered);
-            if (delivered.stale()) {
-              waitingFor = "a schema change";
-              after(
-                  loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
-                  _ -> ship(shipment, shipment.remainderOf(delivered)));
-            } else if (shipment.rounds().hasNext()) {
-              ship(shipment, shipment.rounds().next());
-            } else if (shipment.withdrawn().isEmpty()) {
-              WritePlan plan = shipment.plan();
-              outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());
- succeed(outcome);
-            } else {
-              shipped = shipment;
-              confirmed = true;
-              plan();
-            }
-          });
-    }
+    waitingFor = null;
+    after(
+        send(batches),
+        delivered -> {
+          noteStored(delivered.stored());
+          shipment.noteStored(delivered);
+          if (delivered.stale()) {
+            waitingFor = "a schema change";
+            after(
+                loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
+                _ -> ship(shipment, shipment.remainderOf(delivered)));
+          } else if (shipment.rounds().hasNext()) {
+            ship(shipment, shipment.rounds().next());
+          } else if (shipment.withdrawn().isEmpty()) {
+            WritePlan plan = shipment.plan();
+            outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());
+            succeed(outcome);
+          } else {
+            shipped = shipment;
+            confirmed = true;
+            plan();
+          }
+        });
+  }
 
   /** A region can appear again only in a later round. */
   private void noteStored(List<Target> round) {
@@ -225,61 +228,63 @@ final class PendingWrite extends Steps<WriteOutcome> {
   }
 
   private void confirmThenPlan(@Nullable WritePlan plan) {
-      planAfter(router.mirror().confirmed().thenRun(() -> confirmed = true), "a coordinator", plan);
-    }
+    planAfter(router.mirror().confirmed().thenRun(() -> confirmed = true), "a coordinator", plan);
+  }
 
-    /**
-     * Plans again after a step that needs the coordinators. If it fails or takes too long, the
-     * plan's complete lines are stored before the 503, so that one new label does not hold back a
-     * farm's readings.
-     */
+  /**
+   * Plans again after a step that needs the coordinators. If it fails or takes too long, the plan's
+   * complete lines are stored before the 503, so that one new label does not hold back a farm's
+   * readings.
+   */
   private void planAfter(CompletableFuture<?> step, String what, @Nullable WritePlan plan) {
-      waitFor(what);
- requireNonNull(pass).leave();
-      if (plan == null || plan.batches().isEmpty() || rows.isAllOrNothing()) {
-        after(step, _ -> plan());
-        return;
-      }
-      after(
-          Deadline.after(loop, deadline.remaining().minus(LAST_CHANCE))
-              .bound(step, timedOut(what))
-              .handle((_, failure) -> failure),
-          failure -> {
-            if (failure == null) {
-              plan();
-            } else {
-              charge(plan);
-              waitingFor = null;
-              after(
-                  storeUntilRefused(new Rounds(plan.batches(), router.mirror())),
-                  _ -> fail(partlyStored(failure)));
-            }
-          });
+    waitFor(what);
+    requireNonNull(pass).leave();
+    if (plan == null || plan.batches().isEmpty() || rows.isAllOrNothing()) {
+      after(step, _ -> plan());
+      return;
     }
+    after(
+        Deadline.after(loop, deadline.remaining().minus(LAST_CHANCE))
+            .bound(step, timedOut(what))
+            .handle((_, failure) -> failure),
+        failure -> {
+          if (failure == null) {
+            plan();
+          } else {
+            charge(plan);
+            waitingFor = null;
+            after(
+                storeUntilRefused(new Rounds(plan.batches(), router.mirror())),
+                _ -> fail(partlyStored(failure)));
+          }
+        });
+  }
 
   private CompletableFuture<Delivered> storeUntilRefused(Rounds rounds) {
-      return send(rounds.next())
-          .thenCompose(delivered ->
-              !delivered.stale() && rounds.hasNext()
-                  ? storeUntilRefused(rounds)
-                  : CompletableFuture.completedFuture(delivered));
-    }
+    return send(rounds.next())
+        .thenCompose(delivered ->
+            !delivered.stale() && rounds.hasNext()
+                ? storeUntilRefused(rounds)
+                : CompletableFuture.completedFuture(delivered));
+  }
 
   private CompletableFuture<Delivered> send(List<RegionBatch> batches) {
-      sent = true;
-      return router.write(job, batches, deadline);
-    }
-
+    sent = true;
+    return router.write(job, batches, deadline);
+  }
 
   /** Only a write that waits for something other than its delivery needs a timer. */
   private void waitFor(String what) {
     waitingFor = what;
     if (expiry == null) {
-      expiry = loop.schedule(deadline.remaining(), () -> {
-        if (waitingFor != null) {
-          fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
-        }
-      });
+      expiry =
+          loop.schedule(
+              deadline.remaining(),
+              () -> {
+                if (waitingFor != null) {
+                  fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
+                }
+              });
     }
   }
 
@@ -308,14 +313,14 @@ final class PendingWrite extends Steps<WriteOutcome> {
     }
   }
 
-    /** A final refusal says that nothing is stored, so after that only a 503 is true. */
-    private static Throwable partlyStored(Throwable failure) {
-      TallowException error = TallowException.of(failure);
-      return error.code().httpStatus() >= 500
-          ? failure
-          : new TallowException(
-              ErrorCode.UNAVAILABLE, "some lines are stored; " + error.getMessage());
-    }
+  /** A final refusal says that nothing is stored, so after that only a 503 is true. */
+  private static Throwable partlyStored(Throwable failure) {
+    TallowException error = TallowException.of(failure);
+    return error.code().httpStatus() >= 500
+        ? failure
+        : new TallowException(
+            ErrorCode.UNAVAILABLE, "some lines are stored; " + error.getMessage());
+  }
 
   private static String timedOut(String waitingFor) {
     return "the write timed out waiting for " + waitingFor;

@@ -64,8 +64,8 @@ final class Shipment {
   List<RegionBatch> remainderOf(Delivered delivered) {
     Map<Long, TableSchema> planned = plan.schemasById();
     Set<Long> taken = new HashSet<>();
- ended.forEach(round -> round.stored().forEach(target -> taken.add(target.tableId())));
- List<RegionBatch> remainder = new ArrayList<>();
+    ended.forEach(round -> round.stored().forEach(target -> taken.add(target.tableId())));
+    List<RegionBatch> remainder = new ArrayList<>();
     for (RegionBatch batch : delivered.refused()) {
       remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId())), taken));
     }

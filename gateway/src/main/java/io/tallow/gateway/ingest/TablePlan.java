@@ -96,9 +96,11 @@ public final class TablePlan {
     foundIds.set(ColumnUse.bitOf(column.id()));
   }
 
-  void useAll(BitSet columnBits) { foundIds.or(columnBits); }
+  void useAll(BitSet columnBits) {
+    foundIds.or(columnBits);
+  }
 
-/** Asks for the columns that an otherwise good row lacks. */
+  /** Asks for the columns that an otherwise good row lacks. */
   public void want(List<ColumnDefinition> columns) {
     String whyFixed = plan.whyFixed(name);
     if (whyFixed != null) {

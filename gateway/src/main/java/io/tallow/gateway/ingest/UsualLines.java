@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Remembers how each table's lines last began a request. Collectors send the same names every time,
  * so the parser then only compares them, and no column is looked up. It is thread-safe.
@@ -25,7 +26,8 @@ final class UsualLines {
   private static final int MISSES_BEFORE_CLEARING = 100_000;
 
   /** A shape with its columns in one version of its table. Nothing here is ever changed. */
-  record Usual(long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean allFloats) {}
+  record Usual(
+      long version, LineShape shape, Column[] columns, int[] ids, BitSet used, boolean allFloats) {}
 
   private final Map<Long, Usual> byTable = new ConcurrentHashMap<>();
   private int heldColumns;
@@ -56,6 +58,7 @@ final class UsualLines {
       ids[slot] = columns[slot].id();
       used.set(ColumnUse.bitOf(ids[slot]));
     }
-    byTable.put(table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, allFloats));
+    byTable.put(
+        table.id(), new Usual(table.version(), new LineShape(line), columns, ids, used, allFloats));
   }
 }

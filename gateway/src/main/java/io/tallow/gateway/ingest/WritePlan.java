@@ -46,9 +46,9 @@ public final class WritePlan {
   private final Refusals refusals = new Refusals();
   private final List<RegionBatch> batches = new ArrayList<>();
   private final List<EnsureTable> missing = new ArrayList<>(0);
- private final List<TableSchema> backfilled = new ArrayList<>(0);
- private @Nullable UsualLines usualLines;
- private @Nullable ActiveSeries activeSeries;
+  private final List<TableSchema> backfilled = new ArrayList<>(0);
+  private @Nullable UsualLines usualLines;
+  private @Nullable ActiveSeries activeSeries;
   private final List<ByteSink> sinks = new ArrayList<>();
 
   /** The samples that earlier plans have stored, by table. */
@@ -63,7 +63,7 @@ public final class WritePlan {
   private int wantedColumns;
   private long censuses;
   private boolean refusedByOption;
- private boolean tableNeedsConfirmation;
+  private boolean tableNeedsConfirmation;
   private long latestRow = Long.MIN_VALUE;
   private long rows;
 
@@ -211,13 +211,17 @@ public final class WritePlan {
   /** The tables that must be rid of their expired rows before all good rows can be encoded. */
   List<TableSchema> backfilled() {
     return backfilled;
- }
+  }
 
- void predictWith(UsualLines lines) { usualLines = lines; }
+  void predictWith(UsualLines lines) {
+    usualLines = lines;
+  }
 
- @Nullable UsualLines usualLines() { return usualLines; }
+  @Nullable UsualLines usualLines() {
+    return usualLines;
+  }
 
-void limitTo(@Nullable ActiveSeries series) {
+  void limitTo(@Nullable ActiveSeries series) {
     activeSeries = series;
   }
 
@@ -235,7 +239,8 @@ void limitTo(@Nullable ActiveSeries series) {
       samples += table.samples();
       tableNeedsConfirmation |= table.needsConfirmation();
       if (table.isIncomplete()) {
-        missing.add(new EnsureTable(database().name(), table.name(), table.wanted(), table.firstTag()));
+        missing.add(
+            new EnsureTable(database().name(), table.name(), table.wanted(), table.firstTag()));
       }
       if (table.reachesExpiredTimes()) {
         backfilled.add(requireNonNull(table.schema()));
@@ -269,7 +274,6 @@ void limitTo(@Nullable ActiveSeries series) {
    * confirms the database's options.
    */
   boolean needsConfirmation() {
-    return (refusedByOption && batches.isEmpty())
-        || tableNeedsConfirmation;
+    return (refusedByOption && batches.isEmpty()) || tableNeedsConfirmation;
   }
 }

@@ -1,6 +1,5 @@
 package io.tallow.gateway.ingest;
 
-
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -17,38 +16,38 @@ public final class Writer {
   private record Need(long databaseId, EnsureTable change) {}
 
   final Quotas quotas;
- final Backfills backfills;
- final UsualLines usualLines = new UsualLines();
+  final Backfills backfills;
+  final UsualLines usualLines = new UsualLines();
 
- private final Router router;
+  private final Router router;
   private final Door door;
-  
-  
+
   private final IngestCounts counts = new IngestCounts();
   private final Map<Need, CompletableFuture<Catalog>> ensuring = new HashMap<>();
 
   public Writer(Router router, Door door) {
     this.door = door;
     this.router = router;
-    
+
     this.quotas = new Quotas(router.loop());
     this.backfills = new Backfills(router);
   }
 
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */
   public CompletableFuture<WriteOutcome> write(
-      Job job, String database, RowSource rows, Executor encoder) { PendingWrite write = new PendingWrite(this, router, job, database, rows, encoder);
- write.start(door);
- return write;
-}
+      Job job, String database, RowSource rows, Executor encoder) {
+    PendingWrite write = new PendingWrite(this, router, job, database, rows, encoder);
+    write.start(door);
+    return write;
+  }
 
-public IngestCounts counts() {
+  public IngestCounts counts() {
     return counts;
   }
 
   /** Collectors that bring the same new columns at once share one schema change. */
   CompletableFuture<Catalog> ensure(long databaseId, EnsureTable change) {
- Need need = new Need(databaseId, change);
+    Need need = new Need(databaseId, change);
     CompletableFuture<Catalog> running = ensuring.get(need);
     if (running == null) {
       running =
@@ -64,5 +63,4 @@ public IngestCounts counts() {
     }
     return running;
   }
-
-  }
+}

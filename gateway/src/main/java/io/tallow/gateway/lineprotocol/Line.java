@@ -64,7 +64,10 @@ public final class Line {
     return tableNumber;
   }
 
-  /** False if the names and types are those of this table's last accepted line, or at first of its expected shape. */
+  /**
+   * False if the names and types are those of this table's last accepted line, or at first of its
+   * expected shape.
+   */
   public boolean isReshaped() {
     return reshaped;
   }

@@ -2,6 +2,7 @@ package io.tallow.gateway.lineprotocol;
 
 import io.tallow.model.ColumnType;
 import java.util.Arrays;
+
 /** The names and types of a good line, by which later requests' lines are predicted. */
 public final class LineShape {
   final Name[] names;

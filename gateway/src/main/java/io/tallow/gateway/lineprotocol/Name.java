@@ -44,9 +44,11 @@ public final class Name {
     return number;
   }
 
-  Name withoutNumber() { return number < 0 ? this : new Name(text, written, -1); }
+  Name withoutNumber() {
+    return number < 0 ? this : new Name(text, written, -1);
+  }
 
- int writtenLength() {
+  int writtenLength() {
     return length;
   }
 

@@ -1,9 +1,9 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.ChangeId;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Chain;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,5 +32,4 @@ final class WriteDeliveries {
   private @Nullable ChangeId nextId() {
     return coordinator.isVersionOn(5) ? new ChangeId(sender, serial++) : null;
   }
-
-  }
+}

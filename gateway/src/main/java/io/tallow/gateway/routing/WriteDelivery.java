@@ -1,7 +1,5 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.wire.runtime.Chain;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Backoff;
@@ -21,12 +19,14 @@ import io.tallow.wire.StorageRequest.Written;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
+import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,6 @@ final class WriteDelivery extends Steps<Delivered> {
     }
   }
 
-  
   private final Links links;
   private final Loop loop;
   private final Job job;
@@ -100,12 +99,16 @@ final class WriteDelivery extends Steps<Delivered> {
   private long longestTry;
   private String obstacle = "there was no time left to ask its owner";
   private Chain.@Nullable Link<?> listening;
- private Loop.@Nullable Timer expiry;
+  private Loop.@Nullable Timer expiry;
   private @Nullable TallowException doubt;
 
   WriteDelivery(
-      Supplier<@Nullable ChangeId> ids, Links links, Job job, List<RegionBatch> batches, Deadline deadline) {
-    
+      Supplier<@Nullable ChangeId> ids,
+      Links links,
+      Job job,
+      List<RegionBatch> batches,
+      Deadline deadline) {
+
     this.links = links;
     this.loop = deadline.loop();
     this.job = job;
@@ -119,8 +122,8 @@ final class WriteDelivery extends Steps<Delivered> {
   }
 
   /** {@code link} is its place among those that hear of changes to the catalog. */
- void start(Chain.Link<?> link) {
- listening = link;
+  void start(Chain.Link<?> link) {
+    listening = link;
     job.whenStopped(onStop);
     advance();
   }

@@ -33,9 +33,10 @@ public final class MemoryBudget {
   private static final int KEPT_BY_WAITERS = 16;
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and cannot be changed.
- private static final TallowException ENDED = new TallowException(ErrorCode.CANCELLED, "the request has ended");
+  private static final TallowException ENDED =
+      new TallowException(ErrorCode.CANCELLED, "the request has ended");
 
- private final String what;
+  private final String what;
   private final long capacity;
   private final ErrorCode pastLargest;
   private final Map<String, Account> accounts = new HashMap<>();
@@ -45,7 +46,9 @@ public final class MemoryBudget {
   private long free;
   private long mostHeld;
 
-  /** What one tenant holds, in all and in small reservations. It is listed only while it holds any. */
+  /**
+   * What one tenant holds, in all and in small reservations. It is listed only while it holds any.
+   */
   private static final class Account {
     long held;
     long small;
@@ -95,7 +98,7 @@ public final class MemoryBudget {
 
   public synchronized long heldBy(String tenant) {
     Account account = accounts.get(tenant);
- return account == null ? 0 : account.held;
+    return account == null ? 0 : account.held;
   }
 
   /** Why work fails that outlives its request. */
@@ -175,7 +178,7 @@ public final class MemoryBudget {
     private final String tenant;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private @Nullable Account account;
- private long amount;
+    private long amount;
     private long borrowed;
     private volatile @Nullable TallowException stopped;
 
@@ -288,8 +291,7 @@ public final class MemoryBudget {
     }
 
     private boolean staysSmall(long bytes) {
-      return ifSmall(amount + bytes) > 0
-          && account().small + bytes <= capacity / ALL_SMALL;
+      return ifSmall(amount + bytes) > 0 && account().small + bytes <= capacity / ALL_SMALL;
     }
 
     private long ifSmall(long bytes) {
@@ -299,14 +301,18 @@ public final class MemoryBudget {
     private void add(long bytes) {
       if (bytes != 0) {
         Account own = account();
- if (own.held == 0) { accounts.put(tenant, own); }
- own.small += ifSmall(amount + bytes) - ifSmall(amount);
+        if (own.held == 0) {
+          accounts.put(tenant, own);
+        }
+        own.small += ifSmall(amount + bytes) - ifSmall(amount);
         amount += bytes;
         heldByWaiters += waiters.isEmpty() ? 0 : bytes;
         free -= bytes;
         mostHeld = Math.max(mostHeld, capacity - free);
         own.held += bytes;
- if (own.held == 0) { accounts.remove(tenant); }
+        if (own.held == 0) {
+          accounts.remove(tenant);
+        }
       }
     }
 

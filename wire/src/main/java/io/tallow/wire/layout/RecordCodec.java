@@ -1,8 +1,5 @@
 package io.tallow.wire.layout;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -19,6 +16,9 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Moves the components of one type of record straight between its fields and a {@link
@@ -59,14 +59,25 @@ public interface RecordCodec {
     return ClassFile.of()
         .build(
             ClassDesc.of(type.getName() + "$Codec"),
-            codec -> codec
+            codec ->
+                codec
                     .withInterfaceSymbols(named(RecordCodec.class))
-                    .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC,
-                        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
-                    .withMethodBody("write", MethodTypeDesc.of(CD_void, layout, named(Sink.class), CD_Object),
-                        ClassFile.ACC_PUBLIC, code -> generateWrite(code, type))
-                    .withMethodBody("read", MethodTypeDesc.of(CD_Object, layout, named(Source.class)),
-                        ClassFile.ACC_PUBLIC, code -> generateRead(code, type)));
+                    .withMethodBody(
+                        INIT_NAME,
+                        MTD_void,
+                        ClassFile.ACC_PUBLIC,
+                        code ->
+                            code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                    .withMethodBody(
+                        "write",
+                        MethodTypeDesc.of(CD_void, layout, named(Sink.class), CD_Object),
+                        ClassFile.ACC_PUBLIC,
+                        code -> generateWrite(code, type))
+                    .withMethodBody(
+                        "read",
+                        MethodTypeDesc.of(CD_Object, layout, named(Source.class)),
+                        ClassFile.ACC_PUBLIC,
+                        code -> generateRead(code, type)));
   }
 
   private static void generateWrite(CodeBuilder code, Class<?> type) {
@@ -83,14 +94,16 @@ public interface RecordCodec {
   }
 
   private static void generateRead(CodeBuilder code, Class<?> type) {
-    List<Class<?>> held = Stream.of(type.getRecordComponents()).<Class<?>>map(RecordComponent::getType).toList();
+    List<Class<?>> held =
+        Stream.of(type.getRecordComponents()).<Class<?>>map(RecordComponent::getType).toList();
     int[] slots = held.stream().mapToInt(each -> zeroedLocal(code, TypeKind.from(each))).toArray();
     int at = code.allocateLocal(TypeKind.INT);
     code.iconst_m1().istore(at);
 
     Label next = code.newBoundLabel();
     Label end = code.newLabel();
-    List<SwitchCase> cases = IntStream.range(0, slots.length).mapToObj(i -> SwitchCase.of(i, code.newLabel())).toList();
+    List<SwitchCase> cases =
+        IntStream.range(0, slots.length).mapToObj(i -> SwitchCase.of(i, code.newLabel())).toList();
     callLayout(loadLayoutAndStream(code).iload(at), "next", CD_int, named(Source.class), CD_int);
     code.dup().istore(at).lookupswitch(end, cases);
     for (int i = 0; i < slots.length; i++) {
@@ -129,7 +142,8 @@ public interface RecordCodec {
     return code.aload(code.parameterSlot(0)).aload(code.parameterSlot(1));
   }
 
-  private static void callLayout(CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
+  private static void callLayout(
+      CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
     code.invokevirtual(named(RecordLayout.class), method, MethodTypeDesc.of(result, parameters));
   }
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A record: a tag and a value for each component that is not null, zero or false, and then a zero.
  * A reader refuses a tag that it does not know, unless that is a hint's, so nothing is misread.
  *
- * <p>Its public methods are for the generated {@link RecordCodec}s, and name components by position.
+ * <p>Its public methods are for the generated {@link RecordCodec}s, and name components by
+ * position.
  */
 public final class RecordLayout extends Layout {
   private static final int END = 0;
@@ -22,7 +23,6 @@ public final class RecordLayout extends Layout {
   private final RecordCodec codec;
   private final int[] tags;
   private final Layout[] layouts;
-  
 
   RecordLayout(Class<?> type) {
     this.type = type;
@@ -30,11 +30,10 @@ public final class RecordLayout extends Layout {
     RecordComponent[] declared = type.getRecordComponents();
     tags = new int[declared.length];
     layouts = new Layout[declared.length];
-    
+
     for (int i = 0; i < declared.length; i++) {
       tags[i] = tagOf(Tagged.of(declared[i]));
       layouts[i] = Layout.of(declared[i].getGenericType());
-      
     }
     if (Arrays.stream(tags).distinct().count() < declared.length) {
       throw new IllegalArgumentException("two components of " + type + " have the same tag");

@@ -20,7 +20,9 @@ public final class Source {
   public interface Message {
     byte[] copy(int offset, int length);
 
- default int firstInt() { return lengthAt(copy(0, Integer.BYTES), 0); }
+    default int firstInt() {
+      return lengthAt(copy(0, Integer.BYTES), 0);
+    }
   }
 
   Source(Message message) {

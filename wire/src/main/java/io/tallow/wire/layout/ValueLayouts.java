@@ -59,9 +59,10 @@ final class ValueLayouts {
     if (layout == null) {
       throw new IllegalArgumentException("a message cannot hold a " + type);
     }
-    return layout; }
+    return layout;
+  }
 
- static Layout listOf(Layout element) {
+  static Layout listOf(Layout element) {
     return new Layout() {
       @Override
       void write(Sink out, Object value) {

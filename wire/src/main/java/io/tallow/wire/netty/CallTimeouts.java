@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Ends the calls of one loop that get no answer in time. Nearly all are answered long before, so
  * they share one timer, which is set for the earliest deadline and left alone when a call ends.
@@ -44,7 +45,9 @@ final class CallTimeouts {
       timer.cancel();
     }
     dueAt = deadline;
-    timer = loop.schedule(Duration.ofNanos(Math.max(LEAST_GAP_NANOS, deadline - loop.nanoTime())), this::look);
+    timer =
+        loop.schedule(
+            Duration.ofNanos(Math.max(LEAST_GAP_NANOS, deadline - loop.nanoTime())), this::look);
   }
 
   private void look() {

@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tallow.model.ErrorCode;
@@ -10,6 +9,7 @@ import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.layout.Sink;
 import io.tallow.wire.layout.Source;
+import java.util.Objects;
 
 /**
  * Calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a failure, and

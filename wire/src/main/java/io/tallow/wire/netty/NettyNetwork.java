@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.tallow.wire.runtime.Network.Handler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -11,6 +10,7 @@ import io.tallow.wire.CallFailure.Kind;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -35,7 +35,7 @@ public final class NettyNetwork implements Network {
   private final SharedReplies sharedReplies;
   private final UnsentReplies unsentReplies;
   private final CallTimeouts timeouts;
- private final Address address;
+  private final Address address;
 
   /** The one that was used longest ago comes first. */
   private final Map<Lane, Outbound> connections = new LinkedHashMap<>(16, 0.75f, true);
@@ -61,7 +61,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
     this.address = address;
- this.timeouts = new CallTimeouts(loop);
+    this.timeouts = new CallTimeouts(loop);
   }
 
   UnsentReplies unsentReplies() {
@@ -124,7 +124,8 @@ public final class NettyNetwork implements Network {
     Outbound connection = connections.get(lane);
     if (connection == null) {
       closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
-      connection = new Outbound(transport, loop, timeouts, lane.to(), () -> connections.remove(lane));
+      connection =
+          new Outbound(transport, loop, timeouts, lane.to(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }

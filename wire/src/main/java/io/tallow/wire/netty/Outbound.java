@@ -1,7 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.tallow.wire.runtime.Chain;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,6 +13,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CallFailure.Kind;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
@@ -30,12 +30,12 @@ final class Outbound extends Link {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
 
   /** No limit, but short enough that deadlines can be subtracted. */
- private static final long LONGEST_CALL_NANOS = Long.MAX_VALUE / 4;
+  private static final long LONGEST_CALL_NANOS = Long.MAX_VALUE / 4;
 
- private final Transport transport;
+  private final Transport transport;
   private final NettyLoop loop;
   private final CallTimeouts timeouts;
- private final Address peer;
+  private final Address peer;
   private final Runnable onClose;
   private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
@@ -61,7 +61,8 @@ final class Outbound extends Link {
       this.id = id;
       requestType = request.getClass();
       cancellable = request.cancellable();
-      deadline = loop.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), LONGEST_CALL_NANOS);
+      deadline =
+          loop.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), LONGEST_CALL_NANOS);
       watch = timeouts.watch(this);
     }
 
@@ -109,8 +110,9 @@ final class Outbound extends Link {
     }
   }
 
-  Outbound(Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
- this.timeouts = timeouts;
+  Outbound(
+      Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
+    this.timeouts = timeouts;
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;
@@ -142,8 +144,8 @@ final class Outbound extends Link {
       return failLater(TallowException.of(unencodable));
     }
     Call<R> reply = new Call<>(id, request, timeout);
- calls.put(id, reply);
-if (greeted == null) {
+    calls.put(id, reply);
+    if (greeted == null) {
       unsent.put(id, frame);
       unsentBytes += frame.readableBytes();
     } else if (request.urgent()) {

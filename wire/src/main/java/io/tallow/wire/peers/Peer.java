@@ -1,7 +1,5 @@
 package io.tallow.wire.peers;
 
-import io.tallow.wire.runtime.Chain;
-import java.util.ArrayList;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -11,9 +9,11 @@ import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -79,7 +79,7 @@ final class Peer {
   <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
     neededAt = loop.nanoTime();
     Call<R> call = new Call<>(request, neededAt, timeout);
-    
+
     call.send(timeout);
     return call;
   }
@@ -124,7 +124,7 @@ final class Peer {
     if (samplesOwed < MOST_SAMPLES_OWED) {
       samplesOwed++;
       Call<?> call = new Call<>(PING, loop.nanoTime(), SAMPLE_LIMIT);
-      
+
       call.whenComplete((_, _) -> samplesOwed--);
       call.send(SAMPLE_LIMIT);
     }
@@ -168,10 +168,11 @@ final class Peer {
     if (now - heardAt < patience) {
       return false;
     }
-    return calls.anyMatch(call -> now - call.dueAt >= patience) || (failing && now - neededAt < LATELY_NANOS);
- }
+    return calls.anyMatch(call -> now - call.dueAt >= patience)
+        || (failing && now - neededAt < LATELY_NANOS);
+  }
 
-private void ping(@Nullable Address through) {
+  private void ping(@Nullable Address through) {
     long sentAt = loop.nanoTime();
     // However late it is, a direct answer shows that there is no cut.
     send(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
@@ -202,10 +203,12 @@ private void ping(@Nullable Address through) {
     relay = through;
     heard();
     for (Call<?> call : calls.toList()) {
-      if (call.isDone()) { continue; }
- if (!call.request.repeatable()) {
+      if (call.isDone()) {
+        continue;
+      }
+      if (!call.request.repeatable()) {
         call.waiting.remove();
- call.cancelTries();
+        call.cancelTries();
         call.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
       } else if (call.endsAt - now > 0) {
         call.send(Duration.ofNanos(call.endsAt - now));
@@ -240,14 +243,14 @@ private void ping(@Nullable Address through) {
   private final class Call<R> extends CompletableFuture<R> {
     final Request<R> request;
     final Chain.Link<?> waiting;
- final List<CompletableFuture<R>> underWay = new ArrayList<>(1);
+    final List<CompletableFuture<R>> underWay = new ArrayList<>(1);
     final long dueAt;
     final long endsAt;
     int tries;
 
     Call(Request<R> request, long now, Duration timeout) {
       this.request = request;
- waiting = calls.add(this);
+      waiting = calls.add(this);
       dueAt = now + TimeUnit.MILLISECONDS.toNanos(holdMillis(request));
       endsAt = now + TimeUnit.NANOSECONDS.convert(timeout);
     }
@@ -281,7 +284,7 @@ private void ping(@Nullable Address through) {
       if (cause instanceof CallFailure unanswered) {
         if (attempt == tries && waiting.remove()) {
           failing = true;
- cancelTries();
+          cancelTries();
           // An earlier try may have arrived, whatever became of this one.
           boolean inDoubt = tries > 1 && !unanswered.mayBeDelivered();
           completeExceptionally(
@@ -295,8 +298,10 @@ private void ping(@Nullable Address through) {
       if (!waiting.remove()) {
         return;
       }
-      if (tries > 1) { cancelTries(); }
- if (isTimed(request)) {
+      if (tries > 1) {
+        cancelTries();
+      }
+      if (isTimed(request)) {
         boolean ping = request instanceof PeerRequest.Ping || request instanceof Probe;
         punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
       }

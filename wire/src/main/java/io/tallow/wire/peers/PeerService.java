@@ -58,10 +58,11 @@ public final class PeerService implements Network.Handler {
   @Override
   public CompletableFuture<?> handle(Request<?> request) {
     return request instanceof PeerRequest<?> own ? handleOwn(own) : node.handle(request);
- }
+  }
 
- private CompletableFuture<?> handleOwn(PeerRequest<?> request) {
- return switch (request) { case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
+  private CompletableFuture<?> handleOwn(PeerRequest<?> request) {
+    return switch (request) {
+      case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
       case PeerRequest.Numbered numbered -> writes.once(numbered, node);
       case Relay relay -> {
         CompletableFuture<?> call =

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Things that are under way, oldest first. Each leaves through the link that adding it gave, so
  * unlike a linked hash set this hashes nothing and touches only its neighbours.

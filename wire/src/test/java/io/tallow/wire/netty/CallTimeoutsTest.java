@@ -1,12 +1,13 @@
 package io.tallow.wire.netty;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CallTimeoutsTest {
   private final World world = new World(1);
@@ -26,20 +27,21 @@ class CallTimeoutsTest {
   }
 
   private Chain.Link<?> watch(long untilMillis) {
-    var call = new CallTimeouts.Call() {
-      Chain.Link<?> link;
+    var call =
+        new CallTimeouts.Call() {
+          Chain.Link<?> link;
 
-      @Override
-      public long deadline() {
-        return Duration.ofMillis(untilMillis).toNanos();
-      }
+          @Override
+          public long deadline() {
+            return Duration.ofMillis(untilMillis).toNanos();
+          }
 
-      @Override
-      public void expire() {
-        link.remove();
-        expiredAtMillis.add(Duration.ofNanos(world.nanoTime()).toMillis());
-      }
-    };
+          @Override
+          public void expire() {
+            link.remove();
+            expiredAtMillis.add(Duration.ofNanos(world.nanoTime()).toMillis());
+          }
+        };
     call.link = timeouts.watch(call);
     return call.link;
   }

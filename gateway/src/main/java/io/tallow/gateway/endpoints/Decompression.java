@@ -46,7 +46,7 @@ enum Decompression {
       }
     }
 
-    /** The trailer's length saves growing the buffer, but it is only the sender's claim. */
+    // The trailer's length saves growing the buffer, but it is only the sender's claim.
     private static int claimedLength(BodyBuffer packed) {
       int trailer = packed.length() - Integer.BYTES;
       return trailer < 0 ? 0 : Bytes.getInt(packed.bytes(), trailer);
@@ -59,7 +59,7 @@ enum Decompression {
   },
 
   SNAPPY {
-    /** The library writes as many bytes as the block claims, so exactly that is reserved first. */
+    // The library writes as many bytes as the block claims, so exactly that is reserved first.
     @Override
     BodyBuffer unpack(BodyBuffer packed) throws IOException {
       BodyBuffer plain = packed.sibling();

@@ -20,4 +20,7 @@ resends like after any other loss. That leaves one mechanism, and only one copy 
 
 **Cost.** 25 bytes in each log record, and an entry in a queue. A first try searches only the resends of the last seconds, which are usually none.
 
+**Planted faults.** A region that ignores its ids fails `LostReplyTest` after a kill, a stall and a move, and fails the random simulation at seed 20 of the first 150.
+A flush that leaves the ids out fails `LostReplyTest` after a flush and after a move, but none of those 150 seeds.
+
 **Left.** A batch whose region is split while it is unanswered still gets a 503. The children inherit the ids, so the gateway could cut the batch and ask them.

@@ -39,5 +39,5 @@ It was dropped because probes and queries' confirmations then wait behind the di
 
 | Role | Largest parts |
 |---|---|
-| Storage | Encoding flushes 18%, polling and reading sockets 17%, the JVM's own threads 10%, sending 8%. Under the quick compiler, `Bytes.getInt` alone takes 3%, in a variable handle that is not inlined. |
+| Storage | Encoding flushes 18%, polling and reading sockets 17%, the JVM's own threads 10%, sending 8% |
 | Disk | Writing and syncing the journal 20%, objects' files 11%, listing folders to find lost files 5%, checking that the journal's file is in place 4% |

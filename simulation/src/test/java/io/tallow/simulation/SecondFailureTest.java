@@ -1,5 +1,8 @@
 package io.tallow.simulation;
 
+import java.util.random.RandomGenerator;
+import org.assertj.core.api.Assertions;
+import io.tallow.wire.DiskRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -91,13 +94,66 @@ final class SecondFailureTest {
     return stage;
   }
 
-  private static Stage onSixHosts(long seed) {
+  @Test
+void twoDestroyedHostsLoseNothingAndAllServesWithinThreeSeconds() {
+assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-12"), SecondFailureTest::destroyTwo)).isEmpty();
+}
+
+/** For a while beforehand no other disk gets new objects, so a flush to two copies would be lost. */
+private static Stage destroyTwo(long seed) {
+Stage stage = onSixHosts(seed);
+// The ideal log has three members, so at most one of the two may hold a coordinator.
+List<Machine> doomed = List.of(stage.world.machine("disk-" + (1 + seed % 4)), stage.world.machine("disk-5"));
+stage.cluster.dropStorageCalls((_, request) -> request instanceof DiskRequest.PutObject put && !doomed.contains(stage.world.machine(put.to())));
+stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(2000)));
+
+stage.cluster.dropStorageCalls((_, _) -> false);
+doomed.forEach(disk -> stage.cluster.sameHost(disk).forEach(stage.cluster::destroy));
+assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY))).isLessThan(Duration.ofSeconds(3));
+return stage;
+}
+
+@Test
+void invariantsHoldWhenTwoHostsFailAmongSchemaChangesMovesAndSplits() {
+assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-20"), SecondFailureTest::amongProcedures)).isEmpty();
+}
+
+private static Simulation.Summary amongProcedures(long seed) {
+Simulation simulation = new Simulation(seed);
+SimulatedCluster cluster = simulation.cluster;
+RandomGenerator random = simulation.world.random();
+RunLog.attach(simulation.world, Assertions::fail);
+addTwoHosts(cluster);
+simulation.start();
+simulation.world.runFor(Duration.ofSeconds(5));
+for (int step = random.nextInt(30); step >= 0; step--) {
+simulation.operator.changeSchema();
+simulation.operator.reshape();
+simulation.world.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(12))));
+}
+List<String> hosts = new ArrayList<>(List.of("host-" + random.nextInt(1, 5), "host-" + random.nextInt(5, 7)));
+Collections.shuffle(hosts, random);
+cluster.onHost(hosts.getFirst()).forEach(cluster::destroy);
+if (random.nextBoolean()) {
+cluster.onHost(hosts.getLast()).forEach(cluster::destroy);
+} else {
+cluster.machines().forEach(Machine::losePower);
+simulation.world.machine(hosts.getLast().replace("host", "disk")).replaceVolume(new SimulatedVolume());
+}
+return simulation.finish();
+}
+
+private static void addTwoHosts(SimulatedCluster cluster) {
+for (int host = 5; host <= 6; host++) {
+cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
+cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
+}
+cluster.addNode("gateway-3", Role.GATEWAY, "host-6");
+}
+
+static Stage onSixHosts(long seed) {
     Stage stage = new Stage(seed, Duration.ofSeconds(1));
-    for (int host = 5; host <= 6; host++) {
-      stage.cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
-      stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
-    }
-    stage.cluster.addNode("gateway-3", Role.GATEWAY, "host-6");
+    addTwoHosts(stage.cluster);
     stage.world.runFor(Duration.ofSeconds(1));
     stage.await(stage.change(Stage.createTable("wide", 12)));
     stage.world.runFor(Duration.ofSeconds(10));

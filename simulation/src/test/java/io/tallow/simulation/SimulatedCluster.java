@@ -348,7 +348,8 @@ final class SimulatedCluster {
               .exceptionally(failure -> exitAndRestart(machine, failure));
       case STORAGE -> {
         var workers = new SharedWorkers(loop, own == null ? 2 : own.count());
-        new StorageNode(
+        var log = new QuorumLog(loop, network, client);
+new StorageNode(
                 new Environment(loop, network, environment.volume()),
                 new StorageConfig(
                     identity,
@@ -359,8 +360,7 @@ final class SimulatedCluster {
                     2,
                     mostRegions),
                 client,
-                new QuorumLog(loop, network, client),
-                new ReplicatedObjects(loop, network),
+                log, new ReplicatedObjects(loop, network, log::syncsNeeded),
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))

@@ -185,13 +185,12 @@ final class Roles {
     var engine =
         new ColumnarEngine(
             workers.of(Job.upkeep(loop)), cores, HeapShare.ofEngine(heap), System::nanoTime);
-    var node =
-        new StorageNode(
+    var log = new QuorumLog(loop, network, leader, HeapShare.LOG_LAG.of(heap));
+var node = new StorageNode(
             environment,
             config,
             leader,
-            new QuorumLog(loop, network, leader, HeapShare.LOG_LAG.of(heap)),
-            new ReplicatedObjects(loop, network),
+            log, new ReplicatedObjects(loop, network, log::syncsNeeded),
             engine,
             workers);
     begin(loop, node::start);

@@ -1,12 +1,12 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.wire.Placement;
 import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.Replicas;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,21 +59,12 @@ final class DiskBalance {
         !regions.isEmpty() && tried < REGIONS_TRIED && moves.size() < limit;
         tried++) {
       Region region = regions.get(random.nextInt(regions.size()));
-      if (!moves.containsKey(region.id())
-          && !mayBeInASplit(region)
-          && load.keySet().containsAll(region.contents().disks())) {
+      if (!moves.containsKey(region.id()) && Placement.standIns(region.contents().disks()).isEmpty() && load.keySet().containsAll(region.contents().disks())) {
         emptiestFor(region, source)
             .filter(target -> isWorthMoving(source, target))
             .ifPresent(target -> move(region, source, target));
       }
     }
-  }
-
-  /** A split has to roll back if its parent or a child gets other disks (S14). */
-  private static boolean mayBeInASplit(Region region) {
-    return region.hidden()
-        ? region.contents().manifest() == null
-        : region.tenure().goal() == RegionSpec.Goal.RELEASE;
   }
 
   private Optional<Node> emptiestFor(Region region, Node source) {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.wire.Placement;
 import io.tallow.coordinator.disks.DiskStandings.Standing;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
@@ -39,7 +40,7 @@ final class RepairPlan {
   private static final int MOST_REGIONS = 1024;
   private static final int MOST_REGIONS_FOR_A_DISK = 128;
 
-  /** The repair of a lost disk waits for the batch before it, so others are kept short. */
+  /** A repair shares its disks with what is left of the batch before, so others are kept short. */
   private static final int MOST_RELOCATIONS_TO_A_DISK = 8;
 
   /** A region's new disk, and a former one that can still serve as a source. */
@@ -51,7 +52,8 @@ final class RepairPlan {
   private final int fewestCopies;
   private final DiskStandings disks;
   private final DiskChooser chooser;
-  private final List<Change> changes = new ArrayList<>();
+  private final boolean isRepair;
+private final List<Change> changes = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
   private final Map<String, Integer> arrivals = new HashMap<>();
 
@@ -63,13 +65,8 @@ final class RepairPlan {
     disks = new DiskStandings(context);
     chooser = context.disks(disk -> disks.of(disk.name()) == Standing.USABLE);
     state.leases().all().forEach(this::strengthenLog);
-    if (anyRegionIsShort()) {
-      for (Region region : state.regions().all()) {
-        if (transfers.size() < MOST_REGIONS && isShort(region.contents().disks())) {
-          strengthen(region);
-        }
-      }
-    }
+    strengthenTheWeakest();
+    isRepair = !changes.isEmpty();
     context.strays().catchUp();
     if (changes.isEmpty()) {
       relocate(context.strays().crowded(), this::thinOut);
@@ -87,29 +84,30 @@ final class RepairPlan {
     return changes;
   }
 
-  List<Transfer> transfers() {
-    return transfers;
-  }
+  List<Transfer> transfers() { return transfers; }
 
-  /** Counts by disk, so that a healthy cluster's regions need not be looked at. */
-  private boolean anyRegionIsShort() {
-    long staying = 0;
-    for (Node disk : state.nodes(Role.DISK)) {
-      int regions = state.regions().countPlacedOn(disk.name());
-      if (regions > 0 && !disks.stays(disk.name())) {
-        return true;
-      }
-      staying += regions;
-    }
-    return staying != (long) copies * state.regions().all().size();
-  }
+/** Whether copies are missing, and not just in the wrong places. */
+boolean isRepair() { return isRepair; }
+
+/** Regions that are down to one copy get a batch to themselves. */
+private void strengthenTheWeakest() {
+Map<Boolean, List<Region>> byUrgency = disks.regionsInDoubt().stream().filter(region -> isShort(regularDisks(region))).collect(Collectors.partitioningBy(region -> isUrgent(regularDisks(region))));
+for (boolean urgent : List.of(true, false)) {
+if (transfers.isEmpty()) {
+byUrgency.getOrDefault(urgent, List.of()).stream().takeWhile(_ -> transfers.size() < MOST_REGIONS).forEach(this::strengthen);
+}
+}
+}
+
+private static List<String> regularDisks(Region region) { return Placement.regular(region.contents().disks()); }
+
+private boolean isUrgent(List<String> names) { return names.stream().filter(name -> disks.of(name) != Standing.LOST).count() < 2; }
 
   /** After the number of copies was lowered, a region can have enough and still hold up a drain. */
   private boolean isShort(List<String> names) {
     int staying = 0;
     for (String name : names) {
-      if (disks.stays(name)) {
-        staying++;
+      if (disks.stays(name) || (disks.isAwaited(name) && !isUrgent(names))) { staying++;
       } else if (state.node(name).draining()) {
         return true;
       }
@@ -138,18 +136,13 @@ final class RepairPlan {
 
   /** Replaces at most one disk at a time, since each object is only known to be on two. */
   private void strengthen(Region region) {
-    List<String> present = region.contents().disks();
+    List<String> present = regularDisks(region);
     if (present.stream().noneMatch(disks::answers)) {
       return;
     }
     String former = weakest(present);
     List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
-    List<String> chosen =
-        chooser
-            .choose(
-                state.cellOf(region),
-                kept.stream().map(name -> state.node(name).identity()).toList())
-            .stream()
+    List<String> chosen = chooser.choose(state.cellOf(region), withStandIn(region, kept)).stream()
             .map(NodeIdentity::name)
             .toList();
     List<String> added = chosen.subList(kept.size(), chosen.size());
@@ -162,7 +155,17 @@ final class RepairPlan {
     }
   }
 
-  /** A disk that still answers leaves only while all the others do. */
+  /** A stand-in is the best replacement, since it has the latest objects already. */
+private List<NodeIdentity> withStandIn(Region region, List<String> kept) {
+List<NodeIdentity> chosen = new ArrayList<>();
+kept.forEach(name -> chosen.add(state.node(name).identity()));
+for (NodeIdentity standIn : Placement.standIns(state.placement(region).disks())) {
+if (chosen.size() < copies && disks.of(standIn.name()) == Standing.USABLE && domains.isApartFromAll(standIn, chosen)) { chosen.add(standIn); }
+}
+return chosen;
+}
+
+/** A disk that still answers leaves only while all the others do. */
   private @Nullable String weakest(List<String> present) {
     String lost = firstWith(present, Standing.LOST);
     return lost != null || !present.stream().allMatch(disks::answers)
@@ -186,7 +189,7 @@ final class RepairPlan {
   private void relocate(Set<Long> regionIds, Consumer<Region> cure) {
     regionIds.stream()
         .flatMap(id -> Stream.ofNullable(state.regions().find(id)))
-        .filter(region -> region.contents().disks().stream().allMatch(disks::answers))
+        .filter(region -> region.contents().disks().stream().allMatch(disks::answers)).filter(region -> Placement.standIns(region.contents().disks()).isEmpty())
         .takeWhile(_ -> transfers.size() < MOST_REGIONS)
         .forEach(cure);
   }
@@ -243,9 +246,10 @@ final class RepairPlan {
   }
 
   private void place(Region region, List<String> placed, @Nullable String former) {
-    changes.add(new Change.RegionPlaced(region.id(), List.copyOf(placed)));
+    Stream<String> standIns = placed.size() < Placement.MOST_REGULAR ? Stream.empty() : Placement.standIns(region.contents().disks()).stream();
+changes.add(new Change.RegionPlaced(region.id(), Stream.concat(placed.stream(), standIns).distinct().toList()));
     for (String disk : placed) {
-      if (!region.contents().disks().contains(disk)) {
+      if (!regularDisks(region).contains(disk)) {
         arrivals.merge(disk, 1, Integer::sum);
         transfers.add(new Transfer(region.id(), disk, former));
       }

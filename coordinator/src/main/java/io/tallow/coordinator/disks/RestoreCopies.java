@@ -126,7 +126,7 @@ public sealed interface RestoreCopies extends Task {
         }
       }
       Map<NodeIdentity, List<RegionDuty>> work = work(context);
-      if (work.isEmpty() || (failures >= MOST_FAILURES && onlyCopies.isEmpty())) {
+      if (work.isEmpty() || (onlyCopies.isEmpty() && (failures >= MOST_FAILURES || givesWay(context)))) {
         return context.done();
       }
       return context.call(
@@ -143,7 +143,12 @@ public sealed interface RestoreCopies extends Task {
           });
     }
 
-    private static boolean movesOnlyCopy(Context context, Transfer transfer) {
+    /** A batch that only moves copies between sound disks makes way for a repair. */
+private boolean givesWay(Context context) {
+return transfers.stream().map(transfer -> transfer.former() == null ? null : context.state().findNode(transfer.former())).allMatch(former -> former != null && context.liveness().isUsable(former)) && new RepairPlan(context).isRepair();
+}
+
+private static boolean movesOnlyCopy(Context context, Transfer transfer) {
       Region region = context.regions().find(transfer.regionId());
       return region != null
           && region.contents().disks().size() == 1

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.disks.StandIns;
 import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.placement.RackRisks;
@@ -33,7 +34,8 @@ final class PlacementKeeper {
   /** Cells come first, so that no copy goes to a new disk node that is about to change cell. */
   private void round() {
     Cells.changes(context.domains()).forEach(workspace::change);
-    RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
+    StandIns.changes(context).forEach(workspace::change);
+RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
   }
 
   private void warn() {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.wire.Placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Consensus;
@@ -294,8 +295,7 @@ final class Reporter {
         lease.isLive() ? live : "failing_over",
         region.range(),
         table.schema().version(),
-        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(),
-        region.contents().disks());
+        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(), Placement.regular(region.contents().disks()));
   }
 
   private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {

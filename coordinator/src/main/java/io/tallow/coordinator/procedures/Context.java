@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.disks.AbsentHosts;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
@@ -43,6 +44,7 @@ public final class Context {
   private final BackupCuts cuts = new BackupCuts(this);
   private final FailureDomains domains;
   private final Strays strays;
+private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
   private final long startedAt;
@@ -57,6 +59,7 @@ public final class Context {
     this.heirs = new Heirs(state, liveness);
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
+this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
     this.freedNames = new FreedNames(state);
     this.stalledOpenings = new StalledOpenings(environment.loop());
     this.startedAt = environment.loop().nanoTime();
@@ -68,7 +71,9 @@ public final class Context {
     return state;
   }
 
-  public Catalog catalog() {
+  public AbsentHosts absentHosts() { return absentHosts; }
+
+public Catalog catalog() {
     return state.catalog();
   }
 

@@ -11,15 +11,15 @@ import java.util.concurrent.CompletableFuture;
 final class Quorum {
   private Quorum() {}
 
-  /** Two copies make a write count (S10, S14), except where a cluster keeps only one. */
+  /** The fewest that ever make a quorum: two, except where a cluster keeps only one. */
   static int of(int replicas) {
     return replicas == 1 ? 1 : 2;
   }
 
-  /** Succeeds as soon as a quorum of the calls has, and fails as soon as it no longer can. */
-  static CompletableFuture<Done> await(List<CompletableFuture<Done>> calls, String what) {
+  /** Succeeds as soon as enough of the calls have, and fails as soon as it no longer can. */
+  static CompletableFuture<Done> await(List<CompletableFuture<Done>> calls, int needed, String what) {
     CompletableFuture<Done> result = new CompletableFuture<>();
-    int needed = of(calls.size());
+    
     List<Done> successes = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     for (CompletableFuture<Done> call : calls) {

@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import org.jspecify.annotations.Nullable;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ErrorCode;
@@ -16,7 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Logs on disk nodes, each entry on at least two. */
+/** Logs on disk nodes, each entry on a quorum of them. */
 public final class QuorumLog implements SharedLog {
 
   private static final long MOST_LAG_BYTES = 64 << 20;
@@ -26,6 +27,7 @@ public final class QuorumLog implements SharedLog {
   private final CoordinatorClient coordinator;
   private final RecordReads reads;
   private final long mostLagBytes;
+private @Nullable QuorumWriter latest;
 
   public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator) {
     this(loop, network, coordinator, MOST_LAG_BYTES);
@@ -44,12 +46,15 @@ public final class QuorumLog implements SharedLog {
   @Override
   public LogWriter openWriter(long lease) {
     QuorumWriter writer = new QuorumWriter(loop, network, coordinator, lease, mostLagBytes);
-    writer.start();
+    latest = writer;
+writer.start();
     return writer;
   }
 
-  @Override
-  public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
+  /** The syncs that the latest log needs for each entry now. */
+public int syncsNeeded() { return latest == null ? 2 : latest.syncsNeeded(); }
+
+@Override public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
     long first = span.firstEntry();
     if (first >= span.endEntry()) {
       return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));

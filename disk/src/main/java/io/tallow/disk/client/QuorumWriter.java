@@ -156,7 +156,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     return round.result();
   }
 
-  private void awaitOldest() {
+  int syncsNeeded() { return segments.syncsNeeded(); }
+
+private void awaitOldest() {
     if (!rounds.isEmpty()) {
       spare.awaitUntil(rounds.element().since() + roundDelay.limitNanos());
     }

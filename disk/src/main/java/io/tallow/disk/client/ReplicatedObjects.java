@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import java.util.function.IntSupplier;
 import io.tallow.disk.ObjectStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -32,7 +33,14 @@ public final class ReplicatedObjects implements ObjectStore {
   private final Network network;
   private final HedgedReads reads;
 
-  public ReplicatedObjects(Loop loop, Network network) {
+  private final IntSupplier copiesNeeded;
+
+/** For objects that hold no rows, which count with two copies. */
+public ReplicatedObjects(Loop loop, Network network) { this(loop, network, () -> 2); }
+
+/** An object takes the place of log entries, so it needs as many copies as they did (S14). */
+public ReplicatedObjects(Loop loop, Network network, IntSupplier copiesNeeded) {
+this.copiesNeeded = copiesNeeded;
     this.network = network;
     this.reads = new HedgedReads(loop, network);
   }
@@ -46,7 +54,7 @@ public final class ReplicatedObjects implements ObjectStore {
               ErrorCode.TOO_LARGE,
               "an object of " + bytes.length + " bytes is over the limit of " + MAX_OBJECT_BYTES));
     }
-    return askQuorum(placement, to -> new PutObject(regionId, name, bytes, to), "store an object");
+    return askQuorum(placement, copiesNeeded.getAsInt(), to -> new PutObject(regionId, name, bytes, to), "store an object");
   }
 
   @Override
@@ -54,7 +62,8 @@ public final class ReplicatedObjects implements ObjectStore {
       Placement placement, long regionId, ObjectName name, int offset, int length) {
     List<Address> sources = new ArrayList<>(Replicas.addresses(placement.disks()));
     // Regions spread over the replicas, and each keeps to the one that has it cached.
-    Collections.rotate(sources, (int) (regionId % sources.size()));
+    List<Address> regular = Placement.regular(sources);
+Collections.rotate(regular, (int) (regionId % regular.size()));
     return reads.read(sources, new GetObject(regionId, name, offset, length), TIMEOUT);
   }
 
@@ -62,7 +71,7 @@ public final class ReplicatedObjects implements ObjectStore {
   public CompletableFuture<Done> retain(
       Placement placement, long regionId, List<ObjectName> live, ObjectName bound) {
     Retention retention = new Retention(List.copyOf(live), bound);
-    return askQuorum(placement, _ -> new RetainObjects(regionId, retention), "delete old objects");
+    return askQuorum(placement, 2, _ -> new RetainObjects(regionId, retention), "delete old objects");
   }
 
   @Override
@@ -70,17 +79,15 @@ public final class ReplicatedObjects implements ObjectStore {
       Placement placement, long parentId, long childId, List<ObjectName> names) {
     List<Address> sources = Replicas.addresses(placement.disks());
     return askQuorum(
-        placement,
-        to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
+        placement, copiesNeeded.getAsInt(), to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
         "link objects");
   }
 
   private CompletableFuture<Done> askQuorum(
-      Placement placement, Function<String, DiskRequest<Done>> requestFor, String what) {
+      Placement placement, int needed, Function<String, DiskRequest<Done>> requestFor, String what) {
     return Quorum.await(
         placement.disks().stream()
             .map(disk -> network.call(disk.address(), requestFor.apply(disk.name()), TIMEOUT))
-            .toList(),
-        what);
+            .toList(), Math.clamp(placement.disks().size(), 1, needed), what);
   }
 }

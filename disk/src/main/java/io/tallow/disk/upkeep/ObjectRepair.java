@@ -1,5 +1,7 @@
 package io.tallow.disk.upkeep;
 
+import io.tallow.wire.Placement;
+import java.util.function.Function;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.disk.client.Replicas;
 import io.tallow.disk.io.WorkLimit;
@@ -42,6 +44,7 @@ public final class ObjectRepair {
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
   private static final int REGIONS_PER_COMPARISON = 128;
   private static final int MOST_FETCHES = 4;
+private static final int MOST_MOVES = 2;
   private static final int MOST_WAITING_FETCHES = 100_000;
 
   /** What one comparison could not settle. */
@@ -60,6 +63,10 @@ public final class ObjectRepair {
   private final HedgedReads reads;
   private final Throttle throttle;
   private final WorkLimit fetches;
+
+/** Objects that have three copies already queue apart, where they hold up no repair. */
+private final WorkLimit moves;
+
   private final ThirdCopies thirdCopies;
   private final Map<Key, CompletableFuture<Done>> fetching = new HashMap<>();
 
@@ -78,12 +85,13 @@ public final class ObjectRepair {
     this.reads = reads;
     this.throttle = throttle;
     this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
-    this.thirdCopies = new ThirdCopies(loop, folders);
+    this.moves = new WorkLimit(loop, MOST_MOVES, MOST_WAITING_FETCHES);
+this.thirdCopies = new ThirdCopies(loop, folders);
   }
 
   public CompletableFuture<Done> copy(
       long regionId, List<ObjectName> names, List<Address> sources) {
-    return Tasks.requireNone(fetchLacking(regionId, names, sources), "copies of objects")
+    return Tasks.requireNone(fetchLacking(regionId, names, sources, _ -> fetches), "copies of objects")
         .thenCompose(_ -> folders.requirePresent(regionId, names));
   }
 
@@ -170,7 +178,9 @@ public final class ObjectRepair {
   private CompletableFuture<Integer> restoreBatch(List<RegionDuty> regions, Shortfall shortfall) {
     Map<NodeIdentity, List<Long>> regionsByPeer = new LinkedHashMap<>();
     Map<Long, List<Address>> sources = new HashMap<>();
-    for (RegionDuty region : regions) {
+    Set<Long> stoodInFor = new HashSet<>();
+for (RegionDuty region : regions) {
+if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name())) { stoodInFor.add(region.regionId()); }
       List<NodeIdentity> peers = Replicas.without(region.placement().disks(), self.name());
       sources.put(region.regionId(), Replicas.addresses(peers));
       peers.stream()
@@ -200,6 +210,8 @@ public final class ObjectRepair {
                   return 0;
                 })));
     return Tasks.sum(comparisons)
+// A stand-in only mends the objects that it was given.
+.thenRun(() -> stoodInFor.forEach(regionId -> elsewhere.getOrDefault(regionId, new TreeMap<>()).keySet().retainAll(new HashSet<>(folders.names(regionId)))))
         .thenRun(() ->
             sources.forEach((regionId, peers) ->
                 thirdCopies.noteHolders(
@@ -213,7 +225,7 @@ public final class ObjectRepair {
                         fetchLacking(
                             region.getKey(),
                             region.getValue().keySet(),
-                            sources.getOrDefault(region.getKey(), List.of())))
+                            sources.getOrDefault(region.getKey(), List.of()), name -> region.getValue().getOrDefault(name, 0) < Placement.MOST_REGULAR ? fetches : moves))
                     .toList()));
   }
 
@@ -228,19 +240,19 @@ public final class ObjectRepair {
   }
 
   private CompletableFuture<Integer> fetchLacking(
-      long regionId, Collection<ObjectName> names, List<Address> sources) {
+      long regionId, Collection<ObjectName> names, List<Address> sources, Function<ObjectName, WorkLimit> queueOf) {
     List<Address> others =
         sources.stream().filter(source -> !source.equals(self.address())).toList();
     return Tasks.sum(
         folders.lacking(regionId, names).stream()
-            .map(name -> Tasks.countFailure(fetchOnce(new Key(regionId, name), others)))
+            .map(name -> Tasks.countFailure(fetchOnce(new Key(regionId, name), others, queueOf.apply(name))))
             .toList());
   }
 
-  private CompletableFuture<Done> fetchOnce(Key key, List<Address> sources) {
+  private CompletableFuture<Done> fetchOnce(Key key, List<Address> sources, WorkLimit queue) {
     CompletableFuture<Done> fetch = fetching.get(key);
     if (fetch == null) {
-      fetch = fetches.run(() -> fetch(key, sources));
+      fetch = queue.run(() -> fetch(key, sources));
       fetching.put(key, fetch);
       fetch.whenComplete((_, _) -> fetching.remove(key));
     }

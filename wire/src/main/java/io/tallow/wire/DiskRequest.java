@@ -78,8 +78,14 @@ public sealed interface DiskRequest<R> extends Request<R> {
    *
    * @param intactEnd it has every entry from the one asked about up to here
    * @param endEntry it has none from here on. This exceeds {@code intactEnd} only after damage.
+   * @param earlierBoots the boot ids under which its folder has lately run
    */
-  record Tail(long bootId, long intactEnd, long endEntry) {}
+  record Tail(long bootId, long intactEnd, long endEntry, @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots) {
+  public Tail(long bootId, long intactEnd, long endEntry) { this(bootId, intactEnd, endEntry, null); }
+
+  /** Whether the folder is the one that a boot wrote to, though perhaps an older copy of it. */
+  public boolean hasFolderOf(long boot) { return boot == bootId || (earlierBoots != null && earlierBoots.contains(boot)); }
+  }
 
   /**
    * Reads the payloads that one region logged under one epoch, up to the entry that passes so many

@@ -143,9 +143,9 @@ public sealed interface RestoreCopies extends Task {
           });
     }
 
-    /** A batch that only moves copies between sound disks makes way for a repair. */
+    /** Only balancing takes copies from a sound disk. It makes way for a repair. */
 private boolean givesWay(Context context) {
-return transfers.stream().map(transfer -> transfer.former() == null ? null : context.state().findNode(transfer.former())).allMatch(former -> former != null && context.liveness().isUsable(former)) && new RepairPlan(context).isRepair();
+return transfers.stream().map(transfer -> transfer.former() == null ? null : context.state().findNode(transfer.former())).anyMatch(former -> former != null && context.liveness().isUsable(former)) && new RepairPlan(context).isRepair();
 }
 
 private static boolean movesOnlyCopy(Context context, Transfer transfer) {

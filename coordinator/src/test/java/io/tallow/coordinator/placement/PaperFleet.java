@@ -69,6 +69,7 @@ final class PaperFleet implements Network {
     long lease;
     long surveyedAt;
     boolean silent;
+boolean diskIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
     List<DiskDuties.LogDuty> logs = List.of();
@@ -80,6 +81,7 @@ final class PaperFleet implements Network {
 
   final World world;
   boolean hostsTellTime;
+boolean copiesNeverEnd;
   long storedBytesARegion;
   private final Loop loop;
   private final Committed committed = new Committed();
@@ -162,7 +164,9 @@ final class PaperFleet implements Network {
     hosts.get(host).silent = true;
   }
 
-  void setRegionsThatSaturate(int host, int regions) {
+  void silenceDisk(int host) { hosts.get(host).diskIsSilent = true; }
+
+void setRegionsThatSaturate(int host, int regions) {
     hosts.get(host).regionsThatSaturate = regions;
   }
 
@@ -212,8 +216,7 @@ final class PaperFleet implements Network {
     Host host = hostAt(to);
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
-            host.silent
-                ? loop.sleep(timeout)
+            host.silent || (host.diskIsSilent && to.host().equals("DISK")) || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions) ? loop.sleep(timeout)
                     .thenCompose(_ ->
                         CompletableFuture.failedFuture(
                             new CallFailure(CallFailure.Kind.TIMED_OUT, to)))

@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import java.util.function.BiPredicate;
 import io.tallow.disk.LogRecovery;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -76,7 +77,7 @@ public final class LogSealer implements LogRecovery {
     Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
     // After damage, one more answer may hold the entry, or show that nobody needs it.
     return seal.fence(() ->
-            seal.isVouchedFor() && seal.longest(Tail::intactEnd) >= seal.longest(Tail::endEntry))
+            seal.isVouchedFor() && seal.leavesNoDoubt() && seal.longest(Tail::intactEnd) >= seal.longest(Tail::endEntry))
         .thenCompose(_ ->
             seal.isVouchedFor()
                 ? seal.secureTail(spares)
@@ -132,8 +133,18 @@ public final class LogSealer implements LogRecovery {
       tails.put(replica, tail);
     }
 
-    boolean isVouchedFor() {
-      return canVouch(
+    boolean hasHeardAll() { return tails.size() == open.replicas().size(); }
+
+/** With two restarted replicas, one more answer is worth a short wait, though it is not needed. */
+boolean leavesNoDoubt() { return hasHeardAll() || count((tail, boot) -> tail.bootId() != boot) <= 1; }
+
+/** Tests each answer with the boot id that its replica had when the segment opened. */
+long count(BiPredicate<Tail, Long> condition) {
+return tails.entrySet().stream().filter(tail -> condition.test(tail.getValue(), tail.getKey().bootId())).count();
+}
+
+/** Two hosts that were destroyed together may have left an entry to a single survivor. */
+boolean isVouchedFor() { return (hasHeardAll() || count((tail, boot) -> !tail.hasFolderOf(boot)) <= 1) && canVouch(
           open, replica -> tails.containsKey(replica) ? tails.get(replica).bootId() : null);
     }
 

@@ -1,5 +1,6 @@
 package io.tallow.disk.node;
 
+import io.tallow.disk.upkeep.EarlierBoots;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
@@ -126,16 +127,18 @@ public final class DiskNode {
 
     Service(LogStore logs, ObjectFolders objects) {
       StampFile stamp;
+List<Long> boots;
       try {
         // These are tiny, and nothing is served yet.
         pacts = new VoidPacts(environment.loop(), environment.volume());
         stamp = new StampFile(environment.loop(), environment.volume());
+boots = EarlierBoots.readAndAdd(environment.loop(), environment.volume(), self.bootId());
       } catch (IOException unreadable) {
         throw new CompletionException(unreadable);
       }
       this.logs = logs;
       this.objects = objects;
-      this.gate = new WriterGate(logs, self.bootId());
+      this.gate = new WriterGate(logs, self.bootId(), boots);
       this.upkeep =
           new Upkeep(environment, self, coordinator, settings, logs, gate, objects, pacts, stamp);
       this.presence = new Presence(environment.loop(), coordinator, this::state);

@@ -60,23 +60,24 @@ class ThreeOfFourTest {
   }
 
   @Test
-void twoEmptyReplicasWaitForBothSurvivors() {
-cluster.cut(cluster.writerMachine, cluster.disk(3));
-cluster.write(writer, "b");
-cluster.writerMachine.kill();
-cluster.disk(2).pause();
-for (int destroyed = 0; destroyed < 2; destroyed++) {
-cluster.restartWith(destroyed, new SimulatedVolume());
-cluster.run(100);
-cluster.restart(destroyed);
-}
-assertThatThrownBy(cluster::sealAndReplay).hasMessageContaining("no answer from [disk-2]");
+  void twoEmptyReplicasWaitForBothSurvivors() {
+    cluster.cut(cluster.writerMachine, cluster.disk(3));
+    cluster.write(writer, "b");
+    cluster.writerMachine.kill();
+    cluster.disk(2).pause();
+    for (int destroyed = 0; destroyed < 2; destroyed++) {
+      cluster.restartWith(destroyed, new SimulatedVolume());
+      cluster.run(100);
+      cluster.restart(destroyed);
+    }
+    assertThatThrownBy(cluster::sealAndReplay).hasMessageContaining("no answer from [disk-2]");
 
-cluster.disk(2).resume();
-assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
-}
+    cluster.disk(2).resume();
+    assertThat(cluster.sealAndReplay()).containsExactly("a", "b");
+  }
 
-@Test void aSealedTailOutlivesTwoDisks() {
+  @Test
+  void aSealedTailOutlivesTwoDisks() {
     cluster.cut(cluster.writerMachine, cluster.disk(2));
     cluster.cut(cluster.writerMachine, cluster.disk(3));
     append(writer, "b");

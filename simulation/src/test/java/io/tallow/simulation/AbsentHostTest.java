@@ -1,10 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.simulated.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Placement;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,11 @@
 package io.tallow.simulation;
 
-import java.util.random.RandomGenerator;
-import org.assertj.core.api.Assertions;
-import io.tallow.wire.DiskRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
@@ -17,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** Two hosts fail at once, while every answer is checked. It takes {@code -Dtallow.seeds}. */
@@ -90,68 +90,91 @@ final class SecondFailureTest {
     stage.cluster.sameHost(disks.get(0)).forEach(stage.cluster::destroy);
     disks.get(1).replaceVolume(old);
     stage.cluster.machines().forEach(stage.cluster::bootIfDown);
-    stage.awaitService();
+    long restart = stage.world.nanoTime();
+    // The gateways must have the catalog, and the absent host's is not asked.
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.timeToServe(stage.cluster.machines(Role.GATEWAY));
+    assertThat(Duration.ofNanos(stage.world.nanoTime() - restart))
+        .isLessThan(Duration.ofSeconds(6));
     return stage;
   }
 
   @Test
-void twoDestroyedHostsLoseNothingAndAllServesWithinThreeSeconds() {
-assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-12"), SecondFailureTest::destroyTwo)).isEmpty();
-}
+  void twoDestroyedHostsLoseNothingAndAllServesWithinThreeSeconds() {
+    assertThat(
+            SimulationTest.failuresOf(SimulationTest.seeds("1-12"), SecondFailureTest::destroyTwo))
+        .isEmpty();
+  }
 
-/** For a while beforehand no other disk gets new objects, so a flush to two copies would be lost. */
-private static Stage destroyTwo(long seed) {
-Stage stage = onSixHosts(seed);
-// The ideal log has three members, so at most one of the two may hold a coordinator.
-List<Machine> doomed = List.of(stage.world.machine("disk-" + (1 + seed % 4)), stage.world.machine("disk-5"));
-stage.cluster.dropStorageCalls((_, request) -> request instanceof DiskRequest.PutObject put && !doomed.contains(stage.world.machine(put.to())));
-stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(2000)));
+  /**
+   * For a while beforehand no other disk gets new objects, so a flush to two copies would be lost.
+   */
+  private static Stage destroyTwo(long seed) {
+    Stage stage = onSixHosts(seed);
+    // The ideal log has three members, so at most one of the two may hold a coordinator.
+    List<Machine> doomed =
+        List.of(stage.world.machine("disk-" + (1 + seed % 4)), stage.world.machine("disk-5"));
+    stage.cluster.dropStorageCalls((_, request) ->
+        request instanceof DiskRequest.PutObject put
+            && !doomed.contains(stage.world.machine(put.to())));
+    stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(2000)));
 
-stage.cluster.dropStorageCalls((_, _) -> false);
-doomed.forEach(disk -> stage.cluster.sameHost(disk).forEach(stage.cluster::destroy));
-assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY))).isLessThan(Duration.ofSeconds(3));
-return stage;
-}
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    doomed.forEach(disk -> stage.cluster.sameHost(disk).forEach(stage.cluster::destroy));
+    assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
+        .isLessThan(Duration.ofSeconds(3));
+    return stage;
+  }
 
-@Test
-void invariantsHoldWhenTwoHostsFailAmongSchemaChangesMovesAndSplits() {
-assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-20"), SecondFailureTest::amongProcedures)).isEmpty();
-}
+  @Test
+  void invariantsHoldWhenTwoHostsFailAmongSchemaChangesMovesAndSplits() {
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-20"), SecondFailureTest::amongProcedures))
+        .isEmpty();
+  }
 
-private static Simulation.Summary amongProcedures(long seed) {
-Simulation simulation = new Simulation(seed);
-SimulatedCluster cluster = simulation.cluster;
-RandomGenerator random = simulation.world.random();
-RunLog.attach(simulation.world, Assertions::fail);
-addTwoHosts(cluster);
-simulation.start();
-simulation.world.runFor(Duration.ofSeconds(5));
-for (int step = random.nextInt(30); step >= 0; step--) {
-simulation.operator.changeSchema();
-simulation.operator.reshape();
-simulation.world.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(12))));
-}
-List<String> hosts = new ArrayList<>(List.of("host-" + random.nextInt(1, 5), "host-" + random.nextInt(5, 7)));
-Collections.shuffle(hosts, random);
-cluster.onHost(hosts.getFirst()).forEach(cluster::destroy);
-if (random.nextBoolean()) {
-cluster.onHost(hosts.getLast()).forEach(cluster::destroy);
-} else {
-cluster.machines().forEach(Machine::losePower);
-simulation.world.machine(hosts.getLast().replace("host", "disk")).replaceVolume(new SimulatedVolume());
-}
-return simulation.finish();
-}
+  private static Simulation.Summary amongProcedures(long seed) {
+    Simulation simulation = new Simulation(seed);
+    SimulatedCluster cluster = simulation.cluster;
+    RandomGenerator random = simulation.world.random();
+    RunLog.attach(simulation.world, Assertions::fail);
+    addTwoHosts(cluster);
+    simulation.start();
+    simulation.world.runFor(Duration.ofSeconds(5));
+    for (int step = random.nextInt(30); step >= 0; step--) {
+      simulation.operator.changeSchema();
+      simulation.operator.reshape();
+      simulation.world.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(12))));
+    }
+    List<String> hosts =
+        new ArrayList<>(List.of("host-" + random.nextInt(1, 5), "host-" + random.nextInt(5, 7)));
+    Collections.shuffle(hosts, random);
+    cluster.onHost(hosts.getFirst()).forEach(cluster::destroy);
+    if (random.nextBoolean()) {
+      cluster.onHost(hosts.getLast()).forEach(cluster::destroy);
+    } else {
+      cluster.machines().forEach(Machine::losePower);
+      simulation
+          .world
+          .machine(hosts.getLast().replace("host", "disk"))
+          .replaceVolume(new SimulatedVolume());
+    }
+    // The last check cuts all power, which would be a third failure before the logs have rolled.
+    cluster.machines().forEach(cluster::bootIfDown);
+    simulation.world.runFor(Duration.ofSeconds(5));
+    return simulation.finish();
+  }
 
-private static void addTwoHosts(SimulatedCluster cluster) {
-for (int host = 5; host <= 6; host++) {
-cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
-cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
-}
-cluster.addNode("gateway-3", Role.GATEWAY, "host-6");
-}
+  private static void addTwoHosts(SimulatedCluster cluster) {
+    for (int host = 5; host <= 6; host++) {
+      cluster.addNode("disk-" + host, Role.DISK, "host-" + host);
+      cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host);
+    }
+    cluster.addNode("gateway-3", Role.GATEWAY, "host-6");
+  }
 
-static Stage onSixHosts(long seed) {
+  static Stage onSixHosts(long seed) {
     Stage stage = new Stage(seed, Duration.ofSeconds(1));
     addTwoHosts(stage.cluster);
     stage.world.runFor(Duration.ofSeconds(1));

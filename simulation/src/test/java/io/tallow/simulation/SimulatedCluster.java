@@ -342,6 +342,7 @@ final class SimulatedCluster {
         }
         coordinator.start();
       }
+      case ARBITER -> throw new IllegalArgumentException("the ideal log has no arbiter");
       case DISK ->
           new DiskNode(environment, identity, client, DiskSettings.SMALL)
               .start()
@@ -349,7 +350,7 @@ final class SimulatedCluster {
       case STORAGE -> {
         var workers = new SharedWorkers(loop, own == null ? 2 : own.count());
         var log = new QuorumLog(loop, network, client);
-new StorageNode(
+        new StorageNode(
                 new Environment(loop, network, environment.volume()),
                 new StorageConfig(
                     identity,
@@ -360,7 +361,8 @@ new StorageNode(
                     2,
                     mostRegions),
                 client,
-                log, new ReplicatedObjects(loop, network, log::syncsNeeded),
+                log,
+                new ReplicatedObjects(loop, network, log::syncsNeeded),
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))

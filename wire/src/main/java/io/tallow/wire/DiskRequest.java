@@ -80,11 +80,19 @@ public sealed interface DiskRequest<R> extends Request<R> {
    * @param endEntry it has none from here on. This exceeds {@code intactEnd} only after damage.
    * @param earlierBoots the boot ids under which its folder has lately run
    */
-  record Tail(long bootId, long intactEnd, long endEntry, @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots) {
-  public Tail(long bootId, long intactEnd, long endEntry) { this(bootId, intactEnd, endEntry, null); }
+  record Tail(
+      long bootId,
+      long intactEnd,
+      long endEntry,
+      @Since(value = 5, hint = true) @Nullable List<Long> earlierBoots) {
+    public Tail(long bootId, long intactEnd, long endEntry) {
+      this(bootId, intactEnd, endEntry, null);
+    }
 
-  /** Whether the folder is the one that a boot wrote to, though perhaps an older copy of it. */
-  public boolean hasFolderOf(long boot) { return boot == bootId || (earlierBoots != null && earlierBoots.contains(boot)); }
+    /** Whether the folder is the one that a boot wrote to, though perhaps an older copy of it. */
+    public boolean hasFolderOf(long boot) {
+      return boot == bootId || (earlierBoots != null && earlierBoots.contains(boot));
+    }
   }
 
   /**

@@ -186,11 +186,13 @@ final class Roles {
         new ColumnarEngine(
             workers.of(Job.upkeep(loop)), cores, HeapShare.ofEngine(heap), System::nanoTime);
     var log = new QuorumLog(loop, network, leader, HeapShare.LOG_LAG.of(heap));
-var node = new StorageNode(
+    var node =
+        new StorageNode(
             environment,
             config,
             leader,
-            log, new ReplicatedObjects(loop, network, log::syncsNeeded),
+            log,
+            new ReplicatedObjects(loop, network, log::syncsNeeded),
             engine,
             workers);
     begin(loop, node::start);

@@ -13,8 +13,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Tells a host that may be rebooting from a disk that has failed. A host is waited for, since to copy
- * all that it holds, and then to copy as much back, costs far more than what it misses meanwhile.
+ * Tells a host that may be rebooting from a disk that has failed. A host is waited for, since to
+ * copy all that it holds, and then to copy as much back, costs far more than what it misses
+ * meanwhile.
  */
 public final class AbsentHosts {
   private static final Duration PATIENCE = Duration.ofMinutes(15);
@@ -40,7 +41,10 @@ public final class AbsentHosts {
     if (silent.isEmpty()) {
       return Set.of();
     }
-    Set<String> down = silent.stream().map(disk -> disk.identity().host()).collect(Collectors.toCollection(HashSet::new));
+    Set<String> down =
+        silent.stream()
+            .map(disk -> disk.identity().host())
+            .collect(Collectors.toCollection(HashSet::new));
     for (Node node : state.nodes()) {
       if (down.contains(node.identity().host()) && liveness.isUp(node.name())) {
         down.remove(node.identity().host());

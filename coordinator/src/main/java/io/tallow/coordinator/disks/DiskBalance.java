@@ -1,12 +1,13 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.wire.Placement;
 import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.Replicas;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,6 +53,14 @@ final class DiskBalance {
     return List.copyOf(balance.moves.values());
   }
 
+  /** A split rolls back if the disks of its parent or of a new child change (S14). */
+  static boolean mayMove(Region region) {
+    boolean isBeingMade = region.hidden() && region.contents().manifest() == null;
+    return !isBeingMade
+        && (region.hidden() || region.tenure().goal() != RegionSpec.Goal.RELEASE)
+        && Placement.standIns(region.contents().disks()).isEmpty();
+  }
+
   private void relieve(Node source, RandomGenerator random) {
     List<Region> regions = state.regions().placedOn(source.name());
     int limit = moves.size() + MOST_MOVES_FROM_A_DISK;
@@ -59,7 +68,9 @@ final class DiskBalance {
         !regions.isEmpty() && tried < REGIONS_TRIED && moves.size() < limit;
         tried++) {
       Region region = regions.get(random.nextInt(regions.size()));
-      if (!moves.containsKey(region.id()) && Placement.standIns(region.contents().disks()).isEmpty() && load.keySet().containsAll(region.contents().disks())) {
+      if (!moves.containsKey(region.id())
+          && mayMove(region)
+          && load.keySet().containsAll(region.contents().disks())) {
         emptiestFor(region, source)
             .filter(target -> isWorthMoving(source, target))
             .ifPresent(target -> move(region, source, target));

@@ -1,20 +1,20 @@
 package io.tallow.coordinator.disks;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Regions;
-import io.tallow.wire.Placement;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Regions;
 import io.tallow.wire.DiskHealth;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +29,9 @@ final class DiskStandings {
   private static final Duration DRAINING_LOST_AFTER = Duration.ofSeconds(2);
 
   /** A flush can wait out a shorter silence. */
-private static final Duration STAND_IN_AFTER = Duration.ofSeconds(2);
+  private static final Duration STAND_IN_AFTER = Duration.ofSeconds(2);
 
-enum Standing {
+  enum Standing {
     USABLE,
     /** Silent, but not for long. */
     AWAY,
@@ -46,37 +46,49 @@ enum Standing {
   private final Set<Integer> unsettledCells = new HashSet<>();
 
   private final Set<String> takingObjects = new HashSet<>();
-    private final Set<String> whole = new HashSet<>();
-    private final Set<String> awaited;
-    private final Context context;
+  private final Set<String> whole = new HashSet<>();
+  private final Set<String> awaited;
+  private final Context context;
 
-    DiskStandings(Context context) {
+  DiskStandings(Context context) {
     this.context = context;
     Liveness liveness = context.liveness();
     List<Node> silent = new ArrayList<>();
+    Set<Integer> cellsWithADrain = new HashSet<>();
     for (Node disk : context.state().nodes(Role.DISK)) {
       Standing standing = judge(disk, liveness);
       standings.put(disk.name(), standing);
       boolean caughtUp = standing != Standing.AWAY;
       boolean atEase = true;
+      DiskHealth health = health(liveness, disk.name());
+      if (disk.draining() && (health == null || health.regionFolders() > 0)) {
+        cellsWithADrain.add(disk.cell());
+      }
       if (standing == Standing.USABLE) {
         usable.add(disk);
-        DiskHealth health = health(liveness, disk.name());
         caughtUp = health != null && health.caughtUp();
         atEase = health != null && !health.slow() && liveness.isTrusted(disk.name());
-    if ((health == null || !health.slow()) && !liveness.shouldStandAside(disk.name())) {
-      takingObjects.add(disk.name());
-      if (caughtUp) { whole.add(disk.name()); }
-    }
-    } else if (standing != Standing.LEAVING) {
-    silent.add(disk);
-    if (liveness.silence(disk.name()).compareTo(STAND_IN_AFTER) < 0) { takingObjects.add(disk.name()); }
-    }
+        if ((health == null || !health.slow()) && !liveness.shouldStandAside(disk.name())) {
+          takingObjects.add(disk.name());
+          if (caughtUp) {
+            whole.add(disk.name());
+          }
+        }
+      } else if (standing != Standing.LEAVING) {
+        silent.add(disk);
+        if (liveness.silence(disk.name()).compareTo(STAND_IN_AFTER) < 0) {
+          takingObjects.add(disk.name());
+        }
+      }
       if (!caughtUp) {
         cellsBehind.add(disk.cell());
       }
       if (!caughtUp || !atEase) {
-        unsettledCells.add(disk.cell()); } }
+        unsettledCells.add(disk.cell());
+      }
+    }
+    // A drain ends only once every disk of its former regions has confirmed their objects.
+    silent.removeIf(disk -> cellsWithADrain.contains(disk.cell()));
     awaited = StandIns.areUsed(context) ? context.absentHosts().awaitedAmong(silent) : Set.of();
     awaited.forEach(disk -> unsettledCells.add(context.state().cellOf(disk)));
   }
@@ -111,27 +123,42 @@ enum Standing {
   }
 
   /** Whether a node that counts as lost may only be rebooting with its host. */
-    boolean isAwaited(String disk) { return awaited.contains(disk); }
+  boolean isAwaited(String disk) {
+    return awaited.contains(disk);
+  }
 
-    boolean takesObjects(String disk) { return takingObjects.contains(disk); }
+  boolean takesObjects(String disk) {
+    return takingObjects.contains(disk);
+  }
 
-    /** Whether it takes objects, and knows of none that it lacks. */
-    boolean isWhole(String disk) { return whole.contains(disk); }
+  /** Whether it takes objects, and knows of none that it lacks. */
+  boolean isWhole(String disk) {
+    return whole.contains(disk);
+  }
 
-    /** The regions that may need other disks. It counts by disk, so that the rest need not be looked at. */
-    Collection<Region> regionsInDoubt() {
+  /**
+   * The regions that may need other disks. It counts by disk, so that the rest need not be looked
+   * at.
+   */
+  Collection<Region> regionsInDoubt() {
     Regions regions = context.state().regions();
     Map<Long, Region> inDoubt = new LinkedHashMap<>();
     long regularCopies = 0;
     for (Node disk : context.state().nodes(Role.DISK)) {
       regularCopies += regions.countPlacedOn(disk.name());
-      if (!isWhole(disk.name())) { regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region)); }
+      if (!isWhole(disk.name())) {
+        regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region));
+      }
     }
-    for (Region region : inDoubt.values()) { regularCopies -= Placement.standIns(region.contents().disks()).size(); }
-    return regularCopies == (long) context.config().copies() * regions.all().size() ? inDoubt.values() : regions.all();
+    for (Region region : inDoubt.values()) {
+      regularCopies -= Placement.standIns(region.contents().disks()).size();
     }
+    return regularCopies == (long) context.config().copies() * regions.all().size()
+        ? inDoubt.values()
+        : regions.all();
+  }
 
-    List<Node> usable() {
+  List<Node> usable() {
     return usable;
   }
 

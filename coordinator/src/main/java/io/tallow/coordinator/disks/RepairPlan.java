@@ -1,6 +1,5 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.wire.Placement;
 import io.tallow.coordinator.disks.DiskStandings.Standing;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
@@ -12,7 +11,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.Replicas;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +52,7 @@ final class RepairPlan {
   private final DiskStandings disks;
   private final DiskChooser chooser;
   private final boolean isRepair;
-private final List<Change> changes = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
   private final Map<String, Integer> arrivals = new HashMap<>();
 
@@ -84,30 +83,44 @@ private final List<Change> changes = new ArrayList<>();
     return changes;
   }
 
-  List<Transfer> transfers() { return transfers; }
+  List<Transfer> transfers() {
+    return transfers;
+  }
 
-/** Whether copies are missing, and not just in the wrong places. */
-boolean isRepair() { return isRepair; }
+  /** Whether copies are missing, and not just in the wrong places. */
+  boolean isRepair() {
+    return isRepair;
+  }
 
-/** Regions that are down to one copy get a batch to themselves. */
-private void strengthenTheWeakest() {
-Map<Boolean, List<Region>> byUrgency = disks.regionsInDoubt().stream().filter(region -> isShort(regularDisks(region))).collect(Collectors.partitioningBy(region -> isUrgent(regularDisks(region))));
-for (boolean urgent : List.of(true, false)) {
-if (transfers.isEmpty()) {
-byUrgency.getOrDefault(urgent, List.of()).stream().takeWhile(_ -> transfers.size() < MOST_REGIONS).forEach(this::strengthen);
-}
-}
-}
+  /** Regions that are down to one copy get a batch to themselves. */
+  private void strengthenTheWeakest() {
+    Map<Boolean, List<Region>> byUrgency =
+        disks.regionsInDoubt().stream()
+            .filter(region -> isShort(regularDisks(region)))
+            .collect(Collectors.partitioningBy(region -> isUrgent(regularDisks(region))));
+    for (boolean urgent : List.of(true, false)) {
+      if (transfers.isEmpty()) {
+        byUrgency.getOrDefault(urgent, List.of()).stream()
+            .takeWhile(_ -> transfers.size() < MOST_REGIONS)
+            .forEach(this::strengthen);
+      }
+    }
+  }
 
-private static List<String> regularDisks(Region region) { return Placement.regular(region.contents().disks()); }
+  private static List<String> regularDisks(Region region) {
+    return Placement.regular(region.contents().disks());
+  }
 
-private boolean isUrgent(List<String> names) { return names.stream().filter(name -> disks.of(name) != Standing.LOST).count() < 2; }
+  private boolean isUrgent(List<String> names) {
+    return names.stream().filter(name -> disks.of(name) != Standing.LOST).count() < 2;
+  }
 
   /** After the number of copies was lowered, a region can have enough and still hold up a drain. */
   private boolean isShort(List<String> names) {
     int staying = 0;
     for (String name : names) {
-      if (disks.stays(name) || (disks.isAwaited(name) && !isUrgent(names))) { staying++;
+      if (disks.stays(name) || (disks.isAwaited(name) && !isUrgent(names))) {
+        staying++;
       } else if (state.node(name).draining()) {
         return true;
       }
@@ -142,7 +155,8 @@ private boolean isUrgent(List<String> names) { return names.stream().filter(name
     }
     String former = weakest(present);
     List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
-    List<String> chosen = chooser.choose(state.cellOf(region), withStandIn(region, kept)).stream()
+    List<String> chosen =
+        chooser.choose(state.cellOf(region), withStandIn(region, kept)).stream()
             .map(NodeIdentity::name)
             .toList();
     List<String> added = chosen.subList(kept.size(), chosen.size());
@@ -156,16 +170,20 @@ private boolean isUrgent(List<String> names) { return names.stream().filter(name
   }
 
   /** A stand-in is the best replacement, since it has the latest objects already. */
-private List<NodeIdentity> withStandIn(Region region, List<String> kept) {
-List<NodeIdentity> chosen = new ArrayList<>();
-kept.forEach(name -> chosen.add(state.node(name).identity()));
-for (NodeIdentity standIn : Placement.standIns(state.placement(region).disks())) {
-if (chosen.size() < copies && disks.of(standIn.name()) == Standing.USABLE && domains.isApartFromAll(standIn, chosen)) { chosen.add(standIn); }
-}
-return chosen;
-}
+  private List<NodeIdentity> withStandIn(Region region, List<String> kept) {
+    List<NodeIdentity> chosen = new ArrayList<>();
+    kept.forEach(name -> chosen.add(state.node(name).identity()));
+    for (NodeIdentity standIn : Placement.standIns(state.placement(region).disks())) {
+      if (chosen.size() < copies
+          && disks.of(standIn.name()) == Standing.USABLE
+          && domains.isApartFromAll(standIn, chosen)) {
+        chosen.add(standIn);
+      }
+    }
+    return chosen;
+  }
 
-/** A disk that still answers leaves only while all the others do. */
+  /** A disk that still answers leaves only while all the others do. */
   private @Nullable String weakest(List<String> present) {
     String lost = firstWith(present, Standing.LOST);
     return lost != null || !present.stream().allMatch(disks::answers)
@@ -189,7 +207,8 @@ return chosen;
   private void relocate(Set<Long> regionIds, Consumer<Region> cure) {
     regionIds.stream()
         .flatMap(id -> Stream.ofNullable(state.regions().find(id)))
-        .filter(region -> region.contents().disks().stream().allMatch(disks::answers)).filter(region -> Placement.standIns(region.contents().disks()).isEmpty())
+        .filter(region -> region.contents().disks().stream().allMatch(disks::answers))
+        .filter(DiskBalance::mayMove)
         .takeWhile(_ -> transfers.size() < MOST_REGIONS)
         .forEach(cure);
   }
@@ -246,8 +265,13 @@ return chosen;
   }
 
   private void place(Region region, List<String> placed, @Nullable String former) {
-    Stream<String> standIns = placed.size() < Placement.MOST_REGULAR ? Stream.empty() : Placement.standIns(region.contents().disks()).stream();
-changes.add(new Change.RegionPlaced(region.id(), Stream.concat(placed.stream(), standIns).distinct().toList()));
+    Stream<String> standIns =
+        placed.size() < Placement.MOST_REGULAR
+            ? Stream.empty()
+            : Placement.standIns(region.contents().disks()).stream();
+    changes.add(
+        new Change.RegionPlaced(
+            region.id(), Stream.concat(placed.stream(), standIns).distinct().toList()));
     for (String disk : placed) {
       if (!regularDisks(region).contains(disk)) {
         arrivals.merge(disk, 1, Integer::sum);

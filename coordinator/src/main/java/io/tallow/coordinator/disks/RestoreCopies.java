@@ -126,7 +126,8 @@ public sealed interface RestoreCopies extends Task {
         }
       }
       Map<NodeIdentity, List<RegionDuty>> work = work(context);
-      if (work.isEmpty() || (onlyCopies.isEmpty() && (failures >= MOST_FAILURES || givesWay(context)))) {
+      if (work.isEmpty()
+          || (onlyCopies.isEmpty() && (failures >= MOST_FAILURES || givesWay(context)))) {
         return context.done();
       }
       return context.call(
@@ -144,11 +145,15 @@ public sealed interface RestoreCopies extends Task {
     }
 
     /** Only balancing takes copies from a sound disk. It makes way for a repair. */
-private boolean givesWay(Context context) {
-return transfers.stream().map(transfer -> transfer.former() == null ? null : context.state().findNode(transfer.former())).anyMatch(former -> former != null && context.liveness().isUsable(former)) && new RepairPlan(context).isRepair();
-}
+    private boolean givesWay(Context context) {
+      return transfers.stream()
+              .map(transfer ->
+                  transfer.former() == null ? null : context.state().findNode(transfer.former()))
+              .anyMatch(former -> former != null && context.liveness().isUsable(former))
+          && new RepairPlan(context).isRepair();
+    }
 
-private static boolean movesOnlyCopy(Context context, Transfer transfer) {
+    private static boolean movesOnlyCopy(Context context, Transfer transfer) {
       Region region = context.regions().find(transfer.regionId());
       return region != null
           && region.contents().disks().size() == 1

@@ -12,9 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Gives a region a further disk while one of its own takes no objects, so that new objects still get
- * three copies (S14). Nothing is copied to a stand-in, so this needs no procedure and waits for none.
- * A stand-in that is let go hands its objects over before it deletes them.
+ * Gives a region a further disk while one of its own takes no objects, so that new objects still
+ * get three copies (S14). Nothing is copied to a stand-in, so this needs no procedure and waits for
+ * none. A stand-in that is let go hands its objects over before it deletes them.
  */
 public final class StandIns {
   /** Each change sends an owner new orders, and a failover may be under way. */
@@ -60,9 +60,14 @@ public final class StandIns {
       return regular;
     }
     List<String> wanted = new ArrayList<>(regular);
-    Placement.standIns(region.contents().disks()).stream().filter(disks::stays).forEach(wanted::add);
+    Placement.standIns(region.contents().disks()).stream()
+        .filter(disks::stays)
+        .forEach(wanted::add);
     List<NodeIdentity> taking =
-        wanted.stream().filter(disks::takesObjects).map(name -> state.node(name).identity()).toList();
+        wanted.stream()
+            .filter(disks::takesObjects)
+            .map(name -> state.node(name).identity())
+            .toList();
     if (areUsed && taking.size() < Placement.MOST_REGULAR) {
       chooser.choose(state.cellOf(region), taking).stream()
           .skip(taking.size())

@@ -38,6 +38,9 @@ public final class Liveness {
   /** After a blackout, nodes are waited for until none has returned for so long. */
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
+  /** The same, when only a few are missing and nothing on their hosts has started. */
+  private static final long ABSENT_HOST_QUIET = 3 * Health.SECOND;
+
   final Health health;
   final HostClocks clocks;
   private final Loop loop;
@@ -342,9 +345,25 @@ public final class Liveness {
       survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
       returned = new HashSet<>();
       returnedAt = health.now;
-    } else if (health.now - returnedAt > BLACKOUT_QUIET || returnedAreAllServing()) {
+    } else if (health.now - returnedAt > blackoutQuiet(returned) || returnedAreAllServing()) {
       returned = null;
     }
+  }
+
+  private long blackoutQuiet(@Nullable Set<String> started) {
+    if (started == null) {
+      return 0;
+    }
+    List<NodeWatch> missing =
+        health.nodes().stream()
+            .filter(node ->
+                node.identity.role() == Role.STORAGE && !started.contains(node.identity.name()))
+            .toList();
+    boolean stayDown =
+        3 * missing.size() <= started.size()
+            && missing.stream()
+                .allMatch(node -> health.hostOf(node).nodes.stream().noneMatch(health::isUp));
+    return stayDown ? ABSENT_HOST_QUIET : BLACKOUT_QUIET;
   }
 
   private boolean returnedAreAllServing() {

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.disks.StandIns;
 import io.tallow.coordinator.disks.RestoreCopies;
+import io.tallow.coordinator.disks.StandIns;
 import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.placement.RackRisks;
 import io.tallow.coordinator.procedures.Context;
@@ -35,7 +35,7 @@ final class PlacementKeeper {
   private void round() {
     Cells.changes(context.domains()).forEach(workspace::change);
     StandIns.changes(context).forEach(workspace::change);
-RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
+    RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
   }
 
   private void warn() {

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.wire.Placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Consensus;
@@ -28,6 +27,7 @@ import io.tallow.procedure.Result;
 import io.tallow.procedure.StepStart;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
@@ -295,7 +295,8 @@ final class Reporter {
         lease.isLive() ? live : "failing_over",
         region.range(),
         table.schema().version(),
-        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(), Placement.regular(region.contents().disks()));
+        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(),
+        Placement.regular(region.contents().disks()));
   }
 
   private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.disks.AbsentHosts;
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.disks.AbsentHosts;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
@@ -44,7 +44,7 @@ public final class Context {
   private final BackupCuts cuts = new BackupCuts(this);
   private final FailureDomains domains;
   private final Strays strays;
-private final AbsentHosts absentHosts;
+  private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
   private final long startedAt;
@@ -59,7 +59,7 @@ private final AbsentHosts absentHosts;
     this.heirs = new Heirs(state, liveness);
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
-this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
+    this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
     this.freedNames = new FreedNames(state);
     this.stalledOpenings = new StalledOpenings(environment.loop());
     this.startedAt = environment.loop().nanoTime();
@@ -71,9 +71,11 @@ this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
     return state;
   }
 
-  public AbsentHosts absentHosts() { return absentHosts; }
+  public AbsentHosts absentHosts() {
+    return absentHosts;
+  }
 
-public Catalog catalog() {
+  public Catalog catalog() {
     return state.catalog();
   }
 

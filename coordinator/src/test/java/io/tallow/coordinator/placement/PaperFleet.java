@@ -69,7 +69,7 @@ final class PaperFleet implements Network {
     long lease;
     long surveyedAt;
     boolean silent;
-boolean diskIsSilent;
+    boolean diskIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
     List<DiskDuties.LogDuty> logs = List.of();
@@ -81,7 +81,7 @@ boolean diskIsSilent;
 
   final World world;
   boolean hostsTellTime;
-boolean copiesNeverEnd;
+  boolean copiesNeverEnd;
   long storedBytesARegion;
   private final Loop loop;
   private final Committed committed = new Committed();
@@ -164,9 +164,11 @@ boolean copiesNeverEnd;
     hosts.get(host).silent = true;
   }
 
-  void silenceDisk(int host) { hosts.get(host).diskIsSilent = true; }
+  void silenceDisk(int host) {
+    hosts.get(host).diskIsSilent = true;
+  }
 
-void setRegionsThatSaturate(int host, int regions) {
+  void setRegionsThatSaturate(int host, int regions) {
     hosts.get(host).regionsThatSaturate = regions;
   }
 
@@ -216,7 +218,10 @@ void setRegionsThatSaturate(int host, int regions) {
     Host host = hostAt(to);
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
-            host.silent || (host.diskIsSilent && to.host().equals("DISK")) || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions) ? loop.sleep(timeout)
+            host.silent
+                    || (host.diskIsSilent && to.host().equals("DISK"))
+                    || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions)
+                ? loop.sleep(timeout)
                     .thenCompose(_ ->
                         CompletableFuture.failedFuture(
                             new CallFailure(CallFailure.Kind.TIMED_OUT, to)))

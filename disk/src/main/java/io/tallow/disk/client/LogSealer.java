@@ -1,6 +1,5 @@
 package io.tallow.disk.client;
 
-import java.util.function.BiPredicate;
 import io.tallow.disk.LogRecovery;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -77,7 +77,9 @@ public final class LogSealer implements LogRecovery {
     Seal seal = new Seal(open, Math.max(open.firstEntry(), trimmedBefore));
     // After damage, one more answer may hold the entry, or show that nobody needs it.
     return seal.fence(() ->
-            seal.isVouchedFor() && seal.leavesNoDoubt() && seal.longest(Tail::intactEnd) >= seal.longest(Tail::endEntry))
+            seal.isVouchedFor()
+                && seal.leavesNoDoubt()
+                && seal.longest(Tail::intactEnd) >= seal.longest(Tail::endEntry))
         .thenCompose(_ ->
             seal.isVouchedFor()
                 ? seal.secureTail(spares)
@@ -133,19 +135,29 @@ public final class LogSealer implements LogRecovery {
       tails.put(replica, tail);
     }
 
-    boolean hasHeardAll() { return tails.size() == open.replicas().size(); }
+    boolean hasHeardAll() {
+      return tails.size() == open.replicas().size();
+    }
 
-/** With two restarted replicas, one more answer is worth a short wait, though it is not needed. */
-boolean leavesNoDoubt() { return hasHeardAll() || count((tail, boot) -> tail.bootId() != boot) <= 1; }
+    /**
+     * With two restarted replicas, one more answer is worth a short wait, though it is not needed.
+     */
+    boolean leavesNoDoubt() {
+      return hasHeardAll() || count((tail, boot) -> tail.bootId() != boot) <= 1;
+    }
 
-/** Tests each answer with the boot id that its replica had when the segment opened. */
-long count(BiPredicate<Tail, Long> condition) {
-return tails.entrySet().stream().filter(tail -> condition.test(tail.getValue(), tail.getKey().bootId())).count();
-}
+    /** Tests each answer with the boot id that its replica had when the segment opened. */
+    long count(BiPredicate<Tail, Long> condition) {
+      return tails.entrySet().stream()
+          .filter(tail -> condition.test(tail.getValue(), tail.getKey().bootId()))
+          .count();
+    }
 
-/** Two hosts that were destroyed together may have left an entry to a single survivor. */
-boolean isVouchedFor() { return (hasHeardAll() || count((tail, boot) -> !tail.hasFolderOf(boot)) <= 1) && canVouch(
-          open, replica -> tails.containsKey(replica) ? tails.get(replica).bootId() : null);
+    /** Two hosts that were destroyed together may have left an entry to a single survivor. */
+    boolean isVouchedFor() {
+      return (hasHeardAll() || count((tail, boot) -> !tail.hasFolderOf(boot)) <= 1)
+          && canVouch(
+              open, replica -> tails.containsKey(replica) ? tails.get(replica).bootId() : null);
     }
 
     boolean hasHeardAllBut(List<NodeIdentity> givenUp) {

@@ -17,9 +17,10 @@ final class Quorum {
   }
 
   /** Succeeds as soon as enough of the calls have, and fails as soon as it no longer can. */
-  static CompletableFuture<Done> await(List<CompletableFuture<Done>> calls, int needed, String what) {
+  static CompletableFuture<Done> await(
+      List<CompletableFuture<Done>> calls, int needed, String what) {
     CompletableFuture<Done> result = new CompletableFuture<>();
-    
+
     List<Done> successes = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     for (CompletableFuture<Done> call : calls) {

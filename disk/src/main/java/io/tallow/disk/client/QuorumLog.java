@@ -1,6 +1,5 @@
 package io.tallow.disk.client;
 
-import org.jspecify.annotations.Nullable;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.SharedLog;
 import io.tallow.model.ErrorCode;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Logs on disk nodes, each entry on a quorum of them. */
 public final class QuorumLog implements SharedLog {
@@ -27,7 +27,7 @@ public final class QuorumLog implements SharedLog {
   private final CoordinatorClient coordinator;
   private final RecordReads reads;
   private final long mostLagBytes;
-private @Nullable QuorumWriter latest;
+  private @Nullable QuorumWriter latest;
 
   public QuorumLog(Loop loop, Network network, CoordinatorClient coordinator) {
     this(loop, network, coordinator, MOST_LAG_BYTES);
@@ -47,14 +47,17 @@ private @Nullable QuorumWriter latest;
   public LogWriter openWriter(long lease) {
     QuorumWriter writer = new QuorumWriter(loop, network, coordinator, lease, mostLagBytes);
     latest = writer;
-writer.start();
+    writer.start();
     return writer;
   }
 
   /** The syncs that the latest log needs for each entry now. */
-public int syncsNeeded() { return latest == null ? 2 : latest.syncsNeeded(); }
+  public int syncsNeeded() {
+    return latest == null ? 2 : latest.syncsNeeded();
+  }
 
-@Override public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
+  @Override
+  public CompletableFuture<Page> read(long regionId, LogSpan span, int bytes) {
     long first = span.firstEntry();
     if (first >= span.endEntry()) {
       return CompletableFuture.completedFuture(new Page(List.of(), new long[0], null));

@@ -156,9 +156,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     return round.result();
   }
 
-  int syncsNeeded() { return segments.syncsNeeded(); }
+  int syncsNeeded() {
+    return segments.syncsNeeded();
+  }
 
-private void awaitOldest() {
+  private void awaitOldest() {
     if (!rounds.isEmpty()) {
       spare.awaitUntil(rounds.element().since() + roundDelay.limitNanos());
     }

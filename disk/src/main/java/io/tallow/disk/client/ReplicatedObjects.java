@@ -1,6 +1,5 @@
 package io.tallow.disk.client;
 
-import java.util.function.IntSupplier;
 import io.tallow.disk.ObjectStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** Objects on a region's disk nodes. A replica that misses a write fetches it from its peers. */
 public final class ReplicatedObjects implements ObjectStore {
@@ -35,12 +35,14 @@ public final class ReplicatedObjects implements ObjectStore {
 
   private final IntSupplier copiesNeeded;
 
-/** For objects that hold no rows, which count with two copies. */
-public ReplicatedObjects(Loop loop, Network network) { this(loop, network, () -> 2); }
+  /** For objects that hold no rows, which count with two copies. */
+  public ReplicatedObjects(Loop loop, Network network) {
+    this(loop, network, () -> 2);
+  }
 
-/** An object takes the place of log entries, so it needs as many copies as they did (S14). */
-public ReplicatedObjects(Loop loop, Network network, IntSupplier copiesNeeded) {
-this.copiesNeeded = copiesNeeded;
+  /** An object takes the place of log entries, so it needs as many copies as they did (S14). */
+  public ReplicatedObjects(Loop loop, Network network, IntSupplier copiesNeeded) {
+    this.copiesNeeded = copiesNeeded;
     this.network = network;
     this.reads = new HedgedReads(loop, network);
   }
@@ -54,7 +56,11 @@ this.copiesNeeded = copiesNeeded;
               ErrorCode.TOO_LARGE,
               "an object of " + bytes.length + " bytes is over the limit of " + MAX_OBJECT_BYTES));
     }
-    return askQuorum(placement, copiesNeeded.getAsInt(), to -> new PutObject(regionId, name, bytes, to), "store an object");
+    return askQuorum(
+        placement,
+        copiesNeeded.getAsInt(),
+        to -> new PutObject(regionId, name, bytes, to),
+        "store an object");
   }
 
   @Override
@@ -63,7 +69,7 @@ this.copiesNeeded = copiesNeeded;
     List<Address> sources = new ArrayList<>(Replicas.addresses(placement.disks()));
     // Regions spread over the replicas, and each keeps to the one that has it cached.
     List<Address> regular = Placement.regular(sources);
-Collections.rotate(regular, (int) (regionId % regular.size()));
+    Collections.rotate(regular, (int) (regionId % regular.size()));
     return reads.read(sources, new GetObject(regionId, name, offset, length), TIMEOUT);
   }
 
@@ -71,7 +77,8 @@ Collections.rotate(regular, (int) (regionId % regular.size()));
   public CompletableFuture<Done> retain(
       Placement placement, long regionId, List<ObjectName> live, ObjectName bound) {
     Retention retention = new Retention(List.copyOf(live), bound);
-    return askQuorum(placement, 2, _ -> new RetainObjects(regionId, retention), "delete old objects");
+    return askQuorum(
+        placement, 2, _ -> new RetainObjects(regionId, retention), "delete old objects");
   }
 
   @Override
@@ -79,15 +86,22 @@ Collections.rotate(regular, (int) (regionId % regular.size()));
       Placement placement, long parentId, long childId, List<ObjectName> names) {
     List<Address> sources = Replicas.addresses(placement.disks());
     return askQuorum(
-        placement, copiesNeeded.getAsInt(), to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
+        placement,
+        copiesNeeded.getAsInt(),
+        to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
         "link objects");
   }
 
   private CompletableFuture<Done> askQuorum(
-      Placement placement, int needed, Function<String, DiskRequest<Done>> requestFor, String what) {
+      Placement placement,
+      int needed,
+      Function<String, DiskRequest<Done>> requestFor,
+      String what) {
     return Quorum.await(
         placement.disks().stream()
             .map(disk -> network.call(disk.address(), requestFor.apply(disk.name()), TIMEOUT))
-            .toList(), Math.clamp(placement.disks().size(), 1, needed), what);
+            .toList(),
+        Math.clamp(placement.disks().size(), 1, needed),
+        what);
   }
 }

@@ -29,14 +29,16 @@ public final class WriterGate {
 
   private final LogStore store;
   private final long bootId;
-private final List<Long> earlierBoots;
+  private final List<Long> earlierBoots;
   private final Set<Long> fenced = new HashSet<>();
   private final Map<Long, Progress> writers = new HashMap<>();
   private Set<Long> misplaced = Set.of();
   private boolean draining;
   private boolean standingAside;
 
-  public WriterGate(LogStore store, long bootId, List<Long> earlierBoots) { this.store = store; this.earlierBoots = earlierBoots;
+  public WriterGate(LogStore store, long bootId, List<Long> earlierBoots) {
+    this.store = store;
+    this.earlierBoots = earlierBoots;
     this.bootId = bootId;
   }
 
@@ -87,7 +89,8 @@ private final List<Long> earlierBoots;
   }
 
   private Tail tail(long lease, long firstEntry) {
-    return new Tail(bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease), earlierBoots);
+    return new Tail(
+        bootId, store.intactEnd(lease, firstEntry), store.endEntry(lease), earlierBoots);
   }
 
   public void setDraining(boolean on) {

@@ -1,11 +1,11 @@
 package io.tallow.disk.node;
 
-import io.tallow.disk.upkeep.EarlierBoots;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
+import io.tallow.disk.upkeep.EarlierBoots;
 import io.tallow.disk.upkeep.StampFile;
 import io.tallow.disk.upkeep.Upkeep;
 import io.tallow.disk.upkeep.VoidPacts;
@@ -127,12 +127,12 @@ public final class DiskNode {
 
     Service(LogStore logs, ObjectFolders objects) {
       StampFile stamp;
-List<Long> boots;
+      List<Long> boots;
       try {
         // These are tiny, and nothing is served yet.
         pacts = new VoidPacts(environment.loop(), environment.volume());
         stamp = new StampFile(environment.loop(), environment.volume());
-boots = EarlierBoots.readAndAdd(environment.loop(), environment.volume(), self.bootId());
+        boots = EarlierBoots.readAndAdd(environment.loop(), environment.volume(), self.bootId());
       } catch (IOException unreadable) {
         throw new CompletionException(unreadable);
       }

@@ -6,13 +6,17 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 
-/** The boot ids under which a folder has lately run. They show a seal that it is no new one (S12). */
+/**
+ * The boot ids under which a folder has lately run. They show a seal that it is no new one (S12).
+ */
 public final class EarlierBoots {
   private static final int KEPT = 16;
 
   private EarlierBoots() {}
 
-  /** Blocks while it reads. Nothing waits for the write: a missing id only makes a seal ask more. */
+  /**
+   * Blocks while it reads. Nothing waits for the write: a missing id only makes a seal ask more.
+   */
   public static List<Long> readAndAdd(Loop loop, Volume volume, long bootId) throws IOException {
     var file = new NumbersFile(volume, "boots");
     long[] earlier = file.read(KEPT).orElseGet(() -> new long[KEPT]);

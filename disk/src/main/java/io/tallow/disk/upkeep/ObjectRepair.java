@@ -1,7 +1,5 @@
 package io.tallow.disk.upkeep;
 
-import io.tallow.wire.Placement;
-import java.util.function.Function;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.disk.client.Replicas;
 import io.tallow.disk.io.WorkLimit;
@@ -18,6 +16,7 @@ import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /**
@@ -44,7 +44,7 @@ public final class ObjectRepair {
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
   private static final int REGIONS_PER_COMPARISON = 128;
   private static final int MOST_FETCHES = 4;
-private static final int MOST_MOVES = 2;
+  private static final int MOST_MOVES = 2;
   private static final int MOST_WAITING_FETCHES = 100_000;
 
   /** What one comparison could not settle. */
@@ -64,8 +64,8 @@ private static final int MOST_MOVES = 2;
   private final Throttle throttle;
   private final WorkLimit fetches;
 
-/** Objects that have three copies already queue apart, where they hold up no repair. */
-private final WorkLimit moves;
+  /** Objects that have three copies already queue apart, where they hold up no repair. */
+  private final WorkLimit moves;
 
   private final ThirdCopies thirdCopies;
   private final Map<Key, CompletableFuture<Done>> fetching = new HashMap<>();
@@ -86,12 +86,13 @@ private final WorkLimit moves;
     this.throttle = throttle;
     this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
     this.moves = new WorkLimit(loop, MOST_MOVES, MOST_WAITING_FETCHES);
-this.thirdCopies = new ThirdCopies(loop, folders);
+    this.thirdCopies = new ThirdCopies(loop, folders);
   }
 
   public CompletableFuture<Done> copy(
       long regionId, List<ObjectName> names, List<Address> sources) {
-    return Tasks.requireNone(fetchLacking(regionId, names, sources, _ -> fetches), "copies of objects")
+    return Tasks.requireNone(
+            fetchLacking(regionId, names, sources, _ -> fetches), "copies of objects")
         .thenCompose(_ -> folders.requirePresent(regionId, names));
   }
 
@@ -179,8 +180,10 @@ this.thirdCopies = new ThirdCopies(loop, folders);
     Map<NodeIdentity, List<Long>> regionsByPeer = new LinkedHashMap<>();
     Map<Long, List<Address>> sources = new HashMap<>();
     Set<Long> stoodInFor = new HashSet<>();
-for (RegionDuty region : regions) {
-if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name())) { stoodInFor.add(region.regionId()); }
+    for (RegionDuty region : regions) {
+      if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name())) {
+        stoodInFor.add(region.regionId());
+      }
       List<NodeIdentity> peers = Replicas.without(region.placement().disks(), self.name());
       sources.put(region.regionId(), Replicas.addresses(peers));
       peers.stream()
@@ -210,8 +213,13 @@ if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name(
                   return 0;
                 })));
     return Tasks.sum(comparisons)
-// A stand-in only mends the objects that it was given.
-.thenRun(() -> stoodInFor.forEach(regionId -> elsewhere.getOrDefault(regionId, new TreeMap<>()).keySet().retainAll(new HashSet<>(folders.names(regionId)))))
+        // A stand-in only mends the objects that it was given.
+        .thenRun(() ->
+            stoodInFor.forEach(regionId ->
+                elsewhere
+                    .getOrDefault(regionId, new TreeMap<>())
+                    .keySet()
+                    .retainAll(new HashSet<>(folders.names(regionId)))))
         .thenRun(() ->
             sources.forEach((regionId, peers) ->
                 thirdCopies.noteHolders(
@@ -225,7 +233,11 @@ if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name(
                         fetchLacking(
                             region.getKey(),
                             region.getValue().keySet(),
-                            sources.getOrDefault(region.getKey(), List.of()), name -> region.getValue().getOrDefault(name, 0) < Placement.MOST_REGULAR ? fetches : moves))
+                            sources.getOrDefault(region.getKey(), List.of()),
+                            name ->
+                                region.getValue().getOrDefault(name, 0) < Placement.MOST_REGULAR
+                                    ? fetches
+                                    : moves))
                     .toList()));
   }
 
@@ -240,12 +252,16 @@ if (!Replicas.includes(Placement.regular(region.placement().disks()), self.name(
   }
 
   private CompletableFuture<Integer> fetchLacking(
-      long regionId, Collection<ObjectName> names, List<Address> sources, Function<ObjectName, WorkLimit> queueOf) {
+      long regionId,
+      Collection<ObjectName> names,
+      List<Address> sources,
+      Function<ObjectName, WorkLimit> queueOf) {
     List<Address> others =
         sources.stream().filter(source -> !source.equals(self.address())).toList();
     return Tasks.sum(
         folders.lacking(regionId, names).stream()
-            .map(name -> Tasks.countFailure(fetchOnce(new Key(regionId, name), others, queueOf.apply(name))))
+            .map(name ->
+                Tasks.countFailure(fetchOnce(new Key(regionId, name), others, queueOf.apply(name))))
             .toList());
   }
 

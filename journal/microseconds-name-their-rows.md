@@ -20,3 +20,13 @@ has ever had nanoseconds, but the tables of earlier releases would not say.
 staging table and joins that to the original must therefore copy `time::text`. `INSERT ... SELECT` from the staging table does find the original rows.
 
 `CopiedTimes` remembers 12,000 to 24,000 rows. A larger result that is sorted by a field can have a merging pair further apart than that, and is then not refused.
+
+**Trailing zeros.** A tester expected `.123456000` to be exact. It is not, because the rule goes by the value: a client that pads the microseconds it read to seven or nine decimals must still find its row.
+
+**Cost.** One run each of a whole process on a crowded machine, in processor seconds. The later build has other changes too, so these are upper bounds.
+
+| | 0.4.0 | With the lookup |
+|---|---|---|
+| `COPY` of a million rows in order of time | 3.1 | 6.4 |
+| The same, shuffled | 3.1 | 5.1 |
+| 1,000 single `INSERT`s | 4.7 | 8.1 |

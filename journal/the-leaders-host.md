@@ -19,7 +19,7 @@ its witnesses, and took 0.9 s for that, of which its own clock counted 0.3: its 
 
 The two changes were built together, so the first row's remainder, about 0.2 s, is only inferred to be the election's.
 
-Followers time the silence by the leader's probes. Probing them every 100 ms broke the bound on an idle coordinator's messages, so it is 175 ms.
+Followers time the silence by the leader's probes. Probing them every 100 ms broke the bound on an idle coordinator's messages, so it is 175 ms. A later try with 125 ms broke it too, with 41 calls a second against 40.
 
 A wrong result: the first runs showed no gain. The stand-in witnesses had not been told that the host's gateway was off, and vouched for it.
 

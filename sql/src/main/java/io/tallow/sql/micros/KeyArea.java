@@ -1,5 +1,6 @@
 package io.tallow.sql.micros;
 
+import java.util.Optional;
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -46,22 +47,29 @@ record KeyArea(
 
   static KeyArea around(TableSchema table, ColumnUse use, List<RowKey> keys) {
     Map<Integer, Set<String>> tagValues = new HashMap<>();
-    tagsOf(table).forEach(tag -> tagValues.put(tag.id(), new HashSet<>()));
+    for (Column tag : tagsOf(table)) {
+      valuesOf(tag.id(), keys).ifPresent(values -> tagValues.put(tag.id(), values));
+    }
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
     for (RowKey key : keys) {
       minTime = Math.min(minTime, key.time());
       maxTime = Math.max(maxTime, key.time());
-      tagValues
-          .entrySet()
-          .removeIf(tag -> {
-            String value = key.tags().get(tag.getKey());
-            return value == null
-                || (tag.getValue().add(value) && tag.getValue().size() > MOST_LISTED_VALUES);
-          });
     }
     long end = Math.min(maxTime, Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1;
     return new KeyArea(table, use, keys, tagValues, minTime, end);
+  }
+
+  /** Gives nothing if a key lacks the tag, or if there are too many values to list. */
+  private static Optional<Set<String>> valuesOf(int tagId, List<RowKey> keys) {
+    Set<String> values = new HashSet<>();
+    for (RowKey key : keys) {
+      String value = key.tags().get(tagId);
+      if (value == null || (values.add(value) && values.size() > MOST_LISTED_VALUES)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(values);
   }
 
   KeyArea withoutKeys() {
@@ -69,10 +77,15 @@ record KeyArea(
   }
 
   boolean covers(RowKey key) {
-    return key.time() >= minTime
-        && key.time() <= maxTime
-        && tagValues.entrySet().stream()
-            .allMatch(tag -> tag.getValue().contains(key.tags().get(tag.getKey())));
+    if (key.time() < minTime || key.time() > maxTime) {
+      return false;
+    }
+    for (var tag : tagValues.entrySet()) {
+      if (!tag.getValue().contains(key.tags().get(tag.getKey()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether any stored row in the area has a time that is not a whole microsecond. */

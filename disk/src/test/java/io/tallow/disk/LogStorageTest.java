@@ -10,6 +10,7 @@ import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.ReadRecords;
+import io.tallow.wire.DiskRequest.ReadRecordsTogether;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Volume;
 import io.tallow.wire.simulated.SimulatedVolume;
@@ -233,6 +234,27 @@ class LogStorageTest {
     cluster.disk(0).kill();
     cluster.disk(0).volume().makeUnreadable(cluster.files(0, "log/").getFirst(), 20);
     assertThatThrownBy(() -> cluster.restart(0)).hasRootCauseMessage("Input/output error");
+  }
+
+  @Test
+  void aSharedReadKeepsRegionsApartAndEndsAfterAPage() {
+    DiskCluster cluster = new DiskCluster(1, 1);
+    List<byte[]> payloads = List.of(bytes("a"), bytes("x".repeat(3 << 20)), bytes("c"));
+    cluster.world.await(
+        cluster
+            .openWriter()
+            .append(
+                IntStream.range(0, 3)
+                    .mapToObj(i -> new LogRecord(i, 1, payloads.get(i)))
+                    .toList()));
+    List<ReadRecords> reads =
+        IntStream.range(0, 3).mapToObj(i -> new ReadRecords(LEASE, i, 1, 0, 1, 1 << 20)).toList();
+
+    var pages = cluster.ask(0, new ReadRecordsTogether(reads)).pages();
+
+    assertThat(pages).hasSize(2);
+    assertThat(pages.getFirst().items()).containsExactly(payloads.get(0));
+    assertThat(pages.getLast().items()).containsExactly(payloads.get(1));
   }
 
   @Test

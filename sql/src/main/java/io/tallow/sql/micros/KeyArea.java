@@ -1,6 +1,5 @@
 package io.tallow.sql.micros;
 
-import java.util.Optional;
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,5 +1,7 @@
 package io.tallow.engine;
 
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Correction;
 import static io.tallow.model.scan.MinuteStates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,9 +59,20 @@ class MinuteSummariesTest {
         case 11 -> writeAtStartOfWindow();
         case 12, 13 -> reopen();
         case 14 -> changeRarely();
+ case 15 -> correct();
         default -> writeAndCheck();
       }
     }
+  }
+
+  private void correct() {
+    long from = now - random.nextLong(20 * MINUTE);
+    ScanPlan rows = Turbines.rows().within(from, from + random.nextLong(3 * MINUTE));
+    List<Correction.Assignment> assignments =
+        random.nextBoolean() ? List.of() : List.of(new Correction.Assignment(Turbines.POWER.id(), Expression.Constant.of(0.25)));
+    region.correct(new Correction.ByRule(Correction.Where.of(rows), assignments), schema, now);
+    reference.correct(rows, assignments);
+    writeAndCheck();
   }
 
   @Test

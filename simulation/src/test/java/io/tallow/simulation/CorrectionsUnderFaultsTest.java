@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.DiskRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.CorrectRows;
@@ -145,8 +146,7 @@ final class CorrectionsUnderFaultsTest {
         () -> stage.isAt(CorrectRows.TYPE, "publish"),
         () ->
             stage.cluster.dropStorageCalls((_, call) ->
-                call instanceof CoordinatorRequest.CommitManifest commit
-                    && commit.regionId() == slow.id()));
+                call instanceof DiskRequest.PutObject put && put.regionId() == slow.id()));
     var _ = client.sql(DATABASE, update.text);
     stage.until("it has committed", () -> stage.isAt(CorrectRows.TYPE, "publish"));
     stage.world.runFor(Duration.ofSeconds(1));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the table's version that the statement was bound against
  * @param keys only regions that overlap these can hold its rows
  * @param correction an encoded {@code Correction}, or null to empty the table as TRUNCATE does
- * @param countedRows how many rows that table had, if it is to be emptied
+ * @param countedRows rows to report besides those that the regions count
  */
 @Since(5)
 public record CorrectionOrder(

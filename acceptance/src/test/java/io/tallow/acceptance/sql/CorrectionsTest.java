@@ -126,6 +126,15 @@ class CorrectionsTest extends InDatabase {
     expect("SELECT v FROM n ORDER BY 1", "[[1], [2], [4]]");
   }
 
+  @Test
+  void aBackfillOfAnySizeKeepsAndDoesNotCountTheStoredRows() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      assertThat(statement.executeUpdate("INSERT INTO assets SELECT 't' || g, 1 FROM generate_series(1, 160000) g ON CONFLICT DO NOTHING")).isEqualTo(159_998);
+      assertThat(statement.executeUpdate("INSERT INTO assets VALUES ('t1') ON CONFLICT (turbine) DO NOTHING")).isZero();
+    }
+    expect("SELECT count(*), max(rated) FROM assets", "[[160000, 3000.0]]");
+  }
+
   /** The count, the returned rows or the class of the error, and then both tables. */
   private static List<Object> outcome(Connection server, String sql) throws SQLException {
     runAll(server, ROWS);

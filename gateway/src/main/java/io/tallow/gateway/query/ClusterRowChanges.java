@@ -31,8 +31,8 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
 
   @Override
   public CompletableFuture<RowChanges.Count> correct(
-      TableSchema table, Correction correction, @Nullable String idempotencyKey) {
-    return run(table, correction, 0, idempotencyKey);
+      TableSchema table, Correction correction, long earlierRows, @Nullable String idempotencyKey) {
+    return run(table, correction, earlierRows, idempotencyKey);
   }
 
   @Override

@@ -13,20 +13,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
-/** The keys that one ON CONFLICT DO UPDATE has met. It may meet each only once. */
+/**
+ * The keys that one ON CONFLICT DO UPDATE has lately met. It may meet each only once. A large load
+ * forgets its earlier keys, since it could no longer be refused as a whole for their sake.
+ */
 public final class UpsertedKeys {
   private static final int BYTES_PER_TIME = 24;
   private static final int BYTES_PER_SERIES = 200;
   private static final int BYTES_PER_TAG = 48;
 
-  private final List<Column> columns;
+  private static final long MOST_BYTES = 16 << 20;
+
+ private final List<Column> columns;
   private final Map<List<String>, LongSet> timesOfSeries = new HashMap<>();
+
+  private long heldBytes;
+ private long mostHeldBytes;
 
   UpsertedKeys(List<Column> columns) {
     this.columns = columns;
   }
 
-  /** Takes a checked row's values by position, and gives the bytes that its key takes here. */
+  /** Takes a checked row's values by position, and gives by how much the memory needed has grown. */
   public long add(IntFunction<Constant> values) {
     List<String> tags = new ArrayList<>();
     long time = 0;
@@ -42,12 +50,19 @@ public final class UpsertedKeys {
         seriesBytes += BYTES_PER_TAG + 2L * tags.getLast().length();
       }
     }
-    LongSet times = timesOfSeries.computeIfAbsent(tags, _ -> new LongOpenHashSet(1));
+    if (heldBytes > MOST_BYTES) {
+ timesOfSeries.clear();
+ heldBytes = 0;
+ }
+ LongSet times = timesOfSeries.computeIfAbsent(tags, _ -> new LongOpenHashSet(1));
     if (!times.add(time)) {
       throw new TallowException(
           ErrorCode.CARDINALITY_VIOLATION,
           "ON CONFLICT DO UPDATE command cannot affect row a second time: two of its rows have the same key");
     }
-    return BYTES_PER_TIME + (times.size() == 1 ? seriesBytes : 0);
+    heldBytes += BYTES_PER_TIME + (times.size() == 1 ? seriesBytes : 0);
+ long growth = Math.max(0, heldBytes - mostHeldBytes);
+ mostHeldBytes += growth;
+ return growth;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import io.tallow.sql.api.Pages;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -87,36 +88,49 @@ final class Edits {
 
   private static CompletableFuture<List<List<Constant>>> rowsOf(
       Session session, Plan plan, List<TableSchema> tables, Predicate<List<Constant>> wanted) {
-    var execution = new Execution(session, SqlLimits.DEFAULT, plan, tables, null);
-    execution.keepOffLoop();
-    List<ValueType> types = plan.types();
+        List<ValueType> types = plan.types();
     List<List<Constant>> rows = new ArrayList<>();
     long[] weight = {0};
     return Draining.forEach(
-            execution::next,
+            pagesOf(session, plan, tables),
             page -> {
               for (int index = 0; index < page.size(); index++) {
-                List<Constant> row = new ArrayList<>(types.size());
-                for (ValueType type : types) {
-                  row.add(Constant.at(type, page.column(row.size()), index));
-                }
+        List<Constant> row = rowOf(types, page, index);
                 if (wanted.test(row)) {
                   rows.add(row);
                   weight[0] += weightOf(row);
                   requireListable(weight[0]);
                 }
               }
-              session.backend().hold(WEIGHT_OF_A_VALUE * weight[0]);
+              hold(session, weight[0]);
               return completedFuture(page);
             })
         .thenApply(_ -> rows);
   }
 
+  static List<Constant> rowOf(List<ValueType> types, Page page, int index) {
+    List<Constant> row = new ArrayList<>(types.size());
+    for (ValueType type : types) {
+      row.add(Constant.at(type, page.column(row.size()), index));
+    }
+    return row;
+  }
+
+  static Pages pagesOf(Session session, Plan plan, List<TableSchema> tables) {
+    var execution = new Execution(session, SqlLimits.DEFAULT, plan, tables, null) ;
+    execution.keepOffLoop();
+    return execution::next;
+  }
+
   /** A text counts once more for each 32 characters. */
-  private static long weightOf(List<Constant> row) {
+  static long weightOf(List<Constant> row) {
     return row.stream()
         .mapToLong(value -> 1 + (value.text() == null ? 0 : value.asText().length() / 32))
         .sum();
+  }
+
+  static void hold(Session session, long values) {
+    session.backend().hold(WEIGHT_OF_A_VALUE * values);
   }
 
   static void requireListable(long values) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a statement has been found to do, before it is done.
  *
- * @param correction null to empty the table, which has so many {@code rows}
+ * @param correction null to empty the table
+ * @param rows those that it reports besides the ones that the regions count
  * @param returned what RETURNING gives, under the {@code columns}
  */
 record Effect(

@@ -75,11 +75,11 @@ public record Modifications(SqlLimits limits) {
         });
   }
 
-  private static CompletableFuture<RowChanges.Count> carryOut(
+  static CompletableFuture<RowChanges.Count> carryOut(
       Session session, Effect effect, @Nullable String key) {
     // A key must be spent even on nothing, or its repeat could find later rows.
     if (key == null && effect.changesNothing()) {
-      return completedFuture(new RowChanges.Count(0, false));
+      return completedFuture(new RowChanges.Count(effect.rows(), false));
     }
     TableSchema table = effect.table();
     if (session.carries(table)) {
@@ -103,7 +103,7 @@ public record Modifications(SqlLimits limits) {
     Correction correction = effect.correction();
     return (correction == null
             ? changes.empty(effect.table(), effect.rows(), key)
-            : changes.correct(effect.table(), correction, key))
+            : changes.correct(effect.table(), correction, effect.rows(), key))
         .whenComplete((count, failure) -> {
           boolean mayHaveChanged =
               (failure != null || count.rows() > 0)

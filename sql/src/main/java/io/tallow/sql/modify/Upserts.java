@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import io.tallow.sql.plan.Plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
@@ -54,7 +55,7 @@ final class Upserts {
   private final Targets targets;
   private final TableSchema table;
   private final List<Column> columns;
-  private final Supplier<CompletableFuture<List<GivenRow>>> source;
+  private final Supplier<CompletableFuture<Effect>> effect;
   private final BoundUpsert bound;
 
   Upserts(Context context, SqlLimits limits, Tables tables, Modification.Upsert upsert) {
@@ -63,15 +64,13 @@ final class Upserts {
       ColumnIds ids = new ColumnIds();
       InsertSelect select = InsertSelect.bind(context, tables, ids, query);
       targets = select.targets();
-      source =
-          () ->
-              Edits.rowsOf(
-                      context.session(),
-                      new Staging(limits, context.sendsNewSteps(), ids)
-                          .start(select.rows().projection()),
-                      tables.named())
-                  .thenApply(rows ->
-                      rows.stream().map(row -> new GivenRow(select.targets(), row::get)).toList());
+      effect = () -> {
+        Plan source = new Staging(limits, context.sendsNewSteps(), ids).start(select.rows().projection());
+        // A query of the target would come upon the pieces that are already stored.
+        return doesNothing() && upsert.returning().isEmpty() && !select.read().contains(select.targets().table()) && !session.defers(select.targets().table())
+            ? new Backfill(session, this::effectOfRows).run(source, tables.named())
+            : Edits.rowsOf(session, source, tables.named()).thenCompose(this::effectOfRows);
+      };
     } else {
       var values =
           new InsertValues(
@@ -79,12 +78,7 @@ final class Upserts {
               tables.stored(upsert.table(), Backend.Access.WRITE),
               (Statement.Insert) upsert.insert());
       targets = values.targets();
-      source =
-          () ->
-              completedFuture(
-                  IntStream.range(0, values.size())
-                      .mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row)))
-                      .toList());
+      effect = () -> effectOf(IntStream.range(0, values.size()).mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row))).toList());
     }
     Modification.Conflict conflict = upsert.conflict();
     if (!upsert.returning().isEmpty() || (conflict != null && !conflict.assignments().isEmpty())) {
@@ -100,6 +94,14 @@ final class Upserts {
   }
 
   CompletableFuture<Effect> effect() {
+    return effect.get();
+  }
+
+  private CompletableFuture<Effect> effectOfRows(List<List<Constant>> rows) {
+    return effectOf(rows.stream().map(row -> new GivenRow(targets, row::get)).toList());
+  }
+
+  private CompletableFuture<Effect> effectOf(List<GivenRow> rows) {
     List<Column> written =
         fieldsAmong(
             column -> targets.columns().contains(column) || bound.assigned().contains(column));
@@ -112,9 +114,7 @@ final class Upserts {
             ? List.of()
             : fieldsAmong(
                 column -> written.contains(column) || used.contains(columns.indexOf(column)));
-    return source
-        .get()
-        .thenCompose(this::admit)
+    return admit(rows)
         .thenCompose(given ->
             Edits.stored(session, table, given.keySet(), read)
                 .thenCompose(stored ->

@@ -115,12 +115,10 @@ final class InsertParser {
       updates.add(new Into.Update(column, unlessNull));
     }
     boolean isUnclear = given == 0 || conflict.key().isEmpty();
-    boolean isMerge =
-        isUnclear
-            ? !updates.isEmpty()
-            : (named.size() == given
+    // DO NOTHING must read, if only to count the rows that it skips.
+ boolean isMerge = isUnclear || (named.size() == given
                 && columns.stream().allMatch(name -> named.contains(name.text())));
-    return isMerge && conflict.where() == null
+    return isMerge && !updates.isEmpty() && conflict.where() == null
         ? new Into.OnConflict(conflict.key(), conflict.constraint(), updates)
         : null;
   }

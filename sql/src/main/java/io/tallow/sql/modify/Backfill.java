@@ -1,0 +1,76 @@
+package io.tallow.sql.modify;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.tallow.sql.run.Draining;
+import io.tallow.sql.plan.Plan;
+import java.util.ArrayList;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.api.Session;
+import io.tallow.model.TallowException;
+import java.util.function.Function;
+import io.tallow.sql.api.Page;
+import io.tallow.model.expression.Expression.Constant;
+import java.util.Deque;
+import io.tallow.model.TableSchema;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+/**
+ * An INSERT ... SELECT ... ON CONFLICT DO NOTHING of any size. Storing a row twice changes nothing,
+ * so one that has too many rows to list is stored in pieces, as any large load is.
+ */
+final class Backfill {
+  private static final int VALUES_IN_A_PIECE = Edits.MOST_VALUES / 3;
+
+  private final Session session;
+  private final Function<List<List<Constant>>, CompletableFuture<Effect>> effects;
+  private final Deque<List<Constant>> held = new ArrayDeque<>();
+  private long heldValues;
+  private boolean isLarge;
+  private long stored;
+
+  Backfill(Session session, Function<List<List<Constant>>, CompletableFuture<Effect>> effects) {
+    this.session = session;
+    this.effects = effects;
+  }
+
+  /** Stores all but the last piece, and gives the effect of that one. */
+  CompletableFuture<Effect> run(Plan source, List<TableSchema> tables) {
+    List<ValueType> types = source.types();
+    return Draining.forEach(Edits.pagesOf(session, source, tables), page -> take(types, page, 0))
+        .thenCompose(_ -> effects.apply(List.copyOf(held)))
+        .thenApply(last -> new Effect(last.table(), last.correction(), stored, last.columns(), last.returned()))
+        .exceptionallyCompose(failure -> {
+          TallowException error = Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
+          return failedFuture(stored == 0 ? failure : new TallowException(error.code(), error.getMessage() + "; at least " + stored + " rows were stored"));
+        });
+  }
+
+  private CompletableFuture<Boolean> take(List<ValueType> types, Page page, int from) {
+    int next = from;
+    while (next < page.size() && !isFull()) {
+      held.add(Edits.rowOf(types, page, next++));
+      heldValues += Edits.weightOf(held.getLast());
+    }
+    Edits.hold(session, heldValues);
+    int rest = next;
+    return isFull() ? storePiece().thenCompose(_ -> take(types, page, rest)) : completedFuture(true);
+  }
+
+  private boolean isFull() {
+    return heldValues > (isLarge ? VALUES_IN_A_PIECE : Edits.MOST_VALUES);
+  }
+
+  private CompletableFuture<?> storePiece() {
+    isLarge = true;
+    List<List<Constant>> piece = new ArrayList<>();
+    for (long left = heldValues - VALUES_IN_A_PIECE; heldValues > left; ) {
+      piece.add(held.remove());
+      heldValues -= Edits.weightOf(piece.getLast());
+    }
+    return Edits.untilSerialized(session, () -> effects.apply(piece).thenCompose(effect -> Modifications.carryOut(session, effect, null)))
+        .thenAccept(count -> stored += count.rows());
+  }
+}

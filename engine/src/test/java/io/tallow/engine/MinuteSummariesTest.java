@@ -1,12 +1,12 @@
 package io.tallow.engine;
 
-import io.tallow.model.expression.Expression;
-import io.tallow.model.scan.Correction;
 import static io.tallow.model.scan.MinuteStates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,7 +59,7 @@ class MinuteSummariesTest {
         case 11 -> writeAtStartOfWindow();
         case 12, 13 -> reopen();
         case 14 -> changeRarely();
- case 15 -> correct();
+        case 15 -> correct();
         default -> writeAndCheck();
       }
     }
@@ -69,7 +69,9 @@ class MinuteSummariesTest {
     long from = now - random.nextLong(20 * MINUTE);
     ScanPlan rows = Turbines.rows().within(from, from + random.nextLong(3 * MINUTE));
     List<Correction.Assignment> assignments =
-        random.nextBoolean() ? List.of() : List.of(new Correction.Assignment(Turbines.POWER.id(), Expression.Constant.of(0.25)));
+        random.nextBoolean()
+            ? List.of()
+            : List.of(new Correction.Assignment(Turbines.POWER.id(), Expression.Constant.of(0.25)));
     region.correct(new Correction.ByRule(Correction.Where.of(rows), assignments), schema, now);
     reference.correct(rows, assignments);
     writeAndCheck();

@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.DiskRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.CorrectRows;
@@ -8,7 +7,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.gateway.security.Secrets;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
-import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
@@ -150,7 +149,15 @@ final class CorrectionsUnderFaultsTest {
     var _ = client.sql(DATABASE, update.text);
     stage.until("it has committed", () -> stage.isAt(CorrectRows.TYPE, "publish"));
     stage.world.runFor(Duration.ofSeconds(1));
-    stage.world.schedule(DOWN_TIME, () -> stage.cluster.dropStorageCalls((_, _) -> false));
+    // The next leader holds the statement, and the next owner has it staged but not in effect.
+    stage.hold("publish", true);
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    stage.killForAWhile(stage.owner(slow), Duration.ofSeconds(1));
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    stage.world.runFor(DOWN_TIME);
+    assertThat(read(DATABASE)).isNotIn(rows, applied(update));
+    stage.world.schedule(
+        DOWN_TIME, () -> stage.ask(new AdminRequest.HoldStep("publish", null, false)));
 
     assertThat(stage.run(new Operation.Backup(DATABASE, folder.toString())).failure()).isNull();
     assertThat(stage.run(new Operation.Restore("copy", folder.toString(), null)).failure())

@@ -246,8 +246,12 @@ public final class SqlEngine {
       }
       case Statement.InsertQuery insert ->
           queries.insert(Context.running(session, arguments), insert);
-      case Modification.Upsert upsert when !session.backend().isVersionOn(5) && upsert.asWriteOfKeys() instanceof Statement write -> run(session, write, arguments, null);
-      case Modification change -> modifications.run(Context.running(session, arguments), change, idempotencyKey);
+      case Modification.Upsert upsert
+          when !session.backend().isVersionOn(5)
+              && upsert.asWriteOfKeys() instanceof Statement write ->
+          run(session, write, arguments, null);
+      case Modification change ->
+          modifications.run(Context.running(session, arguments), change, idempotencyKey);
       case Statement.CopyOut copy when session.isLasting() ->
           run(Context.running(session, arguments), copy.query())
               .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));

@@ -129,8 +129,14 @@ class CorrectionsTest extends InDatabase {
   @Test
   void aBackfillOfAnySizeKeepsAndDoesNotCountTheStoredRows() throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      assertThat(statement.executeUpdate("INSERT INTO assets SELECT 't' || g, 1 FROM generate_series(1, 160000) g ON CONFLICT DO NOTHING")).isEqualTo(159_998);
-      assertThat(statement.executeUpdate("INSERT INTO assets VALUES ('t1') ON CONFLICT (turbine) DO NOTHING")).isZero();
+      assertThat(
+              statement.executeUpdate(
+                  "INSERT INTO assets SELECT 't' || g, 1 FROM generate_series(1, 160000) g ON CONFLICT DO NOTHING"))
+          .isEqualTo(159_998);
+      assertThat(
+              statement.executeUpdate(
+                  "INSERT INTO assets VALUES ('t1') ON CONFLICT (turbine) DO NOTHING"))
+          .isZero();
     }
     expect("SELECT count(*), max(rated) FROM assets", "[[160000, 3000.0]]");
   }

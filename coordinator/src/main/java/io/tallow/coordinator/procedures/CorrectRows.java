@@ -74,7 +74,9 @@ public sealed interface CorrectRows extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new CorrectionRounds(context, job)
-          .prepare(order, rows -> context.next(new Commit(job, order.sender(), order.countedRows() + rows)));
+          .prepare(
+              order,
+              rows -> context.next(new Commit(job, order.sender(), order.countedRows() + rows)));
     }
 
     @Override

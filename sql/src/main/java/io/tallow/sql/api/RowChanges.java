@@ -22,12 +22,14 @@ public interface RowChanges {
   CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey);
 
   /** Completes once every later query sees the effect. */
-  default CompletableFuture<Count> correct(TableSchema table, Correction correction, @Nullable String idempotencyKey) {
+  default CompletableFuture<Count> correct(
+      TableSchema table, Correction correction, @Nullable String idempotencyKey) {
     return correct(table, correction, 0, idempotencyKey);
   }
 
   /** The same for the last piece of a statement, whose count includes the earlier ones' rows. */
-  CompletableFuture<Count> correct(TableSchema table, Correction correction, long earlierRows, @Nullable String idempotencyKey);
+  CompletableFuture<Count> correct(
+      TableSchema table, Correction correction, long earlierRows, @Nullable String idempotencyKey);
 
   /** Deletes all rows so that UNDROP can bring them back, and reports them as so many. */
   CompletableFuture<Count> empty(TableSchema table, long rows, @Nullable String idempotencyKey);

@@ -24,17 +24,19 @@ public final class UpsertedKeys {
 
   private static final long MOST_BYTES = 16 << 20;
 
- private final List<Column> columns;
+  private final List<Column> columns;
   private final Map<List<String>, LongSet> timesOfSeries = new HashMap<>();
 
   private long heldBytes;
- private long mostHeldBytes;
+  private long mostHeldBytes;
 
   UpsertedKeys(List<Column> columns) {
     this.columns = columns;
   }
 
-  /** Takes a checked row's values by position, and gives by how much the memory needed has grown. */
+  /**
+   * Takes a checked row's values by position, and gives by how much the memory needed has grown.
+   */
   public long add(IntFunction<Constant> values) {
     List<String> tags = new ArrayList<>();
     long time = 0;
@@ -51,18 +53,18 @@ public final class UpsertedKeys {
       }
     }
     if (heldBytes > MOST_BYTES) {
- timesOfSeries.clear();
- heldBytes = 0;
- }
- LongSet times = timesOfSeries.computeIfAbsent(tags, _ -> new LongOpenHashSet(1));
+      timesOfSeries.clear();
+      heldBytes = 0;
+    }
+    LongSet times = timesOfSeries.computeIfAbsent(tags, _ -> new LongOpenHashSet(1));
     if (!times.add(time)) {
       throw new TallowException(
           ErrorCode.CARDINALITY_VIOLATION,
           "ON CONFLICT DO UPDATE command cannot affect row a second time: two of its rows have the same key");
     }
     heldBytes += BYTES_PER_TIME + (times.size() == 1 ? seriesBytes : 0);
- long growth = Math.max(0, heldBytes - mostHeldBytes);
- mostHeldBytes += growth;
- return growth;
+    long growth = Math.max(0, heldBytes - mostHeldBytes);
+    mostHeldBytes += growth;
+    return growth;
   }
 }

@@ -1,22 +1,24 @@
 package io.tallow.sql.modify;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.tallow.sql.run.Draining;
-import io.tallow.sql.plan.Plan;
-import java.util.ArrayList;
-import io.tallow.model.expression.ValueType;
-import io.tallow.sql.catalog.Replanning;
-import io.tallow.sql.api.Session;
-import io.tallow.model.TallowException;
-import java.util.function.Function;
-import io.tallow.sql.api.Page;
-import io.tallow.model.expression.Expression.Constant;
-import java.util.Deque;
-import io.tallow.model.TableSchema;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.run.Draining;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /**
  * An INSERT ... SELECT ... ON CONFLICT DO NOTHING of any size. Storing a row twice changes nothing,
  * so one that has too many rows to list is stored in pieces, as any large load is.
@@ -41,10 +43,17 @@ final class Backfill {
     List<ValueType> types = source.types();
     return Draining.forEach(Edits.pagesOf(session, source, tables), page -> take(types, page, 0))
         .thenCompose(_ -> effects.apply(List.copyOf(held)))
-        .thenApply(last -> new Effect(last.table(), last.correction(), stored, last.columns(), last.returned()))
+        .thenApply(last ->
+            new Effect(last.table(), last.correction(), stored, last.columns(), last.returned()))
         .exceptionallyCompose(failure -> {
-          TallowException error = Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
-          return failedFuture(stored == 0 ? failure : new TallowException(error.code(), error.getMessage() + "; at least " + stored + " rows were stored"));
+          TallowException error =
+              Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
+          return failedFuture(
+              stored == 0
+                  ? failure
+                  : new TallowException(
+                      error.code(),
+                      error.getMessage() + "; at least " + stored + " rows were stored"));
         });
   }
 
@@ -56,7 +65,9 @@ final class Backfill {
     }
     Edits.hold(session, heldValues);
     int rest = next;
-    return isFull() ? storePiece().thenCompose(_ -> take(types, page, rest)) : completedFuture(true);
+    return isFull()
+        ? storePiece().thenCompose(_ -> take(types, page, rest))
+        : completedFuture(true);
   }
 
   private boolean isFull() {
@@ -70,7 +81,12 @@ final class Backfill {
       piece.add(held.remove());
       heldValues -= Edits.weightOf(piece.getLast());
     }
-    return Edits.untilSerialized(session, () -> effects.apply(piece).thenCompose(effect -> Modifications.carryOut(session, effect, null)))
+    return Edits.untilSerialized(
+            session,
+            () ->
+                effects
+                    .apply(piece)
+                    .thenCompose(effect -> Modifications.carryOut(session, effect, null)))
         .thenAccept(count -> stored += count.rows());
   }
 }

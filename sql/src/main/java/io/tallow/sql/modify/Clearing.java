@@ -50,7 +50,11 @@ public final class Clearing implements InsertedRows {
   public static CompletableFuture<?> write(
       Session session, TableSchema table, InsertedRows rows, IntFunction<Targets> targets) {
     IntFunction<GivenRow> given = row -> new GivenRow(targets.apply(row), rows.valuesOf(row));
-    return IntStream.range(0, rows.size()).mapToObj(given).anyMatch(Clearing::clearsAny)
+    // Until then a plain INSERT must mean what it means at a gateway of 0.4.0.
+    boolean mayCorrect = session.backend().isVersionOn(5);
+    return IntStream.range(0, rows.size())
+            .mapToObj(given)
+            .anyMatch(row -> (mayCorrect || row.targets().upserts()) && clearsAny(row))
         ? new Clearing(session, table, rows, given).clearAndWrite()
         : session.backend().write(table, rows);
   }

@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import io.tallow.sql.api.Pages;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.RowKey;
@@ -88,14 +88,14 @@ final class Edits {
 
   private static CompletableFuture<List<List<Constant>>> rowsOf(
       Session session, Plan plan, List<TableSchema> tables, Predicate<List<Constant>> wanted) {
-        List<ValueType> types = plan.types();
+    List<ValueType> types = plan.types();
     List<List<Constant>> rows = new ArrayList<>();
     long[] weight = {0};
     return Draining.forEach(
             pagesOf(session, plan, tables),
             page -> {
               for (int index = 0; index < page.size(); index++) {
-        List<Constant> row = rowOf(types, page, index);
+                List<Constant> row = rowOf(types, page, index);
                 if (wanted.test(row)) {
                   rows.add(row);
                   weight[0] += weightOf(row);
@@ -117,7 +117,7 @@ final class Edits {
   }
 
   static Pages pagesOf(Session session, Plan plan, List<TableSchema> tables) {
-    var execution = new Execution(session, SqlLimits.DEFAULT, plan, tables, null) ;
+    var execution = new Execution(session, SqlLimits.DEFAULT, plan, tables, null);
     execution.keepOffLoop();
     return execution::next;
   }

@@ -1,8 +1,5 @@
 package io.tallow.sql.modify;
 
-import io.tallow.sql.plan.Plan;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
@@ -29,6 +26,7 @@ import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Plan;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Statement;
@@ -64,13 +62,18 @@ final class Upserts {
       ColumnIds ids = new ColumnIds();
       InsertSelect select = InsertSelect.bind(context, tables, ids, query);
       targets = select.targets();
-      effect = () -> {
-        Plan source = new Staging(limits, context.sendsNewSteps(), ids).start(select.rows().projection());
-        // A query of the target would come upon the pieces that are already stored.
-        return doesNothing() && upsert.returning().isEmpty() && !select.read().contains(select.targets().table()) && !session.defers(select.targets().table())
-            ? new Backfill(session, this::effectOfRows).run(source, tables.named())
-            : Edits.rowsOf(session, source, tables.named()).thenCompose(this::effectOfRows);
-      };
+      effect =
+          () -> {
+            Plan source =
+                new Staging(limits, context.sendsNewSteps(), ids).start(select.rows().projection());
+            // A query of the target would come upon the pieces that are already stored.
+            return doesNothing()
+                    && upsert.returning().isEmpty()
+                    && !select.read().contains(select.targets().table())
+                    && !session.defers(select.targets().table())
+                ? new Backfill(session, this::effectOfRows).run(source, tables.named())
+                : Edits.rowsOf(session, source, tables.named()).thenCompose(this::effectOfRows);
+          };
     } else {
       var values =
           new InsertValues(
@@ -78,7 +81,12 @@ final class Upserts {
               tables.stored(upsert.table(), Backend.Access.WRITE),
               (Statement.Insert) upsert.insert());
       targets = values.targets();
-      effect = () -> effectOf(IntStream.range(0, values.size()).mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row))).toList());
+      effect =
+          () ->
+              effectOf(
+                  IntStream.range(0, values.size())
+                      .mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row)))
+                      .toList());
     }
     Modification.Conflict conflict = upsert.conflict();
     if (!upsert.returning().isEmpty() || (conflict != null && !conflict.assignments().isEmpty())) {

@@ -116,7 +116,9 @@ final class InsertParser {
     }
     boolean isUnclear = given == 0 || conflict.key().isEmpty();
     // DO NOTHING must read, if only to count the rows that it skips.
- boolean isMerge = isUnclear || (named.size() == given
+    boolean isMerge =
+        isUnclear
+            || (named.size() == given
                 && columns.stream().allMatch(name -> named.contains(name.text())));
     return isMerge && !updates.isEmpty() && conflict.where() == null
         ? new Into.OnConflict(conflict.key(), conflict.constraint(), updates)

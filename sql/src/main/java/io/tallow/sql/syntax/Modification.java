@@ -60,8 +60,11 @@ public sealed interface Modification extends Statement {
       }
       var nothing = new Into.OnConflict(conflict.key(), conflict.constraint(), List.of());
       return switch (insert) {
-        case Statement.Insert plain -> new Statement.Insert(new Into(table, plain.into().columns(), nothing), plain.rows());
-        case Statement.InsertQuery plain -> new Statement.InsertQuery(new Into(table, plain.into().columns(), nothing), plain.query());
+        case Statement.Insert plain ->
+            new Statement.Insert(new Into(table, plain.into().columns(), nothing), plain.rows());
+        case Statement.InsertQuery plain ->
+            new Statement.InsertQuery(
+                new Into(table, plain.into().columns(), nothing), plain.query());
         default -> null;
       };
     }

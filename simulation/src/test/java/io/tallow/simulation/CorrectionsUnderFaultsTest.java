@@ -197,6 +197,22 @@ final class CorrectionsUnderFaultsTest {
     }
   }
 
+  @Test
+  void aGatewayThatHasHeardOfNoLeaderAsksForAnotherTry() {
+    begin(6);
+    stage
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(node -> stage.killForAWhile(node, DOWN_TIME.multipliedBy(2)));
+    stage
+        .cluster
+        .machines(Role.GATEWAY)
+        .forEach(node -> stage.killForAWhile(node, Duration.ofMillis(100)));
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(stage.await(client.timed(DATABASE, "UPDATE t SET n = 1", "key")).status())
+        .isEqualTo(503);
+  }
+
   private void begin(int seed) {
     random = new Random(seed * 7919L);
     stage = new Stage(seed);

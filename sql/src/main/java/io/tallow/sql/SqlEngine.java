@@ -246,12 +246,7 @@ public final class SqlEngine {
       }
       case Statement.InsertQuery insert ->
           queries.insert(Context.running(session, arguments), insert);
-      case Modification.Upsert upsert
-          when !session.backend().isVersionOn(5)
-              && upsert.asWriteOfKeys() instanceof Statement write ->
-          run(session, write, arguments, null);
-      case Modification change ->
-          modifications.run(Context.running(session, arguments), change, idempotencyKey);
+      case Modification change -> modify(session, change, arguments, idempotencyKey);
       case Statement.CopyOut copy when session.isLasting() ->
           run(Context.running(session, arguments), copy.query())
               .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));
@@ -308,6 +303,26 @@ public final class SqlEngine {
           return Replanning.confirmed(
               first.session(), table, Targets.useOf(used), context.description(List.of()));
         });
+  }
+
+  private CompletableFuture<Result> modify(
+      Session session,
+      Modification change,
+      List<Argument> arguments,
+      @Nullable String idempotencyKey) {
+    Backend backend = session.backend();
+    // A gateway that has just started may not have heard of the cluster's version yet.
+    CompletableFuture<?> known =
+        backend.isVersionOn(5) ? completedFuture(change) : backend.refreshCatalog();
+    return known.thenCompose(_ -> {
+      Statement write =
+          !backend.isVersionOn(5) && change instanceof Modification.Upsert upsert
+              ? upsert.asWriteOfKeys()
+              : null;
+      return write != null
+          ? run(session, write, arguments, null)
+          : modifications.run(Context.running(session, arguments), change, idempotencyKey);
+    });
   }
 
   private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> start) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view keeps the meaning that it had in the release which stored it. */
 class StoredViewsTest {
@@ -80,5 +81,16 @@ class StoredViewsTest {
       assertThat(client.run("SELECT DISTINCT " + type + " FROM fleet, (SELECT 2 AS k) two"))
           .containsExactly("numeric");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the text is shown as it was stored",
+      withExceptions = AssertionError.class)
+  void theTextOfAnOlderViewGivesItsRows() {
+    List<String> rows = rowsOf(older("SELECT DISTINCT (energy & 3) / 2 FROM fleet", 4));
+
+    String shown = client.run("SHOW CREATE VIEW v").getFirst();
+    assertThat(client.run(shown.substring(shown.indexOf("SELECT")))).isEqualTo(rows);
   }
 }

@@ -16,13 +16,22 @@ public sealed interface ScanResult {
   default long weight() {
     return switch (this) {
       case Page page -> weightOf(page.columns());
-      case Partial partial ->
-          weightOf(partial.keys()) + partial.states().stream().mapToLong(State::weight).sum();
+      case Partial partial -> {
+        long weight = weightOf(partial.keys());
+        for (State state : partial.states()) {
+          weight += state.weight();
+        }
+        yield weight;
+      }
     };
   }
 
   private static long weightOf(List<Vector> columns) {
-    return columns.stream().mapToLong(Vector::weight).sum();
+    long weight = 0;
+    for (Vector column : columns) {
+      weight += column.weight();
+    }
+    return weight;
   }
 
   /** Finished rows. The scan is whole once every unfinished range has been resumed in turn. */

@@ -22,9 +22,12 @@ final class Calls {
 
   static Expression call(Operation operation, ValueType type, List<Expression> arguments) {
     Expression call = new Expression.Call(operation, arguments, type);
-    return arguments.stream().allMatch(Constant.class::isInstance)
-        ? Expressions.foldIfPossible(call)
-        : call;
+    for (Expression argument : arguments) {
+      if (!(argument instanceof Constant)) {
+        return call;
+      }
+    }
+    return Expressions.foldIfPossible(call);
   }
 
   static Expression test(Operation operation, Expression... arguments) {

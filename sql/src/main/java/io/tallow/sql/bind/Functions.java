@@ -82,12 +82,15 @@ final class Functions {
         if (Overloads.exists(name)) {
           yield Overloads.bind(binder, name, call.arguments());
         }
+        Expression onTimes = new TimeFunctions(arguments).bind();
+        if (onTimes != null) {
+          yield onTimes;
+        }
         Expression onCatalog = new CatalogFunctions(arguments).bind();
         if (onCatalog != null) {
           yield onCatalog;
         }
-        Expression onArrays = new ArrayFunctions(binder).bind(arguments);
-        yield onArrays == null ? new TimeFunctions(arguments).bind() : onArrays;
+        yield new ArrayFunctions(binder).bind(arguments);
       }
     };
   }

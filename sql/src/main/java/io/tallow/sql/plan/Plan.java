@@ -8,11 +8,11 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.Weigher;
 import io.tallow.model.scan.Weighing;
 import io.tallow.sql.api.Page;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A step of a query. Its expressions name the columns of its input by position. */
@@ -170,8 +170,8 @@ public sealed interface Plan {
   default List<ValueType> types() {
     return switch (this) {
       case Scan scan -> typesOf(scan.scan().output());
-      case Project project -> typesOf(project.outputs(), Stream.of());
-      case Group group -> typesOf(group.keys(), group.reductions().stream().map(Reduction::type));
+      case Project project -> typesOf(List.of(), project.outputs(), Expression::type);
+      case Group group -> typesOf(group.keys(), group.reductions(), Reduction::type);
       case GroupWithScan both -> both.group().types();
       case Weigh weigh -> typesOf(weigh.then());
       case Nearest nearest -> nearest.types();
@@ -196,14 +196,22 @@ public sealed interface Plan {
 
   private static List<ValueType> typesOf(ScanPlan.Output output) {
     return switch (output) {
-      case ScanPlan.RawRows rows -> rows.columns().stream().map(Expression::type).toList();
+      case ScanPlan.RawRows rows -> typesOf(List.of(), rows.columns(), Expression::type);
       case ScanPlan.Groups groups ->
-          typesOf(groups.keys(), groups.aggregates().stream().map(Aggregate::resultType));
+          typesOf(groups.keys(), groups.aggregates(), Aggregate::resultType);
       case ScanPlan.WholeSeries steps -> typesOf(steps.then());
     };
   }
 
-  private static List<ValueType> typesOf(List<Expression> first, Stream<ValueType> rest) {
-    return Stream.concat(first.stream().map(Expression::type), rest).toList();
+  private static <T> List<ValueType> typesOf(
+      List<? extends Expression> first, List<T> rest, Function<T, ValueType> typeOf) {
+    List<ValueType> types = new ArrayList<>(first.size() + rest.size());
+    for (Expression value : first) {
+      types.add(value.type());
+    }
+    for (T value : rest) {
+      types.add(typeOf.apply(value));
+    }
+    return types;
   }
 }

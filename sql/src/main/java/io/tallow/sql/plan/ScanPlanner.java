@@ -55,7 +55,8 @@ final class ScanPlanner {
   /** A scan that gives what was planned under other conditions. */
   Plan giving(ScanPlan.Output output) {
     return pushdown.scan(
-        output instanceof ScanPlan.RawRows(var columns, var order, long limit, _)
+        output instanceof ScanPlan.RawRows(var columns, var order, long limit, int pageRows)
+                && pageRows != pageRows(columns.size())
             ? new ScanPlan.RawRows(columns, order, limit, pageRows(columns.size()))
             : output);
   }

@@ -1,6 +1,7 @@
 package io.tallow.wire.layout;
 
 import io.tallow.model.TableSchema;
+import io.tallow.model.scan.ScanPlan;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.List;
@@ -19,6 +20,9 @@ public abstract class Layout {
         protected Layout computeValue(Class<?> type) {
           if (type == TableSchema.class) {
             return new SchemaLayout();
+          }
+          if (type.isRecord() && ScanPlan.Output.class.isAssignableFrom(type)) {
+            return new RepeatedLayout(type);
           }
           if (type.isRecord()) {
             return new RecordLayout(type);

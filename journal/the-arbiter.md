@@ -36,6 +36,18 @@ majorities and the single vote are enough by themselves, and the second peer is 
 
 Coordinators do not store the arbiter's address. It calls them, so a copy of the coordinators never calls the original's arbiter (S17).
 
+## Times
+
+These ran on a machine with a load average of over 100, so they only compare.
+
+| | Three voters | Four |
+|---|---|---|
+| The leader is killed amid appends, until a coordinator leads: median and worst of 12, in one process | 0.18 s; 0.30 s | 0.33 s; 0.54 s |
+| All restart but one, which stays down: worst of 10, in one process | Never | 1.6 s |
+| `tallow check second-failure`: a plain blackout; with a host down and an old disk; with an empty disk | | 16.2 s; 16.2 s; 17.9 s |
+
+A takeover is slower with four. When the arbiter has an entry that both followers lack, it takes two elections. How much of the difference that explains was not measured.
+
 ## Left open
 
 If the leader dies in the few milliseconds of the change, after the arbiter has got further than one follower and before the other has

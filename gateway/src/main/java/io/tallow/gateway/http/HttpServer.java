@@ -275,7 +275,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     if (wait.isZero()) {
       turns.of(job).execute(task);
     } else {
-      job.heldUp(wait.toNanos());
+      // The wait does not use up the request's patience, or a slow client could never write.
       var _ = loop.schedule(wait, () -> turns.of(job).execute(task));
     }
   }

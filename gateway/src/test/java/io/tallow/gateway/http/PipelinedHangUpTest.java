@@ -132,7 +132,7 @@ class PipelinedHangUpTest {
   }
 
   private CompletableFuture<Response> write(HttpCall call) {
-    if (!call.hasEnded()) {
+    if (!call.hasEnded() && call.job().heldUpNanos() < Door.LONGEST_WAIT.toNanos()) {
       begun.add(call.text());
     }
     return call.text().equals("long") ? longStatement : completedFuture(Response.noContent());

@@ -37,3 +37,8 @@ which checks that the rows are unchanged, and takes effect while the table is he
 
 PostgreSQL locks a table from its `ALTER` on, so "add a column, copy into it, drop the old one" loses nothing there. Here writes go on, and those between the copy and the commit would be lost.
 Checking at the commit that no row has arrived needs a barrier in each region, and would always fail under live writes. So the drop is refused when it is sent.
+
+A wrong guess: a `TRUNCATE` was at first simply applied at the commit. A program that truncated in one transaction and loaded over a second connection then lost its rows without an error.
+The gateway now asks the owners for their counts of written bytes at the statement and again at `COMMIT`, and fails the block if they differ.
+
+With a planted fault that stored a block's rows 30 ms after its commit, without the hold, both random runs of `BlocksTest` failed. Without it, the swap was half applied in 0 of 20 tries.

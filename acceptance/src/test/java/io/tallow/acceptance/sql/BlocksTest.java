@@ -203,6 +203,14 @@ class BlocksTest extends InDatabase {
   }
 
   @Test
+  void itsOwnDeleteOfTelemetryIsNoConflict() throws SQLException {
+    run(
+        "BEGIN; CREATE VIEW v AS SELECT turbine FROM t; DELETE FROM t; ALTER TABLE t RENAME power TO kw; COMMIT");
+
+    othersSee("SELECT count(kw) FROM t", "[[0]]");
+  }
+
+  @Test
   void twoBlocksCanInsertIntoOneTable() throws SQLException {
     run("BEGIN; INSERT INTO assets VALUES ('t2')");
     Jdbc.execute(other, "BEGIN; INSERT INTO assets VALUES ('t3'); COMMIT");
@@ -236,6 +244,10 @@ class BlocksTest extends InDatabase {
   void whatCannotBeHonouredIsRefusedBeforeItTakesEffect() throws Exception {
     String elsewhere = cluster.newDatabase();
     refuseInBlock("DROP DATABASE " + database, "25001", "transaction block");
+    refuseInBlock(
+        "ALTER TABLE t ADD kw FLOAT8; UPDATE t SET kw = power; ALTER TABLE t DROP power",
+        "0A000",
+        "may have written");
     refuseInBlock(
         "DROP TABLE t; CREATE TABLE " + elsewhere + ".t (k TEXT PRIMARY KEY)",
         "0A000",

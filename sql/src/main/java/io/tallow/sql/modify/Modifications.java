@@ -66,6 +66,10 @@ public record Modifications(SqlLimits limits) {
                 case Modification.Upsert upsert ->
                     new Upserts(context.again(), limits, tables, upsert)::effect;
               };
+          if (!(statement instanceof Modification.Update update
+              && update.assignments().isEmpty())) {
+            session.transaction().block().noteCopyOf(tables.named());
+          }
           return () ->
               effect
                   .get()

@@ -58,7 +58,10 @@ record Updates(
     if (update.returning().isEmpty()
         && update.others() == null
         && !context.session().defers(bound.table())) {
-      if (update.assignments().isEmpty() && update.where() == null) {
+      // Emptying gives the table a new version, which an open block would take for a conflict.
+      if (update.assignments().isEmpty()
+          && update.where() == null
+          && context.session().transaction().block().isEmpty()) {
         return emptying();
       }
       Correction rule = asRule();

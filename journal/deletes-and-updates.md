@@ -35,3 +35,17 @@ The owners refuse the whole statement if one has changed, and the gateway starts
 
 A wrong guess: the state's index seemed a free rising id. It counts only changes to the cluster's state, and a rolled-back correction makes none. The next one got
 the same id, which the owners took for a late repeat, and the table hung. The test of twelve concurrent increments found it.
+
+## What timing and testing changed
+
+Each correction adds a run, so the first version started a compaction after each. Right after loading 10 million rows, an upsert of one row took 1.75 s, against 70 ms on a
+small table, probably because it waited for that compaction. Now only every twelfth correction starts one.
+
+The procedure first held its table's whole lock, and a collector's new field got 503s for as long as it ran. Corrections and additions by writes now share that lock.
+
+| Planted fault | Caught by |
+|---|---|
+| Commit without the gateway's answer | The simulator, in 4 of 4 cases |
+| Run a repeat under the same key again | The simulator, in 4 of 6 seeds, and `tallow check promises` |
+| Keep the digest | `CorrectionTest` |
+| Keep the minute summaries; keep the stored minutes | The model test, in 5 and in 2 of 40 seeds |

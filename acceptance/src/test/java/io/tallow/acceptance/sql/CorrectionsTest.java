@@ -141,6 +141,13 @@ class CorrectionsTest extends InDatabase {
     expect("SELECT count(*), max(rated) FROM assets", "[[160000, 3000.0]]");
   }
 
+  @Test
+  void aTimeFromASubqueryIsComparedExactly() throws Exception {
+    cluster.http().store(database, "n v=1i 5000\nn v=2i 5001");
+    run("DELETE FROM n WHERE time <= (SELECT min(time) FROM n)");
+    expect("SELECT v FROM n", "[[2]]");
+  }
+
   /** The count, the returned rows or the class of the error, and then both tables. */
   private static List<Object> outcome(Connection server, String sql) throws SQLException {
     runAll(server, ROWS);

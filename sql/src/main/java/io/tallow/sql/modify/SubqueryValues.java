@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.QueryBinder;
@@ -32,14 +33,20 @@ import org.jspecify.annotations.Nullable;
  * Runs a statement's subqueries ahead, and puts their values in their places. A condition such as
  * {@code turbine IN (SELECT ...)} can then go to the regions, however many rows meet it. A subquery
  * that cannot run alone stays as it is.
+ *
+ * @param widensTimes whether a time put in here would count as one that a PostgreSQL client sent,
+ *     and stand for its whole microsecond. Such a subquery stays too.
  */
-record SubqueryValues(Context context, SqlLimits limits, List<Query.With> with) {
+record SubqueryValues(
+    Context context, SqlLimits limits, List<Query.With> with, boolean widensTimes) {
 
   static CompletableFuture<Modification> putInto(
       Modification statement, Context context, SqlLimits limits) {
     return switch (statement) {
       case Modification.Update update -> {
-        var values = new SubqueryValues(context, limits, update.with());
+        var values =
+            new SubqueryValues(
+                context, limits, update.with(), context.session().readsMicroseconds());
         yield values.inClauses(
             update.assignments(),
             update.where(),
@@ -57,7 +64,7 @@ record SubqueryValues(Context context, SqlLimits limits, List<Query.With> with) 
         Modification.Conflict old = upsert.conflict();
         yield old == null
             ? completedFuture(upsert)
-            : new SubqueryValues(context, limits, List.of())
+            : new SubqueryValues(context, limits, List.of(), false)
                 .inClauses(
                     old.assignments(),
                     old.where(),
@@ -108,12 +115,22 @@ record SubqueryValues(Context context, SqlLimits limits, List<Query.With> with) 
           valueOf(new Syntax.ArrayOfQuery(distinct(query)), test.candidates())
               .thenApply(
                   all -> new Syntax.Quantified(test.symbol(), test.value(), test.all(), all));
+      // A lower bound that is included, or an upper one that is not, is never widened.
+      case Syntax.Operator(String symbol, List<Syntax> sides)
+          when widensTimes
+              && (symbol.equals("<") || symbol.equals(">="))
+              && sides.getFirst() instanceof Syntax.ColumnName ->
+          new SubqueryValues(context, limits, with, false).in(syntax);
       case Syntax.Operator operator ->
           inAll(operator.operands()).thenApply(all -> new Syntax.Operator(operator.symbol(), all));
       case Syntax.Cast cast ->
           in(cast.value()).thenApply(value -> new Syntax.Cast(value, cast.type()));
       default -> completedFuture(syntax);
     };
+  }
+
+  private static boolean holdsTimes(ValueType type) {
+    return (type.isArray() ? type.element() : type).isTimestamp();
   }
 
   private static Query distinct(Query query) {
@@ -143,7 +160,9 @@ record SubqueryValues(Context context, SqlLimits limits, List<Query.With> with) 
                       .start(QueryBinder.bind(context.again(), tables, ids, query).projection());
               return () -> Edits.rowsOf(context.session(), plan, tables.named());
             })
-        .<Syntax>thenApply(rows -> new Syntax.Bound(rows.getFirst().getFirst()))
+        .thenApply(rows -> rows.getFirst().getFirst())
+        .thenApply(
+            value -> widensTimes && holdsTimes(value.type()) ? otherwise : new Syntax.Bound(value))
         .exceptionallyCompose(failure -> {
           ErrorCode code = TallowException.of(failure).code();
           return code.httpStatus() < 500 && code != ErrorCode.CANCELLED

@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class Corrector {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
+  /**
+   * The next correction waits for that compaction, which may be a large one that was due anyway.
+   */
+  private static final int CORRECTIONS_PER_COMPACTION = 12;
+
   private final Services services;
   private final Housekeeper housekeeper;
 
@@ -90,7 +95,8 @@ public final class Corrector {
         .thenCompose(_ ->
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
-          if (work.hasChangedRows) {
+          if (work.hasChangedRows && ++work.uncompacted >= CORRECTIONS_PER_COMPACTION) {
+            work.uncompacted = 0;
             region.corrected();
             // Each correction adds a run, and they can come much faster than the compactor looks.
             var _ = housekeeper.rewriterOf(region).compactUnlessHeld();
@@ -108,6 +114,7 @@ public final class Corrector {
     if (earlier != null) {
       earlier.end();
       work.idle = earlier.idle;
+      work.uncompacted = earlier.uncompacted;
     }
     latest.put(region, work);
     return work;
@@ -156,6 +163,7 @@ public final class Corrector {
 
     boolean isEnded;
     boolean hasChangedRows;
+    int uncompacted;
     private @Nullable CompletableFuture<Long> prepared;
     private RegionStore.@Nullable Preparation preparation;
 

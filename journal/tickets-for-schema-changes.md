@@ -15,3 +15,6 @@ Only the last was built; the others were ruled out on paper.
 A repeat that a proxy holds has no ticket yet, so nothing shows its age. Results must expire, since they take about 700 bytes each.
 So a change that removes something also leaves an 8-byte hash of its client's key, and those expire by number and not by time.
 The price is that a script which uses one fixed key every night is now refused on the second night.
+
+With tickets and blocks, 200 single `ALTER`s took a median of 225 ms, against 154 ms for 0.4.0, sent in turn on a machine with a load average of about 140.
+That needs a quiet run. If the gap stays, take the ticket while the catalog is being confirmed, and not afterwards.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.routing.Router;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
@@ -77,6 +78,23 @@ final class HeldWriteTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isZero();
+  }
+
+  @Test
+  void aFailedWriteThatWaitsInTheLogDoesNotOutliveALaterDelete() {
+    stage.await(write(first, job(first), 0));
+    var appends =
+        stage.cluster.holdStorageCalls(
+            (_, request) -> request instanceof DiskRequest.AppendEntries);
+    assertThat(stage.await(write(first, job(first), 1)).status()).isEqualTo(503);
+
+    CompletableFuture<Answer> deleted = client.sql(DATABASE, "DELETE FROM t WHERE v >= 0");
+    stage.world.runFor(Duration.ofSeconds(1));
+    appends.complete(null);
+
+    assertThat(stage.await(deleted).error()).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(client.decide(DATABASE, "SELECT count(*) FROM t").rows().integer(0, 0)).isZero();
   }
 
   private CompletableFuture<Answer> held(Job job, Duration delay) {

@@ -6,6 +6,8 @@ import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ public final class Region {
   private final RegionFolder folder;
   private final HotFields hotFields;
   private final LogTail tail = new LogTail();
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
   private final RecentBatches recentBatches;
   private RegionSpec spec;
   private TableSchema schema;
@@ -23,8 +26,11 @@ public final class Region {
   private CompletableFuture<Done> settled = new CompletableFuture<>();
   private @Nullable RegionStore store;
   private int writesInLog;
+  private long writesApplied;
   private long writtenBytes;
   private long scans;
+
+  private record Waiter(long writes, CompletableFuture<Done> applied) {}
 
   public Region(RegionSpec spec, RegionFolder folder, HotFields hotFields) {
     this.hotFields = hotFields;
@@ -131,6 +137,18 @@ public final class Region {
     writesInLog++;
   }
 
+  /**
+   * Completes once the writes that are now in the log have been applied, or the region has closed.
+   * That may be in the middle of an entry, so go on in a later task.
+   */
+  public CompletableFuture<Done> writesApplied() {
+    if (writesInLog == 0 || state == RegionState.CLOSED) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    waiters.add(new Waiter(writesApplied + writesInLog, new CompletableFuture<>()));
+    return waiters.getLast().applied();
+  }
+
   /** Makes a durable write visible (S10). */
   public void writeLogged(LogPosition position, Change change) {
     writesInLog--;
@@ -139,6 +157,10 @@ public final class Region {
       tail.add(position, change.body().length);
       writtenBytes += change.body().length;
       change.applyTo(store());
+      writesApplied++;
+      while (!waiters.isEmpty() && waiters.getFirst().writes() <= writesApplied) {
+        waiters.remove().applied().complete(Done.DONE);
+      }
       releaseOnceDrained();
     }
   }
@@ -148,6 +170,7 @@ public final class Region {
       store.close();
     }
     settle(RegionState.CLOSED);
+    waiters.forEach(waiter -> waiter.applied().complete(Done.DONE));
   }
 
   private void releaseOnceDrained() {

@@ -178,8 +178,10 @@ public final class Corrector {
               && isWorthRepeating(TallowException.of(prepared.exceptionNow())))) {
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
+        // A write that failed for its client may still wait in the log, and counts as earlier (S9).
         prepared =
-            idle.thenCompose(
+            idle.thenCompose(_ -> services.loop().adopt(region.writesApplied()))
+                .thenCompose(
                     _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
                 .thenCompose(_ -> rewrite(region, () -> open(request, job)))
                 .thenCompose(_ -> stageAll(requireNonNull(preparation)))

@@ -49,3 +49,5 @@ The procedure first held its table's whole lock, and a collector's new field got
 | Run a repeat under the same key again | The simulator, in 4 of 6 seeds, and `tallow check promises` |
 | Keep the digest | `CorrectionTest` |
 | Keep the minute summaries; keep the stored minutes | The model test, in 5 and in 2 of 40 seeds |
+| Put the new values after later flushes | The model test, in 1 of 12 seeds. One seed of the simulator missed it. |
+| Let a backup copy a half-applied statement | The simulator. The first form of that test missed it, since its stuck region held up the backup too. |

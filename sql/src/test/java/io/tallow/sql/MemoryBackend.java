@@ -38,9 +38,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -108,15 +110,22 @@ final class MemoryBackend implements Backend {
       WholeSeriesSteps steps =
           WholeSeriesSteps.prepare(plan, each -> completedFuture(read(each))).join().get();
       ScanResult first = read(WholeSeriesSteps.firstOf(plan));
-      steps.add(first);
+      // Farms may lie in different regions, so no step sees two of them together.
+      for (Object farm : rows.stream().map(row -> row.get(1)).distinct().toList()) {
+        steps.add(read(WholeSeriesSteps.firstOf(plan), row -> Objects.equals(row.get(1), farm)));
+      }
       steps.addSeriesWithoutRows();
       return steps.finish(first.statistics());
     }
+    return read(plan, _ -> true);
+  }
+
+  private ScanResult read(ScanPlan plan, Predicate<List<Object>> wanted) {
     List<ResultColumn> columns =
         current.columns().stream()
             .map(c -> new ResultColumn(c.name(), ValueType.of(c.type())))
             .toList();
-    Page all = new SystemTable(columns, rowsOf(plan)).toPage();
+    Page all = new SystemTable(columns, rowsOf(plan).stream().filter(wanted).toList()).toPage();
     for (Expression filter : Arrays.asList(plan.seriesFilter(), plan.rowFilter())) {
       all = filter == null ? all : all.take(Evaluator.select(filter, all));
     }

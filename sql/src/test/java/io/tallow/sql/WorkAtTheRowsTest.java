@@ -47,6 +47,26 @@ class WorkAtTheRowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"farm, turbine", "turbine"})
+  void gapsUnderAnAggregateAreFilledInTheScan(String series) {
+    String query =
+        """
+        SELECT m, sum(held), round(sum(line), 6), count(*), count(n) FROM (
+          SELECT time_bucket_gapfill('2 minutes', time) m, locf(max(power)) held, interpolate(avg(power)) line, count(*) n
+          FROM fleet WHERE time > now() - INTERVAL '50 minutes' AND time < now() GROUP BY %s, 1) t
+        WHERE held IS DISTINCT FROM 3 GROUP BY 1
+        """
+            .formatted(series);
+    for (int seed = 0; seed < 4; seed++) {
+      Client client = withRows(new Random(seed), seed > 1);
+      compare(client, query);
+      assertThat(client.backend.scans)
+          .anyMatch(
+              scan -> scan.output() instanceof ScanPlan.WholeSeries steps && steps.gaps() != null);
+    }
+  }
+
   @Test
   void aJoinThatRepeatsRowsStaysOnTheGateway() {
     compare(

@@ -106,6 +106,19 @@ public final class KeyTable {
     return numbers;
   }
 
+  /** Fills an empty table, and returns the ascending rows of each of its keys. */
+  List<List<Integer>> rowsOfEachKey(List<Vector> values, int count) {
+    int[] numbers = numbersOf(values.toArray(Vector[]::new), count);
+    List<List<Integer>> rows = new ArrayList<>();
+    for (int row = 0; row < count; row++) {
+      if (numbers[row] == rows.size()) {
+        rows.add(new ArrayList<>());
+      }
+      rows.get(numbers[row]).add(row);
+    }
+    return rows;
+  }
+
   /** Like {@link #numbersOf}, but adds no key: a new one is {@link #ABSENT}. */
   public int[] find(Vector[] values, int count) {
     int[] numbers = hashesOf(values, count);

@@ -133,6 +133,7 @@ public record ScanPlan(
    * @param series what tells the series apart, if there are neighbours
    * @param time what orders the rows of a series, if there are neighbours; it never repeats there
    * @param then groups, or all rows in one page
+   * @param gaps if there are any, they are filled in place of finding neighbours
    * @param weighing if there is one, the first output has the tags, its bucket, a count and spans,
    *     and {@code then} groups the rows that a {@link Weigher} makes of the tags and the spans
    */
@@ -143,7 +144,8 @@ public record ScanPlan(
       List<Neighbour> neighbours,
       @Nullable Expression filter,
       Output then,
-      @Since(5) @Nullable Weighing weighing)
+      @Since(5) @Nullable Weighing weighing,
+      @Since(5) @Nullable Gaps gaps)
       implements Output {
     public WholeSeries(
         Output first,
@@ -152,7 +154,7 @@ public record ScanPlan(
         List<Neighbour> neighbours,
         @Nullable Expression filter,
         Output then) {
-      this(first, series, time, neighbours, filter, then, null);
+      this(first, series, time, neighbours, filter, then, null, null);
     }
   }
 

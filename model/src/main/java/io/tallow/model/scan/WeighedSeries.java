@@ -160,14 +160,6 @@ final class WeighedSeries {
   private List<List<Integer>> rowsOfEachSeries(List<Vector> tags, int size) {
     KeyTable keys =
         new KeyTable(Collections.nCopies(tagCount, new Expression.Column(0, ValueType.TEXT)));
-    int[] numbers = keys.numbersOf(tags.toArray(Vector[]::new), size);
-    List<List<Integer>> series = new ArrayList<>();
-    for (int row = 0; row < size; row++) {
-      if (numbers[row] == series.size()) {
-        series.add(new ArrayList<>());
-      }
-      series.get(numbers[row]).add(row);
-    }
-    return series;
+    return keys.rowsOfEachKey(tags, size);
   }
 }

@@ -68,12 +68,20 @@ public final class WholeSeriesSteps {
       weighed.add(page, requireNonNull(groups)::add);
       return;
     }
+    if (steps.gaps() != null) {
+      steps.gaps().fill((ScanPlan.Groups) steps.first(), page, this::filterAndKeep);
+      return;
+    }
     List<Vector> columns = new ArrayList<>(page.columns());
     Rows rows = Rows.of(page.size(), columns);
     if (!steps.neighbours().isEmpty()) {
       Neighbours neighbours = new Neighbours(rows, steps.series(), requireNonNull(steps.time()));
       steps.neighbours().forEach(each -> columns.add(neighbours.valuesOf(each)));
     }
+    filterAndKeep(rows);
+  }
+
+  private void filterAndKeep(Rows rows) {
     Rows kept = steps.filter() == null ? rows : rows.subset(Evaluator.select(steps.filter(), rows));
     if (groups != null) {
       groups.add(kept);

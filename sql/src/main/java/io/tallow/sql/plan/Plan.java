@@ -1,18 +1,23 @@
 package io.tallow.sql.plan;
 
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.Weigher;
 import io.tallow.model.scan.Weighing;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A step of a query. Its expressions name the columns of its input by position. */
@@ -159,7 +164,33 @@ public sealed interface Plan {
    * @param bucketOfTime an expression over column 0
    * @param step no bucket is shorter than this
    */
-  record BucketRange(Expression bucketOfTime, long step, TimeRange times) {}
+  record BucketRange(Expression bucketOfTime, long step, TimeRange times) {
+    /** How many whole steps fit between the first time and the last. */
+    public long steps() {
+      long steps =
+          times.first() > times.last()
+              ? 0
+              : Long.divideUnsigned(times.last() - times.first(), step);
+      return steps < 0 ? Long.MAX_VALUE : steps;
+    }
+
+    /** Buckets follow the calendar, so they are found by trying times a safe step apart. */
+    public long[] starts() {
+      if (times.first() > times.last()) {
+        return new long[0];
+      }
+      long steps = steps();
+      long[] probes = new long[(int) steps + 2];
+      Arrays.setAll(probes, i -> i > steps ? times.last() : times.first() + i * step);
+      Rows rows = Rows.of(probes.length, List.of(new Vector.Longs(probes, null, probes.length)));
+      long[] starts = ((Vector.Longs) Evaluator.evaluate(bucketOfTime, rows)).values();
+      Arrays.sort(starts);
+      return IntStream.range(0, starts.length)
+          .filter(i -> i == 0 || starts[i] != starts[i - 1])
+          .mapToLong(i -> starts[i])
+          .toArray();
+    }
+  }
 
   record SortKey(int column, ValueType type, boolean descending, boolean nullsFirst) {
     public static SortKey ascending(int column, ValueType type) {

@@ -183,7 +183,8 @@ public final class Planner {
 
   private @Nullable Plan overWholeSeries(
       Node input, List<Expression> keys, List<Reduction> reductions) {
-    WholeSeriesPlanner series = WholeSeriesPlanner.of(input);
+    WholeSeriesPlanner series =
+        sendsNewSteps ? WholeSeriesPlanner.withGaps(input) : WholeSeriesPlanner.of(input);
     if (series != null) {
       return series.groups(keys, reductions, limits);
     }

@@ -213,7 +213,8 @@ final class TimeWeightedPlanner {
                 List.of(),
                 null,
                 finishing(table.tags()),
-                weighing));
+                weighing,
+                null));
   }
 
   private Plan onGateway(Weighing weighing) {

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Gaps;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.SqlLimits;
@@ -25,12 +26,18 @@ final class WholeSeriesPlanner {
   /** A storage node walks this far from row to row. */
   private static final int FURTHEST_NEIGHBOUR = 64;
 
+  /**
+   * The buckets travel with the plan, and a storage node holds one series' rows for all of them.
+   */
+  private static final int MOST_FILLED_BUCKETS = 20_000;
+
   private final Node.Table table;
   private final ScanPlanner scans;
   private final Node.@Nullable Group group;
   private final Node.@Nullable Window window;
   private final List<Expression> conditions;
   private final Node source;
+  private Node.@Nullable FillGaps gaps;
 
   /** The first tag, if it is taken to follow from the others. */
   private final List<Expression> implied = new ArrayList<>(1);
@@ -50,24 +57,38 @@ final class WholeSeriesPlanner {
 
   /** Returns null unless the step is such work. */
   static @Nullable WholeSeriesPlanner of(Node node) {
-    return of(node, false);
+    return of(node, false, false);
+  }
+
+  /** The same, and the work may fill gaps, which needs cluster version 5. */
+  static @Nullable WholeSeriesPlanner withGaps(Node node) {
+    return of(node, true, false);
   }
 
   /** The same for series that differ in more than their first tag. See {@link NamedSeries}. */
   static @Nullable WholeSeriesPlanner ofNames(Node node) {
-    return of(node, true);
+    return of(node, true, true);
   }
 
-  private static @Nullable WholeSeriesPlanner of(Node node, boolean impliesFirstTag) {
+  private static @Nullable WholeSeriesPlanner of(
+      Node node, boolean mayFillGaps, boolean impliesFirstTag) {
     Node rest = node instanceof Node.Filter filter ? filter.input() : node;
     Node.Window window = rest instanceof Node.Window found ? found : null;
-    rest = window == null ? rest : window.input();
+    Node.FillGaps gaps =
+        mayFillGaps
+                && rest instanceof Node.FillGaps found
+                && !found.series().isEmpty()
+                && found.range().steps() <= MOST_FILLED_BUCKETS
+            ? found
+            : null;
+    rest = window == null && gaps == null ? rest : Nodes.inputs(rest).getFirst();
     Node.Group group = rest instanceof Node.Group found ? found : null;
     rest = group == null ? rest : group.input();
     if (Nodes.tableOf(rest) == null || (window == null && group == null)) {
       return null;
     }
     var planner = new WholeSeriesPlanner(rest, group, window, Nodes.conditionsOf(node));
+    planner.gaps = gaps;
     if (impliesFirstTag && !planner.implyFirstTag()) {
       return null;
     }
@@ -185,11 +206,23 @@ final class WholeSeriesPlanner {
       }
       all = first.from(first.plan(), window.calls().keySet());
     }
+    Gaps filling = null;
+    if (gaps != null) {
+      filling =
+          new Gaps(
+              first.positionOf(gaps.bucket()),
+              gaps.range().starts(),
+              gaps.filled().values().stream()
+                  .map(each ->
+                      new Gaps.Filled(first.resolve(each.value()), each.fill() == Plan.Fill.LINEAR))
+                  .toList());
+      all = first.from(first.plan(), gaps.filled().keySet());
+    }
     Plan.Scan scan = (Plan.Scan) first.plan();
     Expression filter = Expressions.all(all.resolve(conditions));
     var steps =
         new ScanPlan.WholeSeries(
-            scan.scan().output(), series, time, neighbours, filter, then.apply(all));
+            scan.scan().output(), series, time, neighbours, filter, then.apply(all), null, filling);
     return new Plan.Scan(scan.table(), scan.scan().giving(steps));
   }
 

@@ -1,5 +1,7 @@
 # Planning a dashboard's query once
 
+[Templates](templates-of-queries.md) have since replaced this cache.
+
 **Problem.** At the reference load, parsing, binding and planning took a third of a gateway's loop: 2.6, 8.0 and 2.3 parts of its 44, and 1.4 more to list the names in use.
 [An earlier decision](sql-parsing.md) had left plans uncached.
 

@@ -48,6 +48,9 @@ These ran on a machine with a load average of over 100, so they only compare.
 
 A takeover is slower with four. When the arbiter has an entry that both followers lack, it takes two elections. How much of the difference that explains was not measured.
 
+A second run of that scenario, at a load average of 160, failed. Three restarted voters took 30 s and three terms to elect a leader, two destroyed hosts cost 6.5 s where the first run took 1.0,
+and a stalled gateway closed its connections. Votes wait for fresh answers with a patience of 0.4 s, which starved new processes may miss, but that cause is a guess. Two queries in that run also saw part of a block.
+
 ## Left open
 
 If the leader dies in the few milliseconds of the change, after the arbiter has got further than one follower and before the other has

@@ -11,13 +11,15 @@ All three are settings of `--log-quorum`.
 |---|---|---|---|
 | Seals with one replica absent and another rolled back | No | Yes | Yes |
 | A write can do without its slowest replica | Yes | No | Yes |
-| Disk nodes' busy cores | 1.68 | 1.66 | 2.11 |
-| Disk nodes' space, GB, nearly all of it logs | 1.82 | 1.70 | 2.16 |
-| Write p50 and p99, ms | 33; 350 | 13; 123 | 18; 156 |
+| At a tenth of the reference load: write p50 and p99, ms | 6.4; 22 | 7.6; 31 | 8.2; 28 |
+| The same with one slow disk | 7.5; 89 | 13; 975 | 7.2; 101 |
+| Disk nodes' busy cores | 0.51 | 0.66 | 0.61 |
+| At three tenths: write p50 and p99, ms | 33; 350 | 13; 123 | 18; 156 |
 | The same with one slow disk | 17; 246 | 143; 1,073 | 35; 365 |
+| Disk nodes' busy cores | 1.68 | 1.66 | 2.11 |
 
-These are single runs of `tallow bench fleet --scale 0.3 --fault slow-disk:disk`, on 9 cores of a heavily loaded machine, with code that was still being compiled.
-The steady latencies are mostly noise: the cheapest rule came out slowest. A prototype on a quieter machine saw p50 rise from 6 to 7.5 ms with 2/3, to 9 to 10 ms with 3/4.
+These are single runs of `tallow bench fleet --fault slow-disk:disk`, on 9 cores of a heavily loaded machine, within a minute of the start.
+The larger load's steady latencies are mostly noise: the cheapest rule came out slowest. A prototype saw a p50 of 6 to 7.5 ms with 2/3, and of 9 to 10 ms with 3/4.
 In the simulator, a lone write takes 4.0 calls with 3/4, which is one more than before.
 
 3/4 is the default. It costs the disk nodes about a quarter more, and it is the only rule that both survives a second failure and rides out a slow disk.

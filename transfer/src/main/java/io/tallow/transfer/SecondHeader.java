@@ -30,8 +30,8 @@ final class SecondHeader {
         || header.units().stream().anyMatch(units -> units.cells().equals(line.cells()))) {
       return;
     }
-    List<String> first = CsvHeader.names(header.line().cells(), options);
-    List<String> names = CsvHeader.names(line.cells(), options);
+    List<String> first = namesIn(header.line());
+    List<String> names = namesIn(line);
     if (names.equals(first)) {
       return;
     }
@@ -59,6 +59,13 @@ final class SecondHeader {
         throw refusal(above);
       }
     }
+  }
+
+  /** The mark of a comment is left out, with or without a space after it. */
+  private List<String> namesIn(Line line) {
+    return CsvHeader.names(line.cells(), options).stream()
+        .map(name -> name.replaceFirst("^#+\\s*", ""))
+        .toList();
   }
 
   /** A number, or a time even if it is mistyped. */

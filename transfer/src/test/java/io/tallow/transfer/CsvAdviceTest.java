@@ -29,7 +29,8 @@ class CsvAdviceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time,wind", "Time,80", "# time,wind", "Zeit,Wind", "wind,time"})
+  @ValueSource(
+      strings = {"time,wind", "Time,80", "# time,wind", "#time,wind", "Zeit,Wind", "wind,time"})
   void aSecondHeaderIsNeverSkipped(String second) {
     String text = "time,power\n2025-01-13,810\n" + second + "\n2025-01-14,7\n";
     assertThatThrownBy(() -> CsvText.lines(text, "--skip-bad-rows"))

@@ -17,7 +17,10 @@ class PsycopgTest {
     // Each line has a time, since a repeat after a 503 would otherwise make a second row.
     cluster
         .http()
-        .store(database, "turbines,farm=marge,turbine=t01 power=817.6 %d123456\nfine v=1 123\nfine v=2 -1".formatted(System.currentTimeMillis()));
+        .store(
+            database,
+            "turbines,farm=marge,turbine=t01 power=817.6 %d123456\nfine v=1 123\nfine v=2 -1"
+                .formatted(System.currentTimeMillis()));
 
     String url = "postgresql://operator@" + cluster.postgresAddress() + "/" + database;
     assertThat(Tools.python("psycopg_checks.py", List.of(driver), driver, url))

@@ -1,4 +1,7 @@
 package io.tallow.acceptance.sql;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -208,6 +211,17 @@ class BlocksTest extends InDatabase {
         "BEGIN; CREATE VIEW v AS SELECT turbine FROM t; DELETE FROM t; ALTER TABLE t RENAME power TO kw; COMMIT");
 
     othersSee("SELECT count(kw) FROM t", "[[0]]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "its plan names the drafted table", withExceptions = SQLException.class)
+  void aHeldCursorOverANewTableOutlivesTheCommit() throws SQLException {
+    run("BEGIN; CREATE TABLE big (time TIMESTAMP PRIMARY KEY" + IntStream.range(0, 200).mapToObj(i -> ", f" + i + " FLOAT8").collect(Collectors.joining()) + ")");
+    run("INSERT INTO big (time) SELECT to_timestamp(g) FROM generate_series(1, 20000) g");
+    run("DECLARE held CURSOR WITH HOLD FOR SELECT * FROM big; COMMIT");
+
+    run("MOVE 19999 IN held");
+    assertThat(Jdbc.query(connection, "FETCH ALL FROM held")).hasSize(1);
   }
 
   @Test

@@ -1,7 +1,4 @@
 package io.tallow.acceptance.sql;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +7,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction's own connection and the others see of its changes. */
 class BlocksTest extends InDatabase {
@@ -216,7 +216,12 @@ class BlocksTest extends InDatabase {
   @Test
   @ExpectedToFail(value = "its plan names the drafted table", withExceptions = SQLException.class)
   void aHeldCursorOverANewTableOutlivesTheCommit() throws SQLException {
-    run("BEGIN; CREATE TABLE big (time TIMESTAMP PRIMARY KEY" + IntStream.range(0, 200).mapToObj(i -> ", f" + i + " FLOAT8").collect(Collectors.joining()) + ")");
+    run(
+        "BEGIN; CREATE TABLE big (time TIMESTAMP PRIMARY KEY"
+            + IntStream.range(0, 200)
+                .mapToObj(i -> ", f" + i + " FLOAT8")
+                .collect(Collectors.joining())
+            + ")");
     run("INSERT INTO big (time) SELECT to_timestamp(g) FROM generate_series(1, 20000) g");
     run("DECLARE held CURSOR WITH HOLD FOR SELECT * FROM big; COMMIT");
 

@@ -182,8 +182,6 @@ class ExactMeaningTest extends InDatabase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE TABLE r (turbine TEXT PRIMARY KEY, updated TIMESTAMPTZ)",
-        "CREATE TABLE r (turbine TEXT, updated TIMESTAMPTZ, PRIMARY KEY (turbine))",
         "CREATE TABLE r (a TEXT PRIMARY KEY, b TEXT PRIMARY KEY)",
         "CREATE TABLE r (a TEXT PRIMARY KEY, b TEXT, PRIMARY KEY (b))",
         "CREATE TABLE r (a TEXT TAG, b TEXT, time TIMESTAMPTZ, PRIMARY KEY (b, time))",
@@ -191,6 +189,19 @@ class ExactMeaningTest extends InDatabase {
       })
   void aDeclaredKeyIsNeverWidened(String statement) {
     refuse(statement, "42P16", "primary key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "turbine TEXT PRIMARY KEY, updated TIMESTAMPTZ",
+        "turbine TEXT, updated TIMESTAMPTZ, PRIMARY KEY (turbine)"
+      })
+  void aTimestampOutsideTheDeclaredKeyStaysOutside(String columns) throws SQLException {
+    run("CREATE TABLE r (" + columns + ")");
+    run("INSERT INTO r VALUES ('t1', '2024-07-10Z'), ('t1', '2024-07-11Z')");
+
+    expect("SELECT updated::date::text FROM r", "[[2024-07-11]]");
   }
 
   @ParameterizedTest

@@ -95,9 +95,11 @@ public final class Corrector {
         .thenCompose(_ ->
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
+          if (work.hasChangedRows) {
+            region.corrected();
+          }
           if (work.hasChangedRows && ++work.uncompacted >= CORRECTIONS_PER_COMPACTION) {
             work.uncompacted = 0;
-            region.corrected();
             // Each correction adds a run, and they can come much faster than the compactor looks.
             var _ = housekeeper.rewriterOf(region).compactUnlessHeld();
           }

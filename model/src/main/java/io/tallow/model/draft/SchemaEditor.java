@@ -238,8 +238,9 @@ public final class SchemaEditor {
     if (!holdsAll || wanted.type() != old.type()) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
-          describe(old.name())
-              + " can only become a wider integer or a longer text; add a new column instead");
+          "ALTER COLUMN can only make "
+              + describe(old.name())
+              + " a wider integer or a longer text; add a new column instead");
     }
     redeclare(
         old.name(),

@@ -63,6 +63,12 @@ public final class VersionCheck {
     return check(region, version, Reliance.SCAN, use, mustAsk);
   }
 
+  private static boolean hasAddedRowsSince(long version, TableSchema current) {
+    return requireNonNullElse(current.changes(), List.<TableChange>of()).stream()
+        .limit(Math.max(0, current.version() - version))
+        .anyMatch(change -> change.kinds().contains(TableChange.Kind.ROWS_ADDED));
+  }
+
   private static boolean isMarkedFor(Region region, Reliance reliance, @Nullable ColumnUse use) {
     TableChange pending = region.spec().pendingChange();
     return pending != null && pending.affects(reliance, use);
@@ -80,6 +86,7 @@ public final class VersionCheck {
       return CURRENT;
     }
     long tableId = region.schema().id();
+    long known = region.schema().version();
     return ask(region.schema())
         .handle((schemas, failure) -> {
           if (failure != null) {
@@ -93,6 +100,10 @@ public final class VersionCheck {
             return version < current.version() ? Outcome.STALE_SCHEMA : Outcome.NOT_SERVING;
           }
           region.learn(current);
+          // The scan pinned its data before it asked, and a block's rows may have come since (S19).
+          if (reliance == Reliance.SCAN && version > known && hasAddedRowsSince(known, current)) {
+            return Outcome.NOT_SERVING;
+          }
           return region.schema().holds(version, reliance, use)
               ? Outcome.DONE
               : Outcome.STALE_SCHEMA;

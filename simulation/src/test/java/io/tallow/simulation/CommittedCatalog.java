@@ -1,6 +1,7 @@
 package io.tallow.simulation;
 
 import io.tallow.model.TableSchema;
+import io.tallow.procedure.Ledger;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.Route;
 import io.tallow.wire.simulated.World;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +31,7 @@ final class CommittedCatalog {
   private final Map<Long, List<Version>> versions = new TreeMap<>();
   private final Map<Long, Route> routes = new TreeMap<>();
   private final Map<Long, NavigableMap<Long, Long>> epochStarts = new HashMap<>();
+  private final NavigableSet<Long> limitsPublishedAt = new TreeSet<>();
   private long index;
 
   CommittedCatalog(World world, Invariant.Violations violations) {
@@ -78,6 +81,18 @@ final class CommittedCatalog {
   long endOfEpoch(long regionId, long epoch) {
     Map.Entry<Long, Long> next = epochStarts.get(regionId).higherEntry(epoch);
     return next == null ? Long.MAX_VALUE : next.getValue();
+  }
+
+  void noteProcedures(Ledger<?> ledger) {
+    if (ledger.unfinished().stream().noneMatch(each -> each.type().equals("alter_database"))) {
+      limitsPublishedAt.add(world.nanoTime());
+    }
+  }
+
+  /** Whether the change of limits that made this version was still unfinished at this time. */
+  boolean wasPublishing(Version version, long time) {
+    Long end = limitsPublishedAt.ceiling(version.committedAt());
+    return end == null || time <= end;
   }
 
   void apply(CatalogDelta delta) {

@@ -115,7 +115,10 @@ final class RowHistory {
     CommittedCatalog.Version current = catalog.at(schema.id(), start);
     violations.check(
         Invariant.CURRENT_SCHEMA,
-        !current.dropped() && differsAtMostInLimits(schema, current.schema()),
+        !current.dropped()
+            && (schema.version() >= current.schema().version()
+                || (differsOnlyInLimits(schema, current.schema())
+                    && catalog.wasPublishing(current, start))),
         () ->
             "a query of version "
                 + schema.version()
@@ -172,10 +175,9 @@ final class RowHistory {
   /**
    * A change of the database's limits spares every query until its regions have heard of it (S6).
    */
-  private static boolean differsAtMostInLimits(TableSchema planned, TableSchema current) {
-    return planned.version() >= current.version()
-        || (planned.version() + 1 == current.version()
-            && current.changes() != null
-            && current.changes().getFirst().kinds().equals(List.of(TableChange.Kind.LIMITS)));
+  private static boolean differsOnlyInLimits(TableSchema planned, TableSchema current) {
+    return planned.version() + 1 == current.version()
+        && current.changes() != null
+        && current.changes().getFirst().kinds().equals(List.of(TableChange.Kind.LIMITS));
   }
 }

@@ -56,6 +56,7 @@ final class Simulation {
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
     consensus.afterEachCommit(() -> {
       catalog.apply(cluster.committedSince(catalog.index()));
+      catalog.noteProcedures(cluster.committed().ledger());
       faults.afterCommit();
     });
     this.seed = seed;

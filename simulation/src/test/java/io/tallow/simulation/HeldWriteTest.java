@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A try whose packets are held up must not undo a correction that its client makes later (S9). */
 final class HeldWriteTest {
@@ -82,13 +83,26 @@ final class HeldWriteTest {
 
   @Test
   void aFailedWriteThatWaitsInTheLogDoesNotOutliveALaterDelete() {
+    assertThatAFailedWriteIsDeletedBy("DELETE FROM t WHERE v >= 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a block lists its rows by a query",
+      withExceptions = AssertionError.class)
+  void norDoesItOutliveADeleteInABlock() {
+    assertThatAFailedWriteIsDeletedBy(
+        "ALTER TABLE t ADD COLUMN added BIGINT; DELETE FROM t WHERE v >= 0");
+  }
+
+  private void assertThatAFailedWriteIsDeletedBy(String statements) {
     stage.await(write(first, job(first), 0));
     var appends =
         stage.cluster.holdStorageCalls(
             (_, request) -> request instanceof DiskRequest.AppendEntries);
     assertThat(stage.await(write(first, job(first), 1)).status()).isEqualTo(503);
 
-    CompletableFuture<Answer> deleted = client.sql(DATABASE, "DELETE FROM t WHERE v >= 0");
+    CompletableFuture<Answer> deleted = client.sql(DATABASE, statements);
     stage.world.runFor(Duration.ofSeconds(1));
     appends.complete(null);
 

@@ -44,3 +44,15 @@ These had about 35% of the reference load, on 34 storage nodes and 7 cores. The 
 | With the door too | 2 minutes | 83% | 25 s | 53 s | Not within 80 s, and not before the fault either |
 
 Until the first writes, the cores went mostly to the storage nodes' main threads (24 core-seconds) and their compilers (27).
+
+## An open regression
+
+At the full load on 32 cores, with three minutes stored, a host was killed, and another stalled about 5 s after its return. The counts include the cold start. Only the third pair of runs had a quiet machine.
+
+| | 0.4.0 | 0ff2f233 |
+|---|---|---|
+| Queries given up | 117, 245, 35 | 3,502, 2,063, 558 |
+| Refusals for overload | 148, 284, 0 | 2,600, 1,364, 376 |
+| Blind after the stall, s | 1.35, 0.96, 0.93 | 1.49, 2.29, 1.40 |
+
+The cause is not known, and that build has many other changes. The suspects here are cold code without the drills, heirs and caches that fill later, and the wider door.

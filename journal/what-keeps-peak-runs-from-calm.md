@@ -40,4 +40,4 @@ None shortens the recovery by more than chance does. Not tried: accepting fewer 
 ## Later
 
 That test skipped itself when all runs passed, so it could never fail. With [paced background work and a wider door](chores-and-the-door-after-an-outage.md), and other changes that
-give each seed a new run, the seven seeds were calm for 15 s after 11, 30, 43, 52, 59, 78 and 79 s. The test now fails if one is not calm for 3 s within twice the usual limit.
+give each seed a new run, the seven seeds were calm for 15 s after 11, 30, 43, 52, 59, 78 and 79 s. The test now fails if one is late by the usual limits.

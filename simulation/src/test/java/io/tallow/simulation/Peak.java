@@ -75,9 +75,6 @@ final class Peak {
   private final Map<String, Integer> failures = new TreeMap<>();
   private double useWhileCalm;
 
-  private int patience = 1;
-  private int secondsToStayCalm = SECONDS_TO_STAY_CALM;
-
   /** Seeds take the faults in turn. */
   Peak(long seed) {
     fault = Fault.values()[(int) (seed % Fault.values().length)];
@@ -100,13 +97,6 @@ final class Peak {
       cores.put("host-" + i, sharedCores ? shared : new Cores(hosts.world, 1));
     }
     hosts.deployOn(cores);
-  }
-
-  /** For cores so full that they lose their calm now and then without any fault. */
-  Outcome runOnFullCores() {
-    patience = 2;
-    secondsToStayCalm = 3;
-    return run();
   }
 
   Outcome run() {
@@ -256,11 +246,11 @@ final class Peak {
   /** Returns the seconds until the calm that lasted, or -1. */
   private int awaitLastingCalm() {
     int since = 0;
-    for (int second = 1; since <= patience * SPARE_SECONDS_TO_CALM_DOWN / (1 - peakUse); second++) {
+    for (int second = 1; since <= SPARE_SECONDS_TO_CALM_DOWN / (1 - peakUse); second++) {
       double use = watch(1).getAverage();
       since = fleet.calm.isCalm() ? since : second;
       useWhileCalm = since == second ? 0 : useWhileCalm + (use - useWhileCalm) / (second - since);
-      if (second - since >= secondsToStayCalm && second >= SECONDS_FOR_CURES) {
+      if (second - since >= SECONDS_TO_STAY_CALM && second >= SECONDS_FOR_CURES) {
         return since;
       }
     }

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.disks.AbsentHosts;
+import io.tallow.coordinator.health.AbsentHosts;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;

@@ -1,6 +1,5 @@
-package io.tallow.coordinator.disks;
+package io.tallow.coordinator.health;
 
-import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.runtime.Loop;
@@ -34,7 +33,7 @@ public final class AbsentHosts {
   }
 
   /** Returns those of the silent disk nodes that are still expected back. */
-  Set<String> awaitedAmong(List<Node> silent) {
+  public Set<String> awaitedAmong(List<Node> silent) {
     long now = loop.nanoTime();
     // A disk node may be the last of its host to start.
     hostDownAt.values().removeIf(time -> now - time > DiskStandings.LOST_AFTER.toNanos());

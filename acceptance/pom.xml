@@ -10,7 +10,7 @@
   <description>Tests that drive a real cluster of processes</description>
   <properties>
     <!-- Each class starts a cluster, and then mostly waits for it. -->
-    <forkCount>0.375C</forkCount>
+    <forkCount>0.3C</forkCount>
   </properties>
   <dependencies>
     <dependency>

@@ -17,13 +17,16 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Ports {
   // Below the ephemeral range, so that no outgoing connection takes a dead node's port.
-  private static final int LOWEST = 28_500;
-  private static final int HIGHEST = 32_700;
+  private static final int LOWEST = 10_000;
+  private static final int HIGHEST = 18_400;
 
   /** Older claims lapse, so that a long series of clusters does not use up the ports. */
   private static final int MAX_CLAIMED_PORTS = 256;
 
   private static final Deque<DatagramSocket> CLAIMS = new ArrayDeque<>();
+
+  /** Ranges that follow one another leave the long gaps that large clusters need. */
+  private static int next = HIGHEST;
 
   private Ports() {}
 
@@ -33,8 +36,12 @@ public final class Ports {
       CLAIMS.removeFirst().close();
     }
     for (int attempt = 0; attempt < 200; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count);
+      int first =
+          attempt == 0 && next + count < HIGHEST
+              ? next
+              : ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST - count);
       if (claim(first, count)) {
+        next = first + count;
         return first;
       }
     }

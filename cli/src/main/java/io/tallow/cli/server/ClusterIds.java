@@ -46,9 +46,9 @@ public final class ClusterIds {
   /** Also settles for one coordinator's word, so that an operator can see a lone survivor. */
   public Optional<String> askAny() {
     List<String> first = answers();
-// On a busy machine, a new JVM can spend its first time-out on loading the transport.
-List<String> answers = first.isEmpty() ? answers() : first;
-return majority(answers, coordinators.size() / 2 + 1).or(() -> majority(answers, 1));
+    // On a busy machine, a new JVM can spend its first time-out on loading the transport.
+    List<String> answers = first.isEmpty() ? answers() : first;
+    return majority(answers, coordinators.size() / 2 + 1).or(() -> majority(answers, 1));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.disks;
 
+import static io.tallow.coordinator.health.AbsentHosts.LOST_AFTER;
+
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Node;
@@ -22,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How the disk nodes stand at one moment, as far as copies are concerned. */
 final class DiskStandings {
-  /** Longer than a stall or a restart, which a disk makes up for by itself at far less cost. */
-  static final Duration LOST_AFTER = Duration.ofSeconds(30);
-
   /** A draining node that is this silent is not coming back to hand its copies over. */
   private static final Duration DRAINING_LOST_AFTER = Duration.ofSeconds(2);
 

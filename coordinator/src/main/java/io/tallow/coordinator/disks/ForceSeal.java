@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.coordinator.health.AbsentHosts;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
@@ -37,11 +38,11 @@ public record ForceSeal(long leaseId) implements Task.First {
     List<NodeIdentity> givenUp =
         open.replicas().stream()
             .filter(disk ->
-                context.liveness().silence(disk.name()).compareTo(DiskStandings.LOST_AFTER) >= 0)
+                context.liveness().silence(disk.name()).compareTo(AbsentHosts.LOST_AFTER) >= 0)
             .toList();
     return context.call(
         "an answer from one disk node, and from each that was heard in the last "
-            + DiskStandings.LOST_AFTER.toSeconds()
+            + AbsentHosts.LOST_AFTER.toSeconds()
             + " s",
         io ->
             new LogSealer(io.loop(), io.network(), context.state()::findIdentity)

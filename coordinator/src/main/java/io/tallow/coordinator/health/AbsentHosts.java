@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
  * meanwhile.
  */
 public final class AbsentHosts {
+  /** Longer than a stall or a restart, which a disk makes up for by itself at far less cost. */
+  public static final Duration LOST_AFTER = Duration.ofSeconds(30);
+
   private static final Duration PATIENCE = Duration.ofMinutes(15);
 
   private final Loop loop;
@@ -36,7 +39,7 @@ public final class AbsentHosts {
   public Set<String> awaitedAmong(List<Node> silent) {
     long now = loop.nanoTime();
     // A disk node may be the last of its host to start.
-    hostDownAt.values().removeIf(time -> now - time > DiskStandings.LOST_AFTER.toNanos());
+    hostDownAt.values().removeIf(time -> now - time > LOST_AFTER.toNanos());
     if (silent.isEmpty()) {
       return Set.of();
     }

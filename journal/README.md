@@ -1,0 +1,141 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. A file describes the code of its day, and the [manual](../README.md#documentation) describes today's.
+The stories of single bugs are in [bugs/](bugs).
+
+## Safety and procedures
+
+- [Fencing instead of timed leases](fencing-not-timed-leases.md)
+- [Locks that cannot deadlock with a failover](lock-order.md)
+- [A working copy on the leader, and one sender of orders](working-copy-and-reconciler.md)
+- [Ratis, over our own connections, behind a guard](raft-library.md)
+- [Two coordinators of three do nothing](two-coordinators-of-three.md)
+- [Restarting a coordinator while another is away](restarting-without-the-third.md)
+- [A fourth voter](the-arbiter.md)
+- [Two releases in one cluster](two-releases-in-one-cluster.md)
+
+## Schema changes
+
+- [Cheap schema changes](cheap-schema-changes.md)
+- [Writes that cross a schema change](writes-that-cross-a-change.md)
+- [A version says what it changed](what-a-version-changed.md)
+- [Tickets keep a late schema change from following its retry](tickets-for-schema-changes.md)
+- [A block of changes is one procedure](blocks-of-schema-changes.md)
+- [Transaction blocks that undo nothing, and still tell the truth](transactions-that-undo-nothing.md)
+- [A view has no region to refuse a stale plan](views-without-regions.md)
+- [A dropped table is parked](undrop.md)
+
+## Logs, disks and backups
+
+- [Our own log, one for each storage node](our-own-log.md)
+- [One journal for each disk node](one-journal-per-disk.md)
+- [Fewer messages for the log, and why the total did not move](sharing-the-log.md)
+- [Logs on three of four disks](three-of-four.md)
+- [A region is its own placement group, and disks repair themselves](region-as-placement-group.md)
+- [Three copies of each object, and waiting for a host](stand-ins.md)
+- [A rack is a large host](a-rack-is-a-large-host.md)
+- [Upkeep for years of data](upkeep-for-years-of-data.md)
+- [Incremental backups share one folder](backups-share-a-folder.md)
+- [A backup catches up with the catalog](backups-that-catch-up.md)
+
+## Failover and health
+
+- [Failover in one round](failover-in-one-round.md)
+- [Retrying writes through a failover](routing-through-failover.md)
+- [Resending a batch that got no answer](resending-a-batch.md)
+- [Heirs: a cache, not a replica](heirs.md)
+- [Hedged reads from heirs: safe, useful, and not kept](hedged-reads.md)
+- [Rebuilding regions before the verdict](standby-on-suspicion.md)
+- [Failing over many small regions](many-small-regions.md)
+- [When the leader's host falls silent](the-leaders-host.md)
+- [Judging hosts by their service](health-is-service.md)
+- [No cure without harm](no-cure-without-harm.md)
+- [Cures that add no load](cures-that-add-no-load.md)
+
+## Overload and recovery
+
+- [Overload at the gateway](gateway-overload.md)
+- [One principle for overload](one-principle-for-overload.md)
+- [One door](one-door.md)
+- [Counting quotas at the gateway](quotas.md)
+- [Overload that feeds itself](overload-that-feeds-itself.md)
+- [Two outages that needed no overload](outages-without-overload.md)
+- [Recovering on full cores](recovering-on-full-cores.md)
+- [What keeps peak runs from calm](what-keeps-peak-runs-from-calm.md)
+- [Background work and the door after an outage](chores-and-the-door-after-an-outage.md)
+- [Cold hosts under load](cold-hosts.md)
+- [A cold gateway that did not answer](a-cold-gateway.md)
+
+## The request path
+
+- [One loop for each node, handed its world](one-loop-for-each-node.md)
+- [Messages as positional records, on our own frames](wire-codec.md)
+- [Parsing line protocol by prediction](parsing-lines.md)
+- [Cheaper requests on nodes that are always cold](cheaper-requests.md)
+- [A small query on one thread](borrowing-a-loop.md)
+- [A shorter path for writes](a-shorter-path-for-writes.md)
+- [Planning a dashboard's query once](planning-once.md)
+- [Templates of queries](templates-of-queries.md)
+- [A hundred small JVMs: collector, compiler and start-up](jvm-flags.md)
+
+## The storage engine
+
+- [The partition key](partition-key.md)
+- [A memtable of rows, not columns](memtable-of-rows.md)
+- [Codecs: fixed entropy tables, newest value first](codecs.md)
+- [The last value of 6,000 turbines](last-values.md)
+- [Last values of many series were refused](last-values-of-many-series.md)
+- [Per-minute aggregates against raw scans](minute-summaries.md)
+- [Summaries that outlive their node](stored-minutes.md)
+- [Skipping stripes, and what TSBS found](skipping-and-tsbs.md)
+- [Old rows, after a TTL is raised or a backup outlives it](old-rows-and-ttl.md)
+- [Deletes and updates](deletes-and-updates.md)
+- [Splitting a region](splitting-regions.md)
+- [Where a storage node's memory goes](memory-of-a-storage-node.md)
+- [One memory budget for a node's scans](scan-memory.md)
+- [Shares that add up](shares-of-a-heap.md)
+
+## SQL
+
+- [Parsing SQL: JSqlParser sees only an outline](sql-parsing.md)
+- [What runs on the gateway, and how it sorts](sql-merging.md)
+- [Joins without statistics](joins-without-statistics.md)
+- [Work on whole series](whole-series.md)
+- [Work goes to the rows](work-at-the-rows.md)
+- [Time-weighted aggregates](time-weighted-aggregates.md)
+- [Sorting more rows than a gateway holds](sorting-in-parts.md)
+- [PostgreSQL's types in expressions](postgres-types.md)
+- [Checking SQL against PostgreSQL, and what its clients needed](postgres-clients.md)
+- [A microsecond names its row](microseconds-name-their-rows.md)
+- [The catalog is tables, and its types are labels](catalog-as-tables.md)
+
+## Scale
+
+- [Cells keep placement from decaying](cells.md)
+- [What grew with the cluster on the leader](leader-at-scale.md)
+- [The leader at 300,000 regions](the-leader-at-300000-regions.md)
+- [A catalog that is bounded in bytes](a-catalog-in-bytes.md)
+- [From 68 hosts to 821](eight-hundred-hosts.md)
+- [Two hundred hosts again](two-hundred-hosts-again.md)
+
+## Tools
+
+- [An import reads the whole file before it writes](import-reads-first.md)
+- [An import either knows or refuses](import-refuses-or-knows.md)
+- [The import asks when a title mentions time](import-asks-when-a-title-mentions-time.md)
+- [The gateway encodes results as files](results-as-files.md)
+- [A console that does not lie](a-console-that-does-not-lie.md)
+- [A key that only reads metrics](a-key-for-metrics.md)
+- [Following the manual on three hosts](first-deployment.md)
+
+## Testing and measuring
+
+- [How the promises are checked from outside](checking-from-outside.md)
+- [Checking every answer at the reference load](checking-every-answer.md)
+- [Measuring blind time without adding to it](measuring-blind-time.md)
+- [Simulating peak load](simulating-peak-load.md)
+- [Making the collapse a test](making-the-collapse-a-test.md)
+- [The slowest features](slowest-features.md)
+- [Figures of the first release](figures-of-the-first-release.md)
+- [Figures of the second release](figures-of-the-second-release.md)
+- [Features and peers, for the third release](features-and-peers.md)

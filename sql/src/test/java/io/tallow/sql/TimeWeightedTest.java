@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case runs on the storage nodes, and on the gateway as it does before cluster version 5. */
 class TimeWeightedTest {
@@ -55,6 +56,15 @@ class TimeWeightedTest {
   }
 
   @Test
+  @ExpectedToFail("The last value holds until now, since the groups hide the range")
+  void aRangeBelowGroupsEndsTheLastValue() {
+    assertThat(
+            client.run(
+                "SELECT duration_where(total > 100, minute) FROM (SELECT time_bucket('1 minute', time) AS minute, sum(power) AS total FROM fleet WHERE time < '2024-07-01 11:00Z' GROUP BY 1) totals"))
+        .containsExactly("02:00:00");
+  }
+
+  @Test
   void theLastValueHoldsUntilNow() {
     assertThat(
             client.run(
@@ -72,6 +82,10 @@ class TimeWeightedTest {
           SELECT integral(power, time, INTERVAL '1 hour', 'spline') FROM fleet @ 'linear' or 'locf'
           SELECT integral(power, time) FROM fleet GROUP BY to_char(time, 'HH24') @ time_bucket
           SELECT integral(power, time) FROM fleet, (VALUES (1), (2)) twice @ two rows of one series
+          SELECT duration_where(power > 0, time) FROM fleet WHERE time::date = '2024-06-30' @ time >= start
+          SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
+          SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start
+          SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < '2024-07-01 11:00Z' @ each branch
           """)
   void whatHasNoAnswerIsRefused(String sql, String message) {
     assertThat(client.failure(sql)).hasMessageContaining(message);

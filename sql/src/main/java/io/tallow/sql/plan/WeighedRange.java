@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Weighing;
+import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,24 @@ final class WeighedRange {
     return new Weighing(from, to, times.first(), times.last(), now, bucket, null);
   }
 
+  /**
+   * Such a test would only hide samples, and the values next to them would be held in their place.
+   */
+  private boolean testsTimeAlone(Expression condition) {
+    return (condition.type() == ValueType.BOOLEAN
+            && Expressions.columns(List.of(condition)).equals(Set.of(time)))
+        || condition.children().stream().anyMatch(this::testsTimeAlone);
+  }
+
+  private boolean hasRange(Node.Union union) {
+    int position = union.columns().indexOf(time);
+    return position >= 0
+        && union.branches().stream()
+            .anyMatch(branch ->
+                !new WeighedRange(branch.input(), branch.outputs().get(position))
+                    .conditions.isEmpty());
+  }
+
   private Node withoutRange(Node node) {
     Node rest =
         switch (node) {
@@ -60,6 +81,10 @@ final class WeighedRange {
             List<Expression> others = new ArrayList<>();
             for (Expression condition : filter.conditions()) {
               (TimeRange.statedBy(condition, time) == null ? others : conditions).add(condition);
+            }
+            if (others.stream().anyMatch(this::testsTimeAlone)) {
+              throw Errors.unsupported(
+                  "a time-weighted aggregate whose range is not written as time >= start AND time < end");
             }
             yield Nodes.where(withoutRange(filter.input()), others);
           }
@@ -77,6 +102,9 @@ final class WeighedRange {
                     });
             yield node;
           }
+          case Node.Union union when hasRange(union) ->
+              throw Errors.unsupported(
+                  "a time-weighted aggregate over a range of a UNION (compute it in each branch)");
           default -> node;
         };
     Node.Table table = Nodes.tableOf(rest);

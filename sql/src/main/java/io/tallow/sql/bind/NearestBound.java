@@ -74,9 +74,15 @@ final class NearestBound {
     return Expressions.columns(List.of(bound.left()));
   }
 
-  /** Compares a bound's sides for two rows of one time, which leaves only their offsets. */
+  /** A row of unnest is a position in an array. Its time is the element there. */
+private static Expression withoutArrays(Expression value) {
+return value.type().isTimestamp() && value.children().stream().anyMatch(child -> child.type().isArray())
+? ValueText.parse(value.type(), SOME_TIME, ZoneOffset.UTC) : value.mapChildren(NearestBound::withoutArrays);
+}
+
+/** Compares a bound's sides for two rows of one time, which leaves only their offsets. */
   private static boolean holdsForEqualRows(Comparison bound, Operation operation) {
-    Expression test = Expressions.test(operation, bound.left(), bound.right());
+    Expression test = withoutArrays(Expressions.test(operation, bound.left(), bound.right()));
     Map<Column, Constant> values = new HashMap<>();
     for (Column column : Expressions.columns(List.of(test))) {
       ValueType type = column.type();

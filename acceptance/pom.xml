@@ -11,6 +11,8 @@
   <properties>
     <!-- Each class starts a cluster, and then mostly waits for it. -->
     <forkCount>0.3C</forkCount>
+    <!-- The longest classes then start early, and the short ones of SQL fill the end. -->
+    <surefire.runOrder>alphabetical</surefire.runOrder>
   </properties>
   <dependencies>
     <dependency>

@@ -190,12 +190,15 @@ class TimeSeriesFunctionsTest {
         .containsExactly("4|5|110|1501|5dd|true");
   }
 
-@Test
-void anAsOfJoinFromAnArrayTakesTheEndAtItsElement() {
-Client fresh = new Client();
-fresh.backend.add(50, "marge", "t01", 1.0);
-fresh.backend.add(10, "marge", "t01", 2.0);
+  @Test
+  void anAsOfJoinFromAnArrayTakesTheEndAtItsElement() {
+    Client fresh = new Client();
+    fresh.backend.add(50, "marge", "t01", 1.0);
+    fresh.backend.add(10, "marge", "t01", 2.0);
 
-assertThat(fresh.run("SELECT power FROM unnest(ARRAY['2024-07-01 12:00Z']::timestamptz[]) u ASOF JOIN fleet ON time BETWEEN u - INTERVAL '1 h' AND u")).containsExactly("2");
-}
+    assertThat(
+            fresh.run(
+                "SELECT power FROM unnest(ARRAY['2024-07-01 12:00Z']::timestamptz[]) u ASOF JOIN fleet ON time BETWEEN u - INTERVAL '1 h' AND u"))
+        .containsExactly("2");
+  }
 }

@@ -75,12 +75,14 @@ final class NearestBound {
   }
 
   /** A row of unnest is a position in an array. Its time is the element there. */
-private static Expression withoutArrays(Expression value) {
-return value.type().isTimestamp() && value.children().stream().anyMatch(child -> child.type().isArray())
-? ValueText.parse(value.type(), SOME_TIME, ZoneOffset.UTC) : value.mapChildren(NearestBound::withoutArrays);
-}
+  private static Expression withoutArrays(Expression value) {
+    return value.type().isTimestamp()
+            && value.children().stream().anyMatch(child -> child.type().isArray())
+        ? ValueText.parse(value.type(), SOME_TIME, ZoneOffset.UTC)
+        : value.mapChildren(NearestBound::withoutArrays);
+  }
 
-/** Compares a bound's sides for two rows of one time, which leaves only their offsets. */
+  /** Compares a bound's sides for two rows of one time, which leaves only their offsets. */
   private static boolean holdsForEqualRows(Comparison bound, Operation operation) {
     Expression test = withoutArrays(Expressions.test(operation, bound.left(), bound.right()));
     Map<Column, Constant> values = new HashMap<>();

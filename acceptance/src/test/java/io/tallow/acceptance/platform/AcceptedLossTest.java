@@ -22,10 +22,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone coordinator goes on from an older folder, while the other nodes keep running. */
 @Timeout(400)
+@Execution(ExecutionMode.CONCURRENT) // Each has a cluster of its own, and mostly waits.
 class AcceptedLossTest {
   private static final Duration LIMIT = Duration.ofMinutes(2);
   private static final Path THIS_BUILD = Path.of(System.getProperty("tallow.launcher"));

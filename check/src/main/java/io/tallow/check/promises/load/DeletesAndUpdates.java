@@ -19,7 +19,7 @@ import java.util.UUID;
 final class DeletesAndUpdates {
   private static final int FARMS = 8;
   private static final int TIMES = 5;
-private static final int MOST_KEYS = 5;
+  private static final int MOST_KEYS = 5;
   private static final String TABLE = "corrected";
 
   private final Gateways gateways;
@@ -97,13 +97,13 @@ private static final int MOST_KEYS = 5;
       rows.add("(to_timestamp(%d), 'f%d', %d)".formatted(round % TIMES, farm, round + farm));
     }
     String insert = "INSERT INTO " + TABLE + " VALUES " + String.join(", ", rows);
-// A key whose first try has an unknown outcome gets a 409. Literals are safe under a new key.
-Exchange last;
-int keys = 0;
-do {
-last = send(insert, UUID.randomUUID().toString());
-} while (last.call().status() == 409 && ++keys < MOST_KEYS);
-last.orThrow();
+    // A key whose first try has an unknown outcome gets a 409. Literals are safe under a new key.
+    Exchange last;
+    int keys = 0;
+    do {
+      last = send(insert, UUID.randomUUID().toString());
+    } while (last.call().status() == 409 && ++keys < MOST_KEYS);
+    last.orThrow();
   }
 
   private Map<String, Long> read() throws IOException {

@@ -19,7 +19,6 @@ import java.util.UUID;
 final class DeletesAndUpdates {
   private static final int FARMS = 8;
   private static final int TIMES = 5;
-  private static final int MOST_KEYS = 5;
   private static final String TABLE = "corrected";
 
   private final Gateways gateways;
@@ -94,16 +93,10 @@ final class DeletesAndUpdates {
     List<String> rows = new ArrayList<>();
     for (int farm = 0; farm < FARMS; farm++) {
       expected.put("f" + farm + " " + round % TIMES, (long) round + farm);
-      rows.add("(to_timestamp(%d), 'f%d', %d)".formatted(round % TIMES, farm, round + farm));
+      // Only an INSERT of literals runs again under its key after an unknown outcome.
+      rows.add("('1970-01-01 00:00:0%dZ', 'f%d', %d)".formatted(round % TIMES, farm, round + farm));
     }
-    String insert = "INSERT INTO " + TABLE + " VALUES " + String.join(", ", rows);
-    // A key whose first try has an unknown outcome gets a 409. Literals are safe under a new key.
-    Exchange last;
-    int keys = 0;
-    do {
-      last = send(insert, UUID.randomUUID().toString());
-    } while (last.call().status() == 409 && ++keys < MOST_KEYS);
-    last.orThrow();
+    gateways.execute(database, "INSERT INTO " + TABLE + " VALUES " + String.join(", ", rows));
   }
 
   private Map<String, Long> read() throws IOException {

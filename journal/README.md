@@ -140,3 +140,4 @@ The stories of single bugs are in [bugs/](bugs).
 - [Figures of the second release](figures-of-the-second-release.md)
 - [Features and peers, for the third release](features-and-peers.md)
 - [Testing modules side by side](testing-side-by-side.md)
+- [Figures of the fourth release](figures-of-the-fourth-release.md)

@@ -1,0 +1,24 @@
+# Figures of the fourth release
+
+0.4.0 only fixed bugs. To find what the fixes cost, 0.3.0 (`eeb12be1`) and `0406944d` took turns at the reference load, three runs each, on 32 cores that ran nothing else.
+`bench fleet` had `--seed 9 --stored 180 --warm-up 45 --duration 25 --changes-at-fault 40 --fault kill:host,stall:host --stall 4 --fault-gap 5`.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| Write, p50 and p99 in ms | 5.7 (5.4-6.5); 40 (36-50) | **6.6 (6.6-6.8)**; 48 (47-150) |
+| Last hour of a farm | 3.3 (3.2-3.5); 18 (16-21) | 3.5 (3.3-3.5); 18 (17-18) |
+| Schema change | 22 (22-25); 72 (53-73) | **30 (30-31)**; 72 (57-106) |
+| Busy cores | 9.4 (8.8-10.0) | 10.1 (9.9-10.1) |
+| Blind after a host's kill; its stall, in s | 1.1 (1.0-1.3); 1.0 (0.9-1.1) | **1.5 (1.5-1.7)**; 1.2 (1.1-1.2) |
+| Write p99 in regions that a fault hit | 807 (717-823) | **1,786 (1,589-1,974)** |
+| 503s in a run | 12 (6-147) | **222 (182-418)** |
+| Queries given up | 1 (0-102) | 184 (34-309) |
+
+Of those 503s, 135 to 164 were for writes that a failed owner had not answered. Three pairs with seed 8 and `20013f0e` differed clearly only in schema changes and 503s.
+
+Three pairs with `00d0a264` differed clearly only in schema changes, with a p50 of 29 ms (27-31) against 22 (22-24); their 503s were not recorded. A kill was blind for 1.3 s (1.2-1.3) against 1.3 (1.1-1.3).
+In the same runs one client wrote 3,000 single rows to `--role all`, which now syncs twice. The last 1,500 had a p50 of 1.14 ms (1.14-1.18) against 0.72 (0.71-0.81), and a p99 of 5.7 (4.6-6.6) against 5.1 (4.9-5.8).
+
+In four pairs with `deb1e755`, 503s were 268 (267-703) against 9 (5-30), and queries given up 101 (61-519) against 8 (0-42).
+Three earlier pairs, with seed 7 and `78f30899`, were noisier and worse. A write's p99 was 74 ms (41-89) against 49 (33-53), and a farm's 41 (16-53) against 22 (14-26).
+The nodes used 12.7 cores (9.5-13.7) against 10.0 (9.1-10.3), and the unchanged generator also used a quarter more. A kill was blind for 2.1 s (1.3-2.5) against 1.3 (1.1-2.1).

@@ -40,7 +40,7 @@ the deadline on a release (S4), a region that is ahead (S5, which the random run
 
 **One wrong clock deleted rows.** In `WrongClockTest`, a storage node a year ahead lost live rows, and so did a leader a year ahead
 when a TTL was raised. The first idea was the earlier of the node's and the leader's clocks. But the leader shares its host, and so
-its clock, with a storage node. So the leader first limits its own time by what another host reports (`WitnessedClock`). The price
+its clock, with a storage node. So the leader first limits its own time by what another host reports (`ConfirmedClock`). The price
 is that a leader which is behind delays expiry everywhere, and can show rows again that had expired but were still stored.
 
 **A name that matched only by ignoring case** was resolved in the gateway's mirror, which might not yet know a table with the exact

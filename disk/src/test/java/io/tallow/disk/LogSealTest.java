@@ -5,9 +5,9 @@ import static io.tallow.disk.DiskCluster.append;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.FenceLog;
-import io.tallow.wire.DiskRequest.Verdict;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.SimulatedVolume;
@@ -189,7 +189,7 @@ class LogSealTest {
     cluster.coordinator.logs.clear();
     cluster.run(10_000);
     assertThat(cluster.ask(0, new ConfirmOpen(LEASE, cluster.identity(0).bootId())))
-        .isEqualTo(Verdict.FENCED);
+        .isEqualTo(AppendStatus.FENCED);
   }
 
   @Test

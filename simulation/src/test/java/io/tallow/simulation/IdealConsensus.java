@@ -33,7 +33,7 @@ final class IdealConsensus {
   private final Map<String, Snapshot> savedSnapshots = new HashMap<>();
   private final Map<Integer, byte[]> expectedSnapshots = new HashMap<>();
   private final List<byte[]> undecided = new ArrayList<>();
-  private Replica witness;
+  private Replica mirror;
   private Runnable afterCommit = () -> {};
   private Participant leader;
   private Duration commitDelay = Duration.ZERO;
@@ -54,11 +54,11 @@ final class IdealConsensus {
   }
 
   /** Returns a member that never leads, and applies each entry at the moment that it commits. */
-  Consensus witness() {
-    return new Participant("witness", null, null) {
+  Consensus mirror() {
+    return new Participant("mirror", null, null) {
       @Override
       public void start(Replica replica) {
-        witness = replica;
+        mirror = replica;
       }
     };
   }
@@ -67,7 +67,7 @@ final class IdealConsensus {
   IdealConsensus fork(List<String> members) {
     var fork = new IdealConsensus(world, violations);
     fork.entries.addAll(entries);
-    var all = new Snapshot(entries.size(), witness.snapshot().get());
+    var all = new Snapshot(entries.size(), mirror.snapshot().get());
     members.forEach(member -> fork.savedSnapshots.put(member, all));
     return fork;
   }
@@ -129,10 +129,10 @@ final class IdealConsensus {
 
   private void commit(byte[] entry) {
     entries.add(entry);
-    if (witness != null) {
-      witness.apply(entry);
+    if (mirror != null) {
+      mirror.apply(entry);
       if (world.random().nextInt(100) == 0) {
-        expectedSnapshots.put(entries.size(), witness.snapshot().get());
+        expectedSnapshots.put(entries.size(), mirror.snapshot().get());
       }
     }
     afterCommit.run();

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest.AppendEntries;
-import io.tallow.wire.DiskRequest.Verdict;
+import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
 import io.tallow.wire.Segment;
@@ -25,7 +25,7 @@ final class LogCopies implements Links.Observer {
   @Override
   public void answered(Address node, Request<?> request, Object reply, Throwable failure) {
     if (request instanceof AppendEntries append
-        && (reply == Verdict.ACCEPTED || reply == Verdict.ACCEPTED_LEAVING)) {
+        && (reply == AppendStatus.ACCEPTED || reply == AppendStatus.ACCEPTED_LEAVING)) {
       long number = append.firstEntry();
       for (byte[] bytes : append.entries()) {
         Entry entry = new Entry(append.lease(), number++, new String(bytes, ISO_8859_1));

@@ -94,7 +94,7 @@ final class SimulatedCluster {
   private final Map<Machine, HttpPort> ports = new LinkedHashMap<>();
   private final Map<String, Cores> cores = new LinkedHashMap<>();
   private final List<Address> coordinators;
-  private final CoordinatorNode witness;
+  private final CoordinatorNode mirror;
   private Duration flushAge;
   private UnaryOperator<RegionStatus> distortion = UnaryOperator.identity();
 
@@ -108,16 +108,16 @@ final class SimulatedCluster {
     coordinators = machines(Role.COORDINATOR).stream().map(Machine::address).toList();
     flushAge = Duration.ofSeconds(world.random().nextInt(1, 12));
 
-    Machine apart = world.machine("witness");
+    Machine apart = world.machine("mirror");
     NodeIdentity identity =
-        new NodeIdentity("witness", Role.COORDINATOR, "none", apart.address(), 0);
-    witness =
+        new NodeIdentity("mirror", Role.COORDINATOR, "none", apart.address(), 0);
+    mirror =
         new CoordinatorNode(
             apart.boot(),
             CoordinatorConfig.of(identity, coordinators, 3)
                 .withVersions(new VersionRange(0, Integer.MAX_VALUE)),
-            consensus.witness());
-    consensus.witness().start(witness);
+            consensus.mirror());
+    consensus.mirror().start(mirror);
   }
 
   private void add(Role role, int count) {
@@ -219,7 +219,7 @@ final class SimulatedCluster {
   }
 
   ClusterState committedState() {
-    return witness.committed().cluster();
+    return mirror.committed().cluster();
   }
 
   List<Machine> machines() {
@@ -264,11 +264,11 @@ final class SimulatedCluster {
   }
 
   Committed committed() {
-    return witness.committed();
+    return mirror.committed();
   }
 
   CatalogDelta committedSince(long index) {
-    return witness.committed().history().since(index);
+    return mirror.committed().history().since(index);
   }
 
   /** Runs a client's request on a gateway's loop. It is lost if that gateway is down. */

@@ -19,9 +19,9 @@ import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
-import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -70,7 +70,7 @@ public final class StorageNode {
                 objects,
                 log,
                 () -> config.inheritanceLimit() - engine.memtableBytes()),
-            new WitnessedClock(environment.loop()));
+            new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
     presence.reportRackLater(config.identity());
   }
@@ -150,7 +150,7 @@ public final class StorageNode {
   }
 
   private CompletableFuture<Probe.Reply> answer(Probe probe) {
-    services.clock().witness(probe.wallNanos());
+    services.clock().confirm(probe.wallNanos());
     if (tenure != null
         && probe.index() >= tenure.lease().index()
         && probe.lease() != tenure.lease().id()) {

@@ -202,11 +202,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   /** Tells the node the time, as the leader's probes do. */
-  void witnessTime() {
-    witnessTime(Duration.ZERO);
+  void confirmTime() {
+    confirmTime(Duration.ZERO);
   }
 
-  void witnessTime(Duration ahead) {
+  void confirmTime(Duration ahead) {
     Address leader = world.machine("coordinator").address();
     world.await(send(new Probe(leader, 0, lease, 1, world.wallNanos() + ahead.toNanos())));
   }

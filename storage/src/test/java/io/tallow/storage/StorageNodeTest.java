@@ -119,7 +119,7 @@ final class StorageNodeTest {
     world.machine("storage").shiftWallClock(Duration.ofDays(365));
     assertThat(world.await(bench.countRows(1))).usingRecursiveComparison().isEqualTo(stored);
 
-    bench.witnessTime(Duration.ofDays(365));
+    bench.confirmTime(Duration.ofDays(365));
     assertThat(world.await(bench.countRows(1))).usingRecursiveComparison().isNotEqualTo(stored);
   }
 
@@ -199,7 +199,7 @@ final class StorageNodeTest {
     world.await(bench.command(10, Goal.SERVE, mark));
     world.await(bench.write(1, 1));
     world.runFor(Duration.ofSeconds(2));
-    bench.witnessTime();
+    bench.confirmTime();
 
     assertThat(bench.flush()).isEqualTo(Outcome.DONE);
     bench.objects.remove(bench.asked(CommitManifest.class).getLast().manifest());

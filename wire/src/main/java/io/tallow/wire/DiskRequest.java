@@ -45,10 +45,10 @@ public sealed interface DiskRequest<R> extends Request<R> {
       long firstEntry,
       List<byte[]> entries,
       @Since(value = 4, hint = true) boolean onlyCopy)
-      implements DiskRequest<Verdict> {}
+      implements DiskRequest<AppendStatus> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */
-  record ConfirmOpen(long lease, long bootId) implements DiskRequest<Verdict> {
+  record ConfirmOpen(long lease, long bootId) implements DiskRequest<AppendStatus> {
 
     /** The answers then arrive while the scan runs, and the loop need not sleep for them. */
     @Override
@@ -58,7 +58,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
   }
 
   /** A replica's answer to a writer. */
-  enum Verdict {
+  enum AppendStatus {
     ACCEPTED,
     /** Accepted, but the node is being drained or is in doubt, so the writer should roll. */
     ACCEPTED_LEAVING,

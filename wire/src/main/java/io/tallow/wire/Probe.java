@@ -22,7 +22,7 @@ public record Probe(
     Advice advice,
     @Since(value = 3, hint = true) int version)
     implements Request<Probe.Reply> {
-  /** The time while a clock has no witness. Nothing has expired by then. */
+  /** The time while no other node has confirmed a clock. Nothing has expired by then. */
   public static final long UNKNOWN_TIME = 0;
 
   public Probe(Address leader, int holdMillis, long lease, long index, long wallNanos) {
@@ -70,7 +70,7 @@ public record Probe(
   /** One page of the cluster's gateways, counted from 0. Probes bring each page in turn. */
   public record Gateways(int page, int pages, List<Address> addresses) {}
 
-  /** A peer that the witness reaches only through another node, or else finds slower than most. */
+  /** A peer that the observer reaches only through another node, or else finds slower than most. */
   public record Complaint(Address peer, boolean cut) {}
 
   /**

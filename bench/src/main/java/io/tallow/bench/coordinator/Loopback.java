@@ -76,7 +76,7 @@ record Loopback(
   }
 
   /**
-   * A witness knows who has power. Really pinging would keep a connection for each pair of nodes.
+   * An observer knows who has power. Really pinging would keep a connection for each pair of nodes.
    */
   private CompletableFuture<?> answer(Request<?> request, PeerService service, NettyLoop loop) {
     if (!(request instanceof PeerRequest.Relay relay && relay.request() instanceof PeerRequest.Ping)

@@ -92,7 +92,6 @@ public final class HostCommand implements Callable<Integer> {
   @Nullable Path config;
 
   private final Map<String, Long> restartedAt = new HashMap<>();
-  private final OldReleaseWatch oldReleases = new OldReleaseWatch(folder);
   private boolean stopping;
 
   /** The layout, for as long as the file cannot take it. */
@@ -110,7 +109,6 @@ public final class HostCommand implements Callable<Integer> {
           "supervising {}; their logs are in {}",
           layout.nodes().stream().map(Member::name).toList(),
           folder.path().resolve("logs"));
-      oldReleases.start();
       while (true) {
         Pause.sleep(CHECK_PERIOD);
         layout = restartStopped(layout);
@@ -215,7 +213,7 @@ public final class HostCommand implements Callable<Integer> {
           start(
               _ -> current(),
               other -> other.name().equals(node.name()),
-              other -> oldReleases.next(other, again));
+              other -> afterStop(other, again));
         } catch (IOException failure) {
           LOG.error("cannot start {}: {}", node.name(), failure.toString());
         }
@@ -231,5 +229,12 @@ public final class HostCommand implements Callable<Integer> {
     } catch (IOException failure) {
       LOG.error("cannot stop the nodes: {}", failure.toString());
     }
+  }
+
+  /** A coordinator that is too old for its state stops by itself, and may leave nobody to ask. */
+  private static Release afterStop(Member stopped, boolean failedToStart) {
+    return failedToStart && stopped.wentBack()
+        ? stopped.newerOrOwnRelease()
+        : Release.of(stopped.command()).orElseGet(Release::own);
   }
 }

@@ -13,8 +13,8 @@ import java.util.jar.JarFile;
 
 /** An installation of Tallow, and how to run it in another JVM. */
 record Release(Path launcher, Path jar) {
-  static final String LAUNCHER_PROPERTY = "tallow.launcher";
-  static final String JAR_PROPERTY = "java.class.path";
+  private static final String LAUNCHER_PROPERTY = "tallow.launcher";
+  private static final String JAR_PROPERTY = "java.class.path";
 
   static Release own() {
     return new Release(

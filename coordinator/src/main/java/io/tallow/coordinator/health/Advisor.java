@@ -151,14 +151,14 @@ final class Advisor {
                 Stream.of(self.address()),
                 yardsticks,
                 cut.limit(MOST_WATCHED),
-                inNeedOfAWitness(complaints))
+                inNeedOfAnObserver(complaints))
             .flatMap(addresses -> addresses)
             .distinct()
             .toList();
   }
 
   /** Only a few, or a follower would find most of its peers late. Gateways have no other caller. */
-  private Stream<Address> inNeedOfAWitness(List<Probe.Complaint> complaints) {
+  private Stream<Address> inNeedOfAnObserver(List<Probe.Complaint> complaints) {
     return complaints.stream()
         .filter(complaint -> !complaint.cut())
         .flatMap(complaint -> Stream.ofNullable(liveness.health.byAddress.get(complaint.peer())))

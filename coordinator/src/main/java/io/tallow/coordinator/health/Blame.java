@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Works out, from the witnesses' complaints of one moment, which nodes and hosts are at fault. */
+/** Works out, from the observers' complaints of one moment, which nodes and hosts are at fault. */
 final class Blame {
   private static final int HOSTS_NAMED = 4;
 
@@ -25,16 +25,16 @@ final class Blame {
   private final int mostImpaired;
   private final Health health;
 
-  /** Only nodes that answer the leader count, as witnesses or as the accused. */
-  Blame(Health health, List<NodeWatch> witnesses, NodeIdentity leader) {
+  /** Only nodes that answer the leader count, as observers or as the accused. */
+  Blame(Health health, List<NodeWatch> observers, NodeIdentity leader) {
     this.health = health;
     leaderHost = leader.host();
     mostImpaired = Math.max(1, health.hosts().size() / 3);
     Map<String, Set<String>> cuts = new TreeMap<>();
-    for (NodeWatch witness : witnesses) {
-      String from = witness.identity.host();
+    for (NodeWatch observer : observers) {
+      String from = observer.identity.host();
       for (Probe.Complaint complaint :
-          witness.reply == null ? List.<Probe.Complaint>of() : witness.reply.complaints()) {
+          observer.reply == null ? List.<Probe.Complaint>of() : observer.reply.complaints()) {
         NodeWatch accused = health.byAddress.get(complaint.peer());
         if (accused == null || accused.isDead()) {
           continue;
@@ -45,7 +45,7 @@ final class Blame {
           // Otherwise the direct path may only be full of rows.
           cuts.computeIfAbsent(from, _ -> new TreeSet<>()).add(accused.identity.host());
           cuts.computeIfAbsent(accused.identity.host(), _ -> new TreeSet<>()).add(from);
-          Collections.addAll(endsOfCuts, witness, accused);
+          Collections.addAll(endsOfCuts, observer, accused);
         }
       }
     }
@@ -59,10 +59,10 @@ final class Blame {
   }
 
   Finding of(NodeWatch node) {
-    Set<String> witnesses = slowTo.get(node);
-    return witnesses == null || health.isBusy(node)
+    Set<String> observers = slowTo.get(node);
+    return observers == null || health.isBusy(node)
         ? forCuts(node)
-        : new Finding(HealthState.SLOW, "it answers " + list(witnesses) + " late");
+        : new Finding(HealthState.SLOW, "it answers " + list(observers) + " late");
   }
 
   /** A node that needs no detour itself would gain nothing by giving up its work. */
@@ -87,9 +87,9 @@ final class Blame {
     if (idle * 2 <= slow.size() || (roles.size() < 2 && idle * 2 <= host.nodes.size())) {
       return Finding.HEALTHY;
     }
-    Set<String> witnesses = new TreeSet<>();
-    slow.forEach(node -> witnesses.addAll(slowTo.getOrDefault(node, Set.of())));
-    return new Finding(HealthState.SLOW, host.name + " answers " + list(witnesses) + " late");
+    Set<String> observers = new TreeSet<>();
+    slow.forEach(node -> observers.addAll(slowTo.getOrDefault(node, Set.of())));
+    return new Finding(HealthState.SLOW, host.name + " answers " + list(observers) + " late");
   }
 
   /** Blames the host with the most cuts, and so on until every cut has one end blamed. */

@@ -36,7 +36,7 @@ final class Health {
   /** The same for all of a host's nodes together. The other waits are multiples of it. */
   final long hostSilence;
 
-  /** The silence after which witnesses are asked to try a node. */
+  /** The silence after which observers are asked to try a node. */
   final long inquiry;
 
   /** The longest wait for any silence. */
@@ -146,12 +146,12 @@ final class Health {
         });
   }
 
-  /** A witness has reached the node, or its process has said that it runs. */
+  /** An observer has reached the node, or its process has said that it runs. */
   void seen(String name) {
     note(name, node -> showedLife(node, 0));
   }
 
-  /** A witness that was asked at this time has not reached the node. */
+  /** An observer that was asked at this time has not reached the node. */
   void missed(String name, long askedAt) {
     note(name, node -> node.missedAt = Math.max(node.missedAt, askedAt));
   }
@@ -194,7 +194,7 @@ final class Health {
     return now - node.behindAt < SECOND / 2;
   }
 
-  /** It outlasts the witnesses' memory of late answers, and does not fade while none comes. */
+  /** It outlasts the observers' memory of late answers, and does not fade while none comes. */
   boolean isBusy(NodeWatch node) {
     return Math.min(now, node.dueAt) - node.busyAt < 8 * SECOND;
   }

@@ -94,7 +94,7 @@ public final class LeaderHostWatch {
           .filter(peer -> !peer.host().equals(host) && !peer.host().equals(self.host()))
           .findFirst()
           .filter(_ -> host != null)
-          .ifPresent(witness -> inquire(witness, nodesOn(host)));
+          .ifPresent(observer -> inquire(observer, nodesOn(host)));
     }
 
     List<NodeIdentity> nodesOn(@Nullable String host) {
@@ -105,21 +105,21 @@ public final class LeaderHostWatch {
     }
 
     /** It asks again for as long as none answers, since the host may wake before the verdict. */
-    void inquire(NodeIdentity witness, List<NodeIdentity> nodes) {
+    void inquire(NodeIdentity observer, List<NodeIdentity> nodes) {
       unmissed = nodes.size();
-      // A witness that falls silent must not leave its last word standing.
+      // An observer that falls silent must not leave its last word standing.
       Duration patience = Duration.ofNanos(limits.hostSilence);
       for (NodeIdentity node : nodes) {
         environment
             .network()
-            .call(witness.address(), Witnesses.inquiry(node, limits), patience)
+            .call(observer.address(), Observers.inquiry(node, limits), patience)
             .whenComplete((relayed, _) -> {
               if (relayed == null || relayed.failure() == null) {
                 silentFrom = loop.nanoTime();
                 missed = new CompletableFuture<>();
               } else if (--unmissed == 0) {
                 if (equals(wait)) {
-                  next = loop.schedule(PAUSE, () -> inquire(witness, nodes));
+                  next = loop.schedule(PAUSE, () -> inquire(observer, nodes));
                 }
                 missed.complete(Done.DONE);
               }

@@ -34,7 +34,7 @@ final class NodeWatch {
   /** By that clock, until when its last answer speaks for it. It may have waited to be read. */
   long vouchedUntil;
 
-  /** When a witness began a try that got no answer. */
+  /** When an observer began a try that got no answer. */
   long missedAt = NEVER;
 
   /** In percent, how much of the last few seconds its loop had work to do. */
@@ -78,7 +78,7 @@ final class NodeWatch {
     this.identity = identity;
   }
 
-  /** Whether a witness has tried it in vain since its last sign of life. */
+  /** Whether an observer has tried it in vain since its last sign of life. */
   boolean isMissed() {
     return missedAt >= silentFrom;
   }

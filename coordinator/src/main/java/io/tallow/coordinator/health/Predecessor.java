@@ -7,6 +7,6 @@ import java.util.concurrent.CompletableFuture;
  * other nodes have been silent for as long, and need not be given a whole new period.
  *
  * @param silentFrom by this coordinator's monotonic clock
- * @param missed completes when a witness has tried all of the host's nodes in vain
+ * @param missed completes when an observer has tried all of the host's nodes in vain
  */
 public record Predecessor(String host, long silentFrom, CompletableFuture<?> missed) {}

@@ -111,7 +111,7 @@ final class Review {
     if (silence > Math.min(limit, health.patience)
         && host.nodes.stream()
             .anyMatch(node -> !node.gone && node.isMissed() && node.missedAt >= host.silentFrom)) {
-      return dead(host.name + " is silent, to witnesses too");
+      return dead(host.name + " is silent, to observers too");
     }
     Finding served = blame.of(host).orWorse(judgeCores(host));
     return silence > 2 * health.inquiry
@@ -150,7 +150,7 @@ final class Review {
       return node.evidence;
     }
     if (besideASilentOne && silence > limit * 2 / 3) {
-      return dead("it is silent, to witnesses too");
+      return dead("it is silent, to observers too");
     }
     if (now - node.dueAt > patienceWith(node)) {
       return dead("it does not answer the leader");

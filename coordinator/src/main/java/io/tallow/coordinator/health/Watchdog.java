@@ -26,7 +26,7 @@ public final class Watchdog {
   private final Liveness liveness;
   private final Health health;
   private final CoordinatorConfig config;
-  private final Witnesses witnesses;
+  private final Observers observers;
   private final BiConsumer<Long, String> revoke;
   private final Map<NodeWatch, HealthState> logged = new HashMap<>();
   private int ticksSinceReview;
@@ -44,7 +44,7 @@ public final class Watchdog {
     this.config = config;
     this.revoke = revoke;
     health = liveness.health;
-    witnesses = new Witnesses(term, state, health, config.self());
+    observers = new Observers(term, state, health, config.self());
   }
 
   public void start() {
@@ -74,7 +74,7 @@ public final class Watchdog {
   private void review() {
     ticksSinceReview = 0;
     liveness.review();
-    witnesses.askAboutTheSilent();
+    observers.askAboutTheSilent();
     health.nodes().forEach(this::log);
     List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
     anyDoomed = !doomed.isEmpty();

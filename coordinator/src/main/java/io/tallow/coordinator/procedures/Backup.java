@@ -400,8 +400,6 @@ public sealed interface Backup extends Task {
                   table.schema().name(),
                   parts.size());
       if (next.isEmpty()) {
-        int version = context.state().version();
-        // A leader of 0.3.0 compares it with the table's regions, so it cannot be an alias.
         long oldestRegion =
             DroppedTables.visibleRegions(context, tableId).stream()
                 .mapToLong(Region::id)
@@ -409,7 +407,7 @@ public sealed interface Backup extends Task {
                 .orElse(0);
         return context.call(
             progress,
-            io -> new BackupIndex(io, job.folder()).writeParts(this, oldestRegion, version),
+            io -> new BackupIndex(io, job.folder()).writeParts(this, oldestRegion),
             _ -> tableAfter(context, job, tableId));
       }
       return export(

@@ -190,16 +190,11 @@ record BackupIndex(BackupFolder folder) {
         .thenApply(files -> files.map(List::of).orElse(List.of()));
   }
 
-  CompletableFuture<Done> writeParts(Backup.Copy copy, long oldestRegion, int clusterVersion) {
+  CompletableFuture<Done> writeParts(Backup.Copy copy, long oldestRegion) {
     Backup.Job job = copy.job();
     var stamp = requireNonNullElse(copy.stamp(), new BackupContents.Stamp(0, 0));
     var copied = new Copied(copy.tableId(), job.catchUps(), stamp, oldestRegion);
-    byte[] bytes = Codec.encode(new Parts(copy.parts()));
-    // A leader of 0.2.0 that takes the backup over looks for them here.
-    String former =
-        (job.earlier() == 0 && !job.isApart() ? "parts" : notesOf(job)) + "/" + copy.tableId();
-    return (clusterVersion < 3 ? folder.write(former, bytes) : DONE)
-        .thenCompose(_ -> folder.write(copied.file(job), bytes));
+    return folder.write(copied.file(job), Codec.encode(new Parts(copy.parts())));
   }
 
   CompletableFuture<Progress> progress(Backup.Job job) {

@@ -68,7 +68,7 @@ final class BlockPlan {
     draft.touched().stream()
         .filter(table -> !table.isDropped() && !table.schema().isView())
         .forEach(this::revise);
-    draft.touched().forEach(this::addWitness);
+    draft.touched().forEach(this::addAnchor);
     // The commit waits for the hosts' time if it matters. The marks do not depend on it.
     long now =
         context.expiryTime() == Probe.UNKNOWN_TIME ? context.wallNanos() : context.expiryTime();
@@ -104,11 +104,11 @@ final class BlockPlan {
    * A view has no region that could refuse a plan made from its old definition. So a table that the
    * old definition reads gets a new version in its place.
    */
-  private void addWitness(DraftTable view) {
+  private void addAnchor(DraftTable view) {
     TableSchema origin = view.origin();
-    if (origin != null && view.needsWitness()) {
+    if (origin != null && view.needsAnchor()) {
       draft
-          .witnessOf(origin)
+          .anchorOf(origin)
           .ifPresent(table ->
               revisions
                   .computeIfAbsent(

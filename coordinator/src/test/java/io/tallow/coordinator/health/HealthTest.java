@@ -30,7 +30,7 @@ class HealthTest {
   private final Map<String, List<Probe.Complaint>> complaints = new HashMap<>();
   private final List<String> names =
       IntStream.rangeClosed(1, 6).boxed().flatMap(i -> Stream.of("s" + i, "d" + i)).toList();
-  private boolean witnessesAnswer = true;
+  private boolean observersAnswer = true;
 
   HealthTest() {
     for (String name : names) {
@@ -52,7 +52,7 @@ class HealthTest {
 
   @Test
   void theLeadersOwnEarsAreNotEnoughForAQuickVerdict() {
-    witnessesAnswer = false;
+    observersAnswer = false;
     silent.addAll(List.of("s2", "d2"));
 
     assertThat(millisUntil("s2", HealthState.DEAD)).isGreaterThan(5000);
@@ -99,7 +99,7 @@ class HealthTest {
   }
 
   @Test
-  void slownessTakesWitnessesOnTwoHosts() {
+  void slownessTakesObserversOnTwoHosts() {
     complain("s1", false, "d2");
     assertThat(verdict("d2")).isEqualTo(HealthState.HEALTHY);
 
@@ -128,7 +128,7 @@ class HealthTest {
 
   @Test
   void aSlowNodeThatStopsAnsweringTheLeaderGetsLessPatienceThanABusyOne() {
-    witnessesAnswer = false;
+    observersAnswer = false;
     findSlow("s2");
     silent.add("s2");
     assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(1500, 1600);
@@ -351,9 +351,9 @@ class HealthTest {
     complain("s6", false, nodes);
   }
 
-  private void complain(String witness, boolean cut, String... peers) {
+  private void complain(String observer, boolean cut, String... peers) {
     complaints.put(
-        witness, Stream.of(peers).map(peer -> new Probe.Complaint(address(peer), cut)).toList());
+        observer, Stream.of(peers).map(peer -> new Probe.Complaint(address(peer), cut)).toList());
     run(STEP_MILLIS);
   }
 
@@ -379,7 +379,7 @@ class HealthTest {
               new Probe.Reply(1, 0, !diskless.contains(name), List.of())
                   .at(0, cores.getOrDefault(name, Probe.Cores.UNKNOWN));
           health.answered(name, reply.with(found, busy.contains(name)), step);
-        } else if (witnessesAnswer) {
+        } else if (observersAnswer) {
           health.missed(name, health.now - 2 * health.inquiry);
         }
       }

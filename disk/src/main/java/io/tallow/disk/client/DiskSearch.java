@@ -2,8 +2,8 @@ package io.tallow.disk.client;
 
 import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
+import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
-import io.tallow.wire.DiskRequest.Verdict;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Network;
@@ -57,6 +57,6 @@ final class DiskSearch {
   private CompletableFuture<Boolean> answers(NodeIdentity disk) {
     return network
         .call(disk.address(), new ConfirmOpen(lease, disk.bootId()), TRIAL_TIMEOUT)
-        .handle((verdict, failure) -> failure == null && verdict != Verdict.RESTARTED);
+        .handle((verdict, failure) -> failure == null && verdict != AppendStatus.RESTARTED);
   }
 }

@@ -6,8 +6,8 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
+import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
-import io.tallow.wire.DiskRequest.Verdict;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Loop;
@@ -226,7 +226,7 @@ final class ReplicaStream {
     }
   }
 
-  private void send(DiskRequest<Verdict> request, long endEntry, Runnable whenOver) {
+  private void send(DiskRequest<AppendStatus> request, long endEntry, Runnable whenOver) {
     int sentInAttempt = attempt;
     long round = owner.round();
     long sentAt = loop.nanoTime();
@@ -254,7 +254,8 @@ final class ReplicaStream {
         });
   }
 
-  private void answered(Verdict verdict, long endEntry, long round, long sentAt, boolean current) {
+  private void answered(
+      AppendStatus verdict, long endEntry, long round, long sentAt, boolean current) {
     switch (verdict) {
       case ACCEPTED, ACCEPTED_LEAVING -> {
         // A node whose disk hangs still confirms, so only progress clears it of suspicion.
@@ -265,7 +266,7 @@ final class ReplicaStream {
           timeouts = 0;
           refusals = 0;
         }
-        leaving = verdict == Verdict.ACCEPTED_LEAVING;
+        leaving = verdict == AppendStatus.ACCEPTED_LEAVING;
         syncedEnd = Math.max(syncedEnd, endEntry);
         sentEnd = Math.max(sentEnd, syncedEnd);
         // An append counts as a round too (S13).

@@ -1,10 +1,10 @@
 package io.tallow.disk.log;
 
 import io.tallow.wire.DiskRequest.AppendEntries;
+import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.Tail;
-import io.tallow.wire.DiskRequest.Verdict;
 import io.tallow.wire.Done;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,19 +42,19 @@ public final class WriterGate {
     this.bootId = bootId;
   }
 
-  public Verdict confirm(ConfirmOpen request) {
+  public AppendStatus confirm(ConfirmOpen request) {
     return judge(request.lease(), request.bootId());
   }
 
-  public CompletableFuture<Verdict> append(AppendEntries request) {
-    Verdict verdict = judge(request.lease(), request.bootId());
-    if (verdict == Verdict.FENCED || verdict == Verdict.RESTARTED) {
+  public CompletableFuture<AppendStatus> append(AppendEntries request) {
+    AppendStatus verdict = judge(request.lease(), request.bootId());
+    if (verdict == AppendStatus.FENCED || verdict == AppendStatus.RESTARTED) {
       return CompletableFuture.completedFuture(verdict);
     }
     Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
     long first = request.firstEntry();
     if (first > writer.acceptedEnd && first != request.runStart()) {
-      return CompletableFuture.completedFuture(Verdict.GAP);
+      return CompletableFuture.completedFuture(AppendStatus.GAP);
     }
     List<byte[]> entries = request.entries();
     long end = first + entries.size();
@@ -114,12 +114,12 @@ public final class WriterGate {
     store.forget(lease);
   }
 
-  private Verdict judge(long lease, long expectedBootId) {
+  private AppendStatus judge(long lease, long expectedBootId) {
     if (fenced.contains(lease)) {
-      return Verdict.FENCED;
+      return AppendStatus.FENCED;
     }
     boolean leaving = draining || standingAside || misplaced.contains(lease);
-    Verdict acceptance = leaving ? Verdict.ACCEPTED_LEAVING : Verdict.ACCEPTED;
-    return expectedBootId == bootId ? acceptance : Verdict.RESTARTED;
+    AppendStatus acceptance = leaving ? AppendStatus.ACCEPTED_LEAVING : AppendStatus.ACCEPTED;
+    return expectedBootId == bootId ? acceptance : AppendStatus.RESTARTED;
   }
 }

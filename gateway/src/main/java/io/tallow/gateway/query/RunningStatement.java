@@ -312,7 +312,7 @@ final class RunningStatement {
         loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
   }
 
-  ReadContext errand(ReadContext.Observer observer) {
+  ReadContext context(ReadContext.Observer observer) {
     Duration left = timer == null ? LONGEST_STEP : deadline().remaining().plus(SLACK);
     return new ReadContext(job, Deadline.after(loop, left), patience(), observer);
   }

@@ -75,7 +75,7 @@ final class StatementScan {
     // Even an answer without rows needs one region's word for its version (S5).
     List<Route> regions = touched.isEmpty() ? List.of(view.routes().getFirst()) : touched;
     statement.limitTo(database);
-    shared.statements.backstop().check(statement);
+    shared.statements.poisonGuard().check(statement);
     values = 0;
     boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
     Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
@@ -84,7 +84,7 @@ final class StatementScan {
                 .admission()
                 .scan(
                     isWide,
-                    () -> router.scan(table, regions, plan, use, statement.errand(this::sent)));
+                    () -> router.scan(table, regions, plan, use, statement.context(this::sent)));
     return statement
         .resume(shared.quotas.run(database, statement, scan))
         .thenCompose(results -> {
@@ -99,16 +99,16 @@ final class StatementScan {
   private BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node) {
     statement.nodes().add(node.name());
     long sentAt = router.loop().nanoTime();
-    PoisonQueryGuard backstop = shared.statements.backstop();
-    backstop.sent(node, sentAt);
+    PoisonQueryGuard poisonGuard = shared.statements.poisonGuard();
+    poisonGuard.sent(node, sentAt);
     return (answer, failure) -> {
       statement.nodes().remove(node.name());
       if (failure != null
           && TallowException.unwrap(failure) instanceof CallFailure lost
           && lost.kind() == CallFailure.Kind.LOST) {
-        backstop.lost(statement, node, sentAt);
+        poisonGuard.lost(statement, node, sentAt);
       } else {
-        backstop.answered(node);
+        poisonGuard.answered(node);
       }
       if (answer instanceof StorageRequest.Scanned(_, ScanResult result) && result != null) {
         charge(result);

@@ -38,7 +38,7 @@ public final class Statements {
   private final Latencies latencies;
   private final SlowQueryLog slowLog;
   private final OtherGateways others;
-  private final PoisonQueryGuard backstop;
+  private final PoisonQueryGuard poisonGuard;
   private final Map<Long, RunningStatement> running = new LinkedHashMap<>();
   private final IdleResults idleResults;
   private final SessionKeys sessionKeys = new SessionKeys(this::passOnCancel);
@@ -52,7 +52,7 @@ public final class Statements {
     this.latencies = latencies;
     this.slowLog = new SlowQueryLog(router.loop(), slow);
     this.others = new OtherGateways(router, name);
-    this.backstop = new PoisonQueryGuard(router, this::refuseEverywhere);
+    this.poisonGuard = new PoisonQueryGuard(router, this::refuseEverywhere);
     this.firstId = (100_000 + Math.floorMod(self.bootId(), 900_000)) * IDS_PER_GATEWAY;
     this.idleResults = new IdleResults(router.loop(), running.values());
     router.serveGateways(this::answer);
@@ -84,15 +84,15 @@ public final class Statements {
   }
 
   public Metric refusals() {
-    return backstop.metric();
+    return poisonGuard.metric();
   }
 
   long nextId() {
     return firstId + count++ % IDS_PER_GATEWAY;
   }
 
-  PoisonQueryGuard backstop() {
-    return backstop;
+  PoisonQueryGuard poisonGuard() {
+    return poisonGuard;
   }
 
   void add(RunningStatement statement) {
@@ -103,7 +103,7 @@ public final class Statements {
     if (running.remove(statement.job().id()) != null) {
       latencies.ended(statement);
       slowLog.ended(statement);
-      backstop.ended(statement);
+      poisonGuard.ended(statement);
     }
   }
 
@@ -204,7 +204,7 @@ public final class Statements {
   }
 
   private Done refuse(RefuseQuery refusal) {
-    backstop.refuse(refusal, running.values());
+    poisonGuard.refuse(refusal, running.values());
     return Done.DONE;
   }
 }

@@ -26,7 +26,7 @@ public record ReadContext(Job job, Deadline deadline, Deadline patience, Observe
     BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node);
   }
 
-  /** An errand that no client can stop. */
+  /** An context that no client can stop. */
   public static ReadContext of(Loop loop, String tenant, Duration limit) {
     Duration patience = limit.compareTo(Router.PATIENCE) < 0 ? limit : Router.PATIENCE;
     return new ReadContext(

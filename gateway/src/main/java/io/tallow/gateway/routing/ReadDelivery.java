@@ -30,7 +30,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
   }
 
-  private final ReadContext errand;
+  private final ReadContext context;
   private final Question<R> request;
   private final Function<R, Outcome> outcomeOf;
   private final List<R> replies = new ArrayList<>();
@@ -41,17 +41,17 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
       List<Part> parts,
       Question<R> request,
       Function<R, Outcome> outcomeOf,
-      ReadContext errand) {
-    super(links, errand.job(), parts, errand.deadline());
-    this.errand = errand;
+      ReadContext context) {
+    super(links, context.job(), parts, context.deadline());
+    this.context = context;
     this.request = request;
     this.outcomeOf = outcomeOf;
   }
 
   @Override
   void start() {
-    nextCheck = deadline.loop().schedule(errand.patience().remaining(), this::giveUpIfBlocked);
-    errand.job().failOnStop(result).whenComplete((_, _) -> nextCheck.cancel());
+    nextCheck = deadline.loop().schedule(context.patience().remaining(), this::giveUpIfBlocked);
+    context.job().failOnStop(result).whenComplete((_, _) -> nextCheck.cancel());
     super.start();
   }
 
@@ -80,10 +80,10 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
                 .credit()
                 .call(
                     call.node,
-                    errand.job(),
+                    context.job(),
                     asked.bulk() ? Kind.WIDE_QUERY : Kind.QUERY,
                     0,
-                    errand.patience(),
+                    context.patience(),
                     // Made anew, since it says how much patience is left.
                     () -> ask(call, questionFor(call)))
             : ask(call, asked);
@@ -99,7 +99,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
     call.sent = true;
     CompletableFuture<R> reply =
         links.network().call(call.node.address(), asked, deadline.remaining());
-    var observer = errand.observer().sent(call.node);
+    var observer = context.observer().sent(call.node);
     CompletableFuture<R> observed = new CompletableFuture<>();
     reply.whenComplete((value, failure) -> {
       observer.accept(value, failure);
@@ -125,7 +125,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
   private void failed(Call call, TallowException error) {
     boolean overloaded = error.code() == ErrorCode.OVERLOADED;
     // A node that is overloaded is asked again only while it would have time to answer.
-    boolean late = errand.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
+    boolean late = context.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
     if (!error.code().isTemporary() || (overloaded && late && call.sent)) {
       result.completeExceptionally(error);
       return;
@@ -154,7 +154,7 @@ final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
 
   private void refused(Call call, String reason) {
     call.parts.forEach(part -> retry(part, reason));
-    if (errand.patience().hasPassed()) {
+    if (context.patience().hasPassed()) {
       giveUp();
     }
   }

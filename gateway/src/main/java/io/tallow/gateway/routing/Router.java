@@ -23,9 +23,9 @@ import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window;
+import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.node.Presence;
-import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -71,7 +71,7 @@ public final class Router {
   private final NamedGateways namedGateways;
   private final TryReports tryReports;
   private final Corrections corrections = new Corrections(this);
-  private final WitnessedClock clock;
+  private final ConfirmedClock clock;
   private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
   private Network.@Nullable Handler peers;
 
@@ -86,7 +86,7 @@ public final class Router {
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);
     namedGateways = new NamedGateways(loop, self.address(), this::greet);
-    clock = new WitnessedClock(loop);
+    clock = new ConfirmedClock(loop);
     fitness = new Fitness(loop, network, self, mirror);
 
     presence =
@@ -113,7 +113,7 @@ public final class Router {
 
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
-      clock.witness(probe.wallNanos());
+      clock.confirm(probe.wallNanos());
       fitness.probed(probe);
       namedGateways.hear(probe.advice().gateways());
       return presence.answer(probe);
@@ -196,8 +196,8 @@ public final class Router {
    * all if the table has changed: then refresh the catalog and plan again (S5).
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
-      TableSchema table, List<Route> regions, ScanPlan plan, ReadContext errand) {
-    return scan(table, regions, plan, null, errand);
+      TableSchema table, List<Route> regions, ScanPlan plan, ReadContext context) {
+    return scan(table, regions, plan, null, context);
   }
 
   /** The same, but changes that spare {@code use} do not count. */
@@ -206,14 +206,14 @@ public final class Router {
       List<Route> regions,
       ScanPlan plan,
       @Nullable ColumnUse use,
-      ReadContext errand) {
+      ReadContext context) {
     return read(
             table,
             regions,
             (targets, vouched) ->
-                new StorageRequest.Scan(targets, plan, errand.caller(), vouched, use),
+                new StorageRequest.Scan(targets, plan, context.caller(), vouched, use),
             Scanned::outcome,
-            errand)
+            context)
         .thenApply(found -> found.map(Router::resultsOf));
   }
 
@@ -294,12 +294,12 @@ public final class Router {
       List<Route> regions,
       ReadDelivery.Question<R> request,
       Function<R, Outcome> outcomeOf,
-      ReadContext errand) {
+      ReadContext context) {
     List<Part> parts = new ArrayList<>(regions.size());
     for (Route region : regions) {
       parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
     }
-    return run(new ReadDelivery<>(links, parts, request, outcomeOf, errand));
+    return run(new ReadDelivery<>(links, parts, request, outcomeOf, context));
   }
 
   private <T> CompletableFuture<T> run(Delivery<T> delivery) {

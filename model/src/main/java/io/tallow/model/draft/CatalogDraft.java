@@ -127,7 +127,7 @@ public final class CatalogDraft {
   }
 
   /** A table that the committed definition of a view reads, if it reads any. */
-  public Optional<TableSchema> witnessOf(TableSchema committedView) {
+  public Optional<TableSchema> anchorOf(TableSchema committedView) {
     return new Views(new CatalogDraft(databaseId, base))
         .below(List.of(committedView)).stream().filter(table -> !table.isView()).findFirst();
   }

@@ -14,7 +14,7 @@ public final class DraftTable {
   boolean dropped;
   boolean truncated;
   boolean purged;
-  boolean needsWitness;
+  boolean needsAnchor;
   @Nullable String staged;
 
   DraftTable(@Nullable TableSchema origin, TableSchema schema) {
@@ -56,8 +56,8 @@ public final class DraftTable {
   }
 
   /** Whether it is a view that may have changed while all the tables below it stayed the same. */
-  public boolean needsWitness() {
-    return needsWitness;
+  public boolean needsAnchor() {
+    return needsAnchor;
   }
 
   /** The name of the staged table that has its rows, if it started empty and has got some. */

@@ -49,7 +49,7 @@ record ViewEditor(CatalogDraft draft, Views views) {
       throw invalid("view \"" + name + "\" would read itself");
     }
     draft.redefine(old, Views.replaced(old, view));
-    draft.touch(old).needsWitness = true;
+    draft.touch(old).needsAnchor = true;
   }
 
   void rename(SchemaChange.RenameView request) {
@@ -63,7 +63,7 @@ record ViewEditor(CatalogDraft draft, Views views) {
       throw Checks.duplicateTable(request.newName());
     }
     TableSchema renamed = old.redefined(request.newName(), old.columns(), old.nextColumnId());
-    draft.touch(old).needsWitness = true;
+    draft.touch(old).needsAnchor = true;
     views.follow(old, renamed);
     draft.redefine(old, renamed);
   }
@@ -81,7 +81,7 @@ record ViewEditor(CatalogDraft draft, Views views) {
     if (!request.cascade()) {
       Views.requireNone(views.reading(name), "view \"" + name + "\"");
     }
-    draft.touch(old).needsWitness = true;
+    draft.touch(old).needsAnchor = true;
     views.dropWithDependents(List.of(old));
   }
 

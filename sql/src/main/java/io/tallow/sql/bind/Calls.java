@@ -112,7 +112,7 @@ final class Calls {
     return call(Operation.CASE, value.type(), condition, Constant.nullOf(value.type()), value);
   }
 
-  /** Fails only if a row needs its value. A storage node of 0.3.0 does too, in other words. */
+  /** Fails only if a row needs its value. */
   static Expression failing(TallowException failure, ValueType type) {
     List<Expression> operands =
         List.of(

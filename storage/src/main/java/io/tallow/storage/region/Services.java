@@ -6,8 +6,8 @@ import io.tallow.engine.Engine;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.heir.Inheritances;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.CoordinatorClient;
-import io.tallow.wire.node.WitnessedClock;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 
@@ -23,4 +23,4 @@ public record Services(
     SharedWorkers workers,
     ReplayMemory replays,
     Inheritances inheritances,
-    WitnessedClock clock) {}
+    ConfirmedClock clock) {}

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a node a witness of the nodes that it calls, and takes its calls around a cut. What it
+ * Makes a node an observer of the nodes that it calls, and takes its calls around a cut. What it
  * finds goes to the leader with the answers to probes, so a calm cluster sends nothing extra.
  */
 public final class PeerNetwork implements Network {

@@ -8,8 +8,8 @@ import java.time.Duration;
  * The wall time that both this node's clock and another node's have reached. Rows expire by it, so
  * that one clock which is ahead loses none.
  */
-public final class WitnessedClock {
-  /** How long a reading outweighs earlier times, so that one slow witness does not turn it back. */
+public final class ConfirmedClock {
+  /** How long a reading outweighs earlier times, so that one slow node does not turn it back. */
   private static final Duration PRECEDENCE = Duration.ofSeconds(2);
 
   private final Loop loop;
@@ -18,12 +18,12 @@ public final class WitnessedClock {
   private final SettledClock settled = new SettledClock();
   private final long startedAt;
 
-  public WitnessedClock(Loop loop) {
+  public ConfirmedClock(Loop loop) {
     this.loop = loop;
     startedAt = loop.nanoTime();
   }
 
-  public void witness(long wallNanos) {
+  public void confirm(long wallNanos) {
     long now = loop.nanoTime();
     long age = now - readAt;
     if (wallNanos != Probe.UNKNOWN_TIME
@@ -53,7 +53,10 @@ public final class WitnessedClock {
     return settled.wallNanos(now, undropWindow);
   }
 
-  /** Until there is a witness this is {@link Probe#UNKNOWN_TIME}, by which nothing has expired. */
+  /**
+   * Until another node confirms it, this is {@link Probe#UNKNOWN_TIME}, by which nothing has
+   * expired.
+   */
   public long wallNanos() {
     return reading == Probe.UNKNOWN_TIME
         ? Probe.UNKNOWN_TIME

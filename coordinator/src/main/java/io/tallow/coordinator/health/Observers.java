@@ -16,7 +16,7 @@ import java.util.Map;
  * Has other nodes try a node that the leader does not hear. Only their word that it is silent
  * counts against it, so a leader that is itself deaf or slow gives up on nobody.
  */
-final class Witnesses {
+final class Observers {
   /** Beside the other coordinators, which are idle and connected to every node. */
   private static final int OTHERS = 1;
 
@@ -31,7 +31,7 @@ final class Witnesses {
   private final NodeIdentity self;
   private final Map<String, Long> askedAt = new HashMap<>();
 
-  Witnesses(Term term, ClusterState state, Health health, NodeIdentity self) {
+  Observers(Term term, ClusterState state, Health health, NodeIdentity self) {
     this.term = term;
     this.state = state;
     this.health = health;
@@ -51,12 +51,12 @@ final class Witnesses {
           && askedAt.size() < Math.max(MOST_INQUIRIES_AT_ONCE, health.nodes().size() / 8)
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
         all = all == null ? List.copyOf(health.nodes()) : all;
-        choose(node.identity, all).forEach(witness -> ask(witness, node.identity, now));
+        choose(node.identity, all).forEach(observer -> ask(observer, node.identity, now));
       }
     }
   }
 
-  /** A witness on a third host shares no fault with the leader or with the silent node. */
+  /** An observer on a third host shares no fault with the leader or with the silent node. */
   private List<NodeIdentity> choose(NodeIdentity silent, List<NodeWatch> all) {
     List<NodeIdentity> chosen = new ArrayList<>();
     state.nodes(Role.COORDINATOR).stream()
@@ -79,8 +79,8 @@ final class Witnesses {
     return chosen.isEmpty() ? List.of(lastResort) : chosen;
   }
 
-  private boolean isApart(NodeIdentity witness, NodeIdentity silent) {
-    return !witness.host().equals(silent.host()) && !witness.host().equals(self.host());
+  private boolean isApart(NodeIdentity observer, NodeIdentity silent) {
+    return !observer.host().equals(silent.host()) && !observer.host().equals(self.host());
   }
 
   static PeerRequest.Relay inquiry(NodeIdentity silent, Health health) {
@@ -88,9 +88,9 @@ final class Witnesses {
     return new PeerRequest.Relay(silent.address(), new PeerRequest.Ping(), waitMillis);
   }
 
-  private void ask(NodeIdentity witness, NodeIdentity silent, long now) {
+  private void ask(NodeIdentity observer, NodeIdentity silent, long now) {
     term.call(
-        witness.address(),
+        observer.address(),
         inquiry(silent, health),
         Duration.ofNanos(health.patience),
         (relayed, _) -> {

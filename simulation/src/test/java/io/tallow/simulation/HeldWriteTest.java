@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A try whose packets are held up must not undo a correction that its client makes later (S9). */
 final class HeldWriteTest {
@@ -87,12 +86,46 @@ final class HeldWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a block lists its rows by a query",
-      withExceptions = AssertionError.class)
   void norDoesItOutliveADeleteInABlock() {
     assertThatAFailedWriteIsDeletedBy(
         "ALTER TABLE t ADD COLUMN added BIGINT; DELETE FROM t WHERE v >= 0");
+  }
+
+  @Test
+  void aQueryWaitsForAWriteInTheLogOnlyOnceItsClientMayHaveBeenToldOfFailure() {
+    stage.await(write(first, job(first), 0));
+    var appends =
+        stage.cluster.holdStorageCalls(
+            (_, request) -> request instanceof DiskRequest.AppendEntries);
+    CompletableFuture<Answer> written = write(first, job(first), 1);
+    stage.world.runFor(Duration.ofMillis(100));
+    assertThat(stored()).isZero();
+    assertThat(written).isNotDone();
+    // The owner must not depend on hearing that the gateway has given up.
+    for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
+      stage.world.links().cut(first.address(), owner.address());
+    }
+    assertThat(stage.await(written).status()).isEqualTo(503);
+
+    CompletableFuture<Answer> read = client.sql(DATABASE, "SELECT v FROM t");
+    stage.world.links().heal();
+    stage.world.runFor(Duration.ofSeconds(1));
+    appends.complete(null);
+
+    assertThat(stage.await(read).rows().integer(0, 0)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noFailedWriteAppearsLateWhenAllSyncsHangUnderLoad(int seed) {
+    Stage loaded = new Stage(seed);
+    loaded.world.runFor(Duration.ofSeconds(1));
+    var appends =
+        loaded.cluster.holdStorageCalls(
+            (_, request) -> request instanceof DiskRequest.AppendEntries);
+    loaded.world.runFor(Duration.ofSeconds(6));
+    appends.complete(null);
+    loaded.settle();
   }
 
   private void assertThatAFailedWriteIsDeletedBy(String statements) {

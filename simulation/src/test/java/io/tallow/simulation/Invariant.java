@@ -8,6 +8,8 @@ import java.util.function.Supplier;
 enum Invariant {
   /** A query returns every write that was acknowledged, or seen, before it began (S10, S13). */
   ACKNOWLEDGED_WRITES_ARE_READ,
+  /** A write that a query missed after its client was told of failure never appears (S9). */
+  FAILED_WRITES_ARE_SETTLED,
   /** A query returns only values that were written there, and each row once. */
   NOTHING_IS_INVENTED,
   /** No write that began after a region's epoch was raised is stored under the old one (S8, S9). */

@@ -75,7 +75,10 @@ final class RowClient {
           }
           return !delivered.stale();
         })
-        .exceptionally(this::refused);
+        .exceptionally(failure -> {
+          write.failedAt = world.nanoTime();
+          return refused(failure);
+        });
   }
 
   private static List<RegionBatch> batches(

@@ -30,6 +30,7 @@ final class RowHistory {
     final long version;
     final long start;
     long acknowledgedAt = NEVER;
+    long failedAt = NEVER;
 
     /** The bytes in which each cell went to its region. */
     final Map<Cell, byte[]> batches = new HashMap<>();
@@ -51,6 +52,9 @@ final class RowHistory {
     final Write write;
     long seenAt = NEVER;
     boolean mayBeLost;
+
+    /** The end of the first query that began after the write had failed, and did not return it. */
+    long missedAt = NEVER;
 
     Put(Write write) {
       this.write = write;
@@ -160,8 +164,15 @@ final class RowHistory {
           Invariant.ACKNOWLEDGED_WRITES_ARE_READ,
           !(supersedes && put.visibleBy() < start),
           () -> what.get() + ", and missed " + put.write);
+      if (put != read && put.write.failedAt < start) {
+        put.missedAt = Math.min(put.missedAt, world.nanoTime());
+      }
     }
     if (read != null) {
+      violations.check(
+          Invariant.FAILED_WRITES_ARE_SETTLED,
+          read.mayBeLost || start <= read.missedAt,
+          () -> what.get() + ", which had failed and was missed at " + read.missedAt + " ns");
       read.seenAt = Math.min(read.seenAt, world.nanoTime());
       violations.check(Invariant.NO_MIXED_SCHEMA, read.write.version <= schema.version(), what);
     }

@@ -379,7 +379,8 @@ final class WriteDelivery extends Steps<Delivered> {
       returnCredit();
       Throwable cause = TallowException.unwrap(failure);
       if (cause instanceof TallowException error && !error.code().isTemporary()) {
-        fail(error);
+        carried.forEach(part -> reject(part, error));
+        finishIfSettled();
         return;
       }
       // A try that left without a reading of the owner's clock is always refused.
@@ -389,6 +390,17 @@ final class WriteDelivery extends Steps<Delivered> {
       Outcome outcome =
           reply == null ? Outcome.BUSY : harmless ? Outcome.NOT_SERVING : Outcome.UNKNOWN;
       carried.forEach(part -> take(part, outcome));
+    }
+
+    /** The client hears of the error only once no try of any part can still land (S9). */
+    private void reject(Part part, TallowException error) {
+      if (part.firstUnanswered != null) {
+        take(part, Outcome.UNKNOWN);
+      } else if (equals(part.call)) {
+        part.call = null;
+        doubt = error;
+        settle(part);
+      }
     }
 
     private void take(Part part, Outcome outcome) {

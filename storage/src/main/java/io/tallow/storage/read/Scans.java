@@ -86,7 +86,7 @@ public final class Scans {
       // All of its work on the loop is in turns, so that writes and probes pass any number of
       // scans.
       regions
-          .opened(request.targets())
+          .readable(request.targets())
           .thenComposeAsync(_ -> pinAndRead(), loop.of(job))
           .whenComplete((scanned, failure) -> {
             running--;

@@ -6,6 +6,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -19,13 +20,13 @@ public final class Region {
   private final HotFields hotFields;
   private final LogTail tail = new LogTail();
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+  private final Deque<Change> writesInLog = new ArrayDeque<>(0);
   private final RecentBatches recentBatches;
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
   private CompletableFuture<Done> settled = new CompletableFuture<>();
   private @Nullable RegionStore store;
-  private int writesInLog;
   private long writesApplied;
   private long writtenBytes;
   private long scans;
@@ -134,7 +135,16 @@ public final class Region {
 
   public void writeBegan(Change change) {
     recentBatches.began(change);
-    writesInLog++;
+    writesInLog.add(change);
+  }
+
+  /** Whether the log holds a write past its deadline, whose client may have been answered (S9). */
+  boolean hasOverdueWrite(Loop loop) {
+    if (writesInLog.isEmpty()) {
+      return false;
+    }
+    long now = loop.nanoTime();
+    return writesInLog.stream().anyMatch(write -> write.notAfter() <= now);
   }
 
   /**
@@ -142,16 +152,16 @@ public final class Region {
    * That may be in the middle of an entry, so go on in a later task.
    */
   public CompletableFuture<Done> writesApplied() {
-    if (writesInLog == 0 || state == RegionState.CLOSED) {
+    if (writesInLog.isEmpty() || state == RegionState.CLOSED) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
-    waiters.add(new Waiter(writesApplied + writesInLog, new CompletableFuture<>()));
+    waiters.add(new Waiter(writesApplied + writesInLog.size(), new CompletableFuture<>()));
     return waiters.getLast().applied();
   }
 
   /** Makes a durable write visible (S10). */
   public void writeLogged(LogPosition position, Change change) {
-    writesInLog--;
+    writesInLog.remove();
     recentBatches.logged(change);
     if (state != RegionState.CLOSED) {
       tail.add(position, change.body().length);
@@ -174,7 +184,7 @@ public final class Region {
   }
 
   private void releaseOnceDrained() {
-    if (state == RegionState.RELEASING && writesInLog == 0) {
+    if (state == RegionState.RELEASING && writesInLog.isEmpty()) {
       settle(RegionState.RELEASED);
     }
   }

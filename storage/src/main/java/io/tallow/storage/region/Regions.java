@@ -81,6 +81,24 @@ public final class Regions {
     return within(OPENING_WAIT, opening);
   }
 
+  /**
+   * Completes when a read that has just arrived may pin the targets.
+   *
+   * <p>A gateway reports a write that its owner may hold as failed only at that write's deadline.
+   * From then on its rows must not appear, and one that is in the log cannot be taken back, so the
+   * read waits for it (S9). Writes that still have time hold up no read.
+   */
+  public CompletableFuture<?> readable(List<Target> targets) {
+    CompletableFuture<?> ready = opened(targets);
+    for (Target target : targets) {
+      Region region = find(target);
+      if (region != null && region.hasOverdueWrite(services.loop())) {
+        ready = ready.runAfterBothAsync(region.writesApplied(), () -> {}, services.loop());
+      }
+    }
+    return ready;
+  }
+
   public CompletableFuture<Applied> apply(ApplyRegions command) {
     List<Long> named = new ArrayList<>();
     List<CompletableFuture<?>> settling = new ArrayList<>();

@@ -29,7 +29,7 @@ public enum Reliance {
       // A read that went on would see the rows of a block whose other changes it has missed.
       case ROWS_ADDED -> this == WRITE || this == ROWS;
       case LIMITS -> this != SCAN && this != WRITE;
-      case FIELDS_ALTERED, KEY_ALTERED, NAME, EXPIRY -> this == ROWS;
+      case FIELDS_ALTERED, KEY_ALTERED, NAME, EXPIRY, ROLLUPS -> this == ROWS;
       case TTL_RAISED, ROWS_REPLACED -> false;
     };
   }

@@ -112,14 +112,26 @@ public sealed interface SchemaChange {
    * Makes a view from a query that a gateway has bound.
    *
    * @param sourceIds the tables and views that it was bound against, in the order of its sources
+   * @param rollupQuery for a materialized view, as in {@link Rollup.Contents}
    */
   record CreateView(
       String database,
       String name,
       View view,
       boolean orReplace,
-      @Since(value = 4, hint = true) @Nullable List<Long> sourceIds)
+      @Since(value = 4, hint = true) @Nullable List<Long> sourceIds,
+      @Since(Rollup.SINCE) @Nullable String rollupQuery,
+      @Since(Rollup.SINCE) long ttlNanos)
       implements SchemaChange {
+    public CreateView(
+        String database,
+        String name,
+        View view,
+        boolean orReplace,
+        @Nullable List<Long> sourceIds) {
+      this(database, name, view, orReplace, sourceIds, null, 0);
+    }
+
     public CreateView(String database, String name, View view, boolean orReplace) {
       this(database, name, view, orReplace, null);
     }
@@ -130,8 +142,17 @@ public sealed interface SchemaChange {
   @Tag("RefuseView")
   record Refusal(String database, String code, String message) implements SchemaChange {}
 
-  record DropView(String database, String name, boolean ifExists, boolean cascade)
-      implements SchemaChange {}
+  record DropView(
+      String database,
+      String name,
+      boolean ifExists,
+      boolean cascade,
+      @Since(Rollup.SINCE) boolean materialized)
+      implements SchemaChange {
+    public DropView(String database, String name, boolean ifExists, boolean cascade) {
+      this(database, name, ifExists, cascade, false);
+    }
+  }
 
   /**
    * Applies changes to tables, views and rows in order, and all at one instant (S19).

@@ -38,7 +38,9 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     /** A block stored rows as it committed. */
     ROWS_ADDED,
     /** As by TRUNCATE, or by UNDROP into the table. */
-    ROWS_REPLACED
+    ROWS_REPLACED,
+    /** A rollup was made, changed or dropped. */
+    ROLLUPS
   }
 
   /** All that shows in the two definitions, and the given kinds, which need not show there. */
@@ -53,6 +55,9 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     }
     if (old.ttlNanos() != 0 && (next.ttlNanos() == 0 || next.ttlNanos() > old.ttlNanos())) {
       kinds.add(Kind.TTL_RAISED);
+    }
+    if (!next.allRollups().equals(old.allRollups())) {
+      kinds.add(Kind.ROLLUPS);
     }
     List<Column> differing = inOnlyOne(old.columns(), next.columns());
     int lastOldId = old.columns().stream().mapToInt(Column::id).max().orElse(-1);

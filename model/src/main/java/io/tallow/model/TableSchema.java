@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes what this version and the few before it changed, newest first. Without them, more
  *     requests are planned again.
  * @param ttlCut null unless a shortening of the TTL may still be taken back
+ * @param rollups null if it has none
  */
 public record TableSchema(
     long id,
@@ -40,7 +42,8 @@ public record TableSchema(
     @Since(4) long rowsSince,
     @Since(4) long alteredSince,
     @Since(value = 5, hint = true) @Nullable List<TableChange> changes,
-    @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut) {
+    @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut,
+    @Since(Rollup.SINCE) @Nullable List<Rollup> rollups) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
 
@@ -81,6 +84,7 @@ public record TableSchema(
         0,
         0,
         null,
+        null,
         null);
   }
 
@@ -100,11 +104,53 @@ public record TableSchema(
         0,
         0,
         null,
+        null,
         null);
   }
 
   public TableSchema {
     columns = columns.stream().map(Column::shared).toList();
+    rollups = rollups == null || rollups.isEmpty() ? null : List.copyOf(rollups);
+  }
+
+  public List<Rollup> allRollups() {
+    return rollups == null ? List.of() : rollups;
+  }
+
+  /** Returns the rollup that the materialized view of this name reads. */
+  public @Nullable Rollup rollup(String viewName) {
+    return allRollups().stream()
+        .filter(each -> each.name().equals(viewName))
+        .findAny()
+        .orElse(null);
+  }
+
+  public TableSchema withRollups(List<Rollup> others) {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version,
+        additiveSince,
+        columns,
+        firstTagId,
+        nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        view,
+        rowsSince,
+        alteredSince,
+        changes,
+        ttlCut,
+        others);
+  }
+
+  /** Makes the same change to the expiry of the rows and to that of each rollup. */
+  public TableSchema withEachExpiry(UnaryOperator<TableSchema> change) {
+    return change.apply(
+        rollups == null
+            ? this
+            : withRollups(rollups.stream().map(each -> each.withExpiry(this, change)).toList()));
   }
 
   /** Returns the column with exactly this name, by a linear search. */
@@ -142,7 +188,8 @@ public record TableSchema(
         rowsSince,
         alteredSince,
         changes,
-        newCut);
+        newCut,
+        rollups);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -161,6 +208,10 @@ public record TableSchema(
 
   public boolean isView() {
     return view != null;
+  }
+
+  public boolean isMaterialized() {
+    return view != null && view.materialized();
   }
 
   /** Whether this is a table that users see a time column of. */
@@ -211,7 +262,8 @@ public record TableSchema(
         rowsSince,
         alteredSince,
         changes,
-        ttlCut);
+        ttlCut,
+        rollups);
   }
 
   /** Returns this version with other columns, as when only some of them are sent. */
@@ -238,7 +290,8 @@ public record TableSchema(
         0,
         0,
         null,
-        ttlCut);
+        ttlCut,
+        rollups);
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */
@@ -335,7 +388,8 @@ public record TableSchema(
         newRowsSince,
         newAlteredSince,
         newChanges,
-        ttlCut);
+        ttlCut,
+        rollups);
   }
 
   /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */

@@ -15,16 +15,27 @@ import org.jspecify.annotations.Nullable;
  * @param typesAsDeclared false for a view from before cluster version 5. There a whole constant
  *     that is not negative counts as unsigned beside an unsigned value, as it does on a gateway of
  *     0.4.0.
+ * @param materialized whether it reads the {@link Rollup} of its name in its one source
  */
 public record View(
     String query,
     String zone,
     List<Output> outputs,
     List<Source> sources,
-    @Since(5) boolean typesAsDeclared) {
+    @Since(5) boolean typesAsDeclared,
+    @Since(Rollup.SINCE) boolean materialized) {
   /** A view as it is stored before cluster version 5. */
   public View(String query, String zone, List<Output> outputs, List<Source> sources) {
     this(query, zone, outputs, sources, false);
+  }
+
+  public View(
+      String query,
+      String zone,
+      List<Output> outputs,
+      List<Source> sources,
+      boolean typesAsDeclared) {
+    this(query, zone, outputs, sources, typesAsDeclared, false);
   }
 
   /** A column of the view, with its type's name in SQL. Its id is its position. */
@@ -80,6 +91,6 @@ public record View(
                     ? new Source(old.writtenAs(), newName, old.columns())
                     : old)
             .toList();
-    return new View(query, zone, outputs, renamed, typesAsDeclared);
+    return new View(query, zone, outputs, renamed, typesAsDeclared, materialized);
   }
 }

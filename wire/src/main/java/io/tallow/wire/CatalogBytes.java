@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 
@@ -33,6 +34,9 @@ public final class CatalogBytes {
       if (column.declared() != null) {
         bytes += ofName(requireNonNullElse(column.declared().comment(), ""));
       }
+    }
+    for (Rollup rollup : table.allRollups()) {
+      bytes += ofName(rollup.name()) + ofName(rollup.contents().query()) + of(rollup.view());
     }
     View view = table.view();
     return view == null ? bytes : bytes + of(view);

@@ -254,7 +254,9 @@ public sealed interface Backup extends Task {
       Map<Long, List<TableSchema>> held =
           tables
               .map(Table::schema)
-              .map(table -> table.withExpiry(table.ttlNanos(), table.oldestLiveTime(expiryTime)))
+              .map(table ->
+                  table.withEachExpiry(
+                      each -> each.withExpiry(each.ttlNanos(), each.oldestLiveTime(expiryTime))))
               .collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
       for (Database database : databases) {

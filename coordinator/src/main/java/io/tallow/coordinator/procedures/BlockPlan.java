@@ -36,8 +36,7 @@ final class BlockPlan {
   /** A table that keeps its regions, or gets new ones, and needs a new version. */
   private record Revision(TableSchema old, TableSchema definition, Set<Kind> besides) {
     TableSchema next(Context context, long nowNanos) {
-      return SchemaEditor.successor(
-          old, definition, Expiry.of(context, old, nowNanos)::withTtl, besides);
+      return SchemaEditor.successor(old, definition, Expiry.of(context, old, nowNanos), besides);
     }
   }
 
@@ -154,7 +153,9 @@ final class BlockPlan {
 
   boolean changesTtl() {
     return revisions.values().stream()
-        .anyMatch(each -> each.old().ttlNanos() != each.definition().ttlNanos());
+        .anyMatch(each ->
+            each.old().ttlNanos() != each.definition().ttlNanos()
+                || !each.old().allRollups().equals(each.definition().allRollups()));
   }
 
   List<Change.TableMarked> marks() {

@@ -32,7 +32,8 @@ sealed interface CreateTable extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       long databaseId = context.catalog().database(request.database()).id();
-      TableSchema wanted = request.definition();
+      // A staged table gets its rollups when the block commits.
+      TableSchema wanted = request.definition().withRollups(List.of());
       Table present = context.catalog().findTable(databaseId, wanted.name());
       if (present == null) {
         return prepare(
@@ -47,7 +48,7 @@ sealed interface CreateTable extends Task {
           SchemaEditor.successor(
               old,
               wanted.withExpiry(wanted.ttlNanos(), old.expiredBefore()),
-              Expiry.of(context, old, now)::withTtl,
+              Expiry.of(context, old, now),
               Set.of());
       context.room().require(databaseId, CatalogBytes.of(next) - CatalogBytes.of(old));
       return next.version() == old.version()

@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
+import io.tallow.model.draft.SchemaEditor;
 import java.time.Duration;
 
 /**
@@ -9,8 +10,8 @@ import java.time.Duration;
  *
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
  */
-record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled) {
-
+record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled)
+    implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
     return new Expiry(
@@ -21,13 +22,17 @@ record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled) {
 
   /** Returns the time before which the table's rows may have been deleted. */
   long goneBefore(TableSchema table) {
-    return isClockSettled
-        ? table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos)
-        : table.expiredBefore();
+    return isClockSettled ? completeFrom(table) : table.expiredBefore();
+  }
+
+  @Override
+  public long completeFrom(TableSchema table) {
+    return table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos);
   }
 
   /** Returns the table under another TTL. Rows that may have been deleted stay gone. */
-  TableSchema withTtl(TableSchema table, long ttlNanos) {
+  @Override
+  public TableSchema withTtl(TableSchema table, long ttlNanos) {
     long keptTtl = table.keptAt(nowNanos, undropWindow).ttlNanos();
     boolean isCut = ttlNanos != 0 && (keptTtl == 0 || ttlNanos < keptTtl);
     return table.withExpiry(

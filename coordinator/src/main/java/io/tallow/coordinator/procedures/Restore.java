@@ -347,7 +347,9 @@ public sealed interface Restore extends Task {
       TableSchema source = copy.schema();
       TableSchema schema =
           SchemaEditor.transplant(
-              job.liftsTtl() ? source.withExpiry(0, source.expiredBefore()) : source,
+              job.liftsTtl()
+                  ? source.withEachExpiry(each -> each.withExpiry(0, each.expiredBefore()))
+                  : source,
               tableId,
               job.databaseOf(copy));
       context

@@ -9,10 +9,13 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.View;
+import io.tallow.model.draft.Checks;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
@@ -20,8 +23,11 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,16 +165,47 @@ sealed interface UndropTable extends Task {
       TableSchema kept = job.kept(context).schema();
       CatalogLimits.checkCount(
           "tables in a database",
-          context.catalog().countTablesOf(kept.databaseId()) + 1L,
+          context.catalog().countTablesOf(kept.databaseId()) + 1L + kept.allRollups().size(),
           CatalogLimits.TABLES);
       CatalogLimits.checkShareOfRoom(
           context.state(), kept.databaseId(), context.regions().ofTable(kept.id()).size());
-      TableSchema table = SchemaEditor.heirOf(kept, context.state().nextId(), job.name());
+      TableSchema table =
+          SchemaEditor.heirOf(kept, context.state().nextId(), job.name())
+              .withRollups(withFreeNames(context, kept));
       List<Change> changes =
           new ArrayList<>(
               List.of(new Change.TablePrepared(table), new Change.TableShown(table.id())));
       changes.addAll(new DroppedTables(context, kept.databaseId()).follow(kept.id(), table.id()));
+      long viewId = table.id();
+      for (Rollup rollup : table.allRollups()) {
+        View view =
+            rollup.view().afterRename(rollup.view().sources().getFirst().table(), job.name());
+        changes.add(
+            new Change.TablePrepared(
+                TableSchema.ofView(++viewId, table.databaseId(), rollup.name(), 1, view)));
+        changes.add(new Change.TableShown(viewId));
+      }
       return reopen(context, job, table.id(), changes, this);
+    }
+
+    /** A materialized view whose name is taken comes back with its table's name in front. */
+    private List<Rollup> withFreeNames(Context context, TableSchema kept) {
+      Set<String> used = new HashSet<>(Set.of(job.name()));
+      List<Rollup> rollups = new ArrayList<>();
+      for (Rollup rollup : kept.allRollups()) {
+        String longer = job.name() + "_" + rollup.name();
+        String name =
+            Stream.of(rollup.name(), longer)
+                .filter(each ->
+                    !used.contains(each)
+                        && context.catalog().findTable(kept.databaseId(), each) == null)
+                .findFirst()
+                .orElseThrow(() -> taken(longer, "already exists"));
+        Checks.checkName("view", name);
+        used.add(name);
+        rollups.add(rollup.renamed(name));
+      }
+      return rollups;
     }
   }
 

@@ -145,6 +145,11 @@ public final class CatalogDraft {
     if (request.ifExists() && rely(request.table()) == null) {
       return;
     }
+    TableSchema named = rely(request.table());
+    if (named != null && named.isMaterialized()) {
+      new Rollups(this).alter(named, request.actions());
+      return;
+    }
     TableSchema old = require(request.table());
     TableSchema altered = SchemaEditor.edit(old, request.actions());
     if (altered.equals(old)) {
@@ -156,7 +161,7 @@ public final class CatalogDraft {
     var views = new Views(this);
     views.check(old, altered, request.actions());
     views.follow(old, altered);
-    redefine(old, altered);
+    redefine(old, new Rollups(this).withoutDropped(altered));
   }
 
   private void drop(SchemaChange.DropTable request) {

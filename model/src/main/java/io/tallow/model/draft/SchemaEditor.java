@@ -93,6 +93,9 @@ public final class SchemaEditor {
   /** Decides which hidden rows stay gone when a table gets another TTL. */
   public interface TtlRule {
     TableSchema withTtl(TableSchema table, long ttlNanos);
+
+    /** Returns a time from which on none of the table's rows has been deleted by its TTL. */
+    long completeFrom(TableSchema table);
   }
 
   /**
@@ -108,6 +111,7 @@ public final class SchemaEditor {
         && keepsTtl
         && edited.expiredBefore() == old.expiredBefore()
         && edited.name().equals(old.name())
+        && edited.allRollups().equals(old.allRollups())
         && edited.columns().equals(old.columns())) {
       return old;
     }
@@ -117,6 +121,7 @@ public final class SchemaEditor {
             : rule.withTtl(old, edited.ttlNanos());
     return expiring
         .redefined(edited.name(), edited.columns(), edited.nextColumnId())
+        .withRollups(Rollups.committed(old, edited, rule))
         .succeeding(old, besides.toArray(TableChange.Kind[]::new));
   }
 
@@ -137,7 +142,8 @@ public final class SchemaEditor {
         0,
         0,
         null,
-        null);
+        null,
+        source.rollups());
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
@@ -155,7 +161,8 @@ public final class SchemaEditor {
             old.nextColumnId(),
             old.ttlNanos(),
             old.expiredBefore())
-        .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut());
+        .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut())
+        .withRollups(old.allRollups());
   }
 
   private void apply(AlterAction action, TableSchema table) {

@@ -37,8 +37,12 @@ record ViewEditor(CatalogDraft draft, Views views) {
             .toList();
     if (old == null) {
       draft.add(TableSchema.ofView(draft.newId(), draft.databaseId(), name, 1, view), 0);
+      if (view.materialized()) {
+        new Rollups(draft).create(request);
+      }
       return;
     }
+    requireKind(old, false);
     List<View.Output> kept = definitionOf(old).outputs();
     if (view.outputs().size() < kept.size()
         || !view.outputs().subList(0, kept.size()).equals(kept)) {
@@ -64,6 +68,7 @@ record ViewEditor(CatalogDraft draft, Views views) {
     }
     TableSchema renamed = old.redefined(request.newName(), old.columns(), old.nextColumnId());
     draft.touch(old).needsAnchor = true;
+    new Rollups(draft).change(old, rollup -> rollup.renamed(request.newName()));
     views.follow(old, renamed);
     draft.redefine(old, renamed);
   }
@@ -77,12 +82,29 @@ record ViewEditor(CatalogDraft draft, Views views) {
       }
       throw new TallowException(ErrorCode.UNKNOWN_TABLE, "view \"" + name + "\" does not exist");
     }
-    var _ = definitionOf(old);
+    requireKind(old, request.materialized());
     if (!request.cascade()) {
       Views.requireNone(views.reading(name), "view \"" + name + "\"");
     }
     draft.touch(old).needsAnchor = true;
+    new Rollups(draft).drop(old);
     views.dropWithDependents(List.of(old));
+  }
+
+  /**
+   * A materialized view may be all that is left of its rows, so a statement must say that it means
+   * one.
+   */
+  private static void requireKind(TableSchema view, boolean materialized) {
+    if (definitionOf(view).materialized() != materialized) {
+      throw new TallowException(
+          ErrorCode.WRONG_OBJECT_TYPE,
+          "\""
+              + view.name()
+              + (materialized
+                  ? "\" is not a materialized view"
+                  : "\" is a materialized view; use DROP MATERIALIZED VIEW to remove it"));
+    }
   }
 
   /**

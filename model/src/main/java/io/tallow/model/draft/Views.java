@@ -82,8 +82,11 @@ record Views(CatalogDraft draft) {
     if (!dependents.isEmpty()) {
       throw new TallowException(
           ErrorCode.HAS_DEPENDENTS,
-          "view \"%s\" depends on %s; drop the view first, or use DROP ... CASCADE"
-              .formatted(dependents.getFirst().name(), what));
+          "%s \"%s\" depends on %s; drop the view first, or use DROP ... CASCADE"
+              .formatted(
+                  dependents.getFirst().isMaterialized() ? "materialized view" : "view",
+                  dependents.getFirst().name(),
+                  what));
     }
   }
 

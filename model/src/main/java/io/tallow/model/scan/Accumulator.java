@@ -63,7 +63,7 @@ abstract sealed class Accumulator
       case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
-      case VAR_SAMP, VAR_POP -> new VarianceAccumulator(aggregate);
+      case VAR_SAMP, VAR_POP, WEIGHTED_SQUARES -> new VarianceAccumulator(aggregate);
     };
   }
 

@@ -46,7 +46,12 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     COUNTER_SPAN,
     /** All doubles, packed by {@link io.tallow.model.expression.Percentiles}. */
     @Since(5)
-    ALL_VALUES
+    ALL_VALUES,
+    /**
+     * Squared distances of doubles from their mean, each counted as often as its second input says.
+     */
+    @Since(5)
+    WEIGHTED_SQUARES
   }
 
   public ValueType inputType() {
@@ -65,7 +70,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
           };
       case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES -> ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
-      case VAR_SAMP, VAR_POP, CO_MOMENT -> ValueType.DOUBLE;
+      case VAR_SAMP, VAR_POP, CO_MOMENT, WEIGHTED_SQUARES -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();
     };
   }

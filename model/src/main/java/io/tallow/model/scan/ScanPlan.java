@@ -3,6 +3,7 @@ package io.tallow.model.scan;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.KeyRange;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.SeriesKey;
@@ -45,9 +46,18 @@ public record ScanPlan(
    * As much of the schema as a scan needs. Any other column id is a field's.
    *
    * @param hasLostTags whether stored series may have other tags, and must then be left out
+   * @param rollup if there is one, the scan reads its buckets in place of the table's rows
    */
   public record Table(
-      int timeColumnId, int firstTagId, List<Integer> tagIds, @Since(4) boolean hasLostTags) {
+      int timeColumnId,
+      int firstTagId,
+      List<Integer> tagIds,
+      @Since(4) boolean hasLostTags,
+      @Since(Rollup.SINCE) Rollup.@Nullable Contents rollup) {
+    public Table(int timeColumnId, int firstTagId, List<Integer> tagIds, boolean hasLostTags) {
+      this(timeColumnId, firstTagId, tagIds, hasLostTags, null);
+    }
+
     public static Table of(TableSchema schema) {
       int timeColumnId = -1;
       List<Integer> tagIds = new ArrayList<>();
@@ -58,7 +68,8 @@ public record ScanPlan(
           timeColumnId = column.id();
         }
       }
-      return new Table(timeColumnId, schema.firstTagId(), tagIds, false);
+      return new Table(
+          timeColumnId, schema.firstTagId(), tagIds, false, RollupQuery.shownBy(schema));
     }
   }
 
@@ -184,6 +195,32 @@ public record ScanPlan(
     return within(Math.max(minTime, oldestLiveTime), maxTime);
   }
 
+  /**
+   * Returns this plan without the rows, or the buckets of its rollup, that have expired by a time.
+   */
+  public ScanPlan liveAt(TableSchema schema, long nowNanos) {
+    Rollup.Contents read = table.rollup();
+    if (read == null) {
+      return notBefore(schema.oldestLiveTime(nowNanos));
+    }
+    for (Rollup rollup : schema.allRollups()) {
+      if (rollup.contents().equals(read)) {
+        return notBefore(RollupQuery.oldestLiveTime(schema, rollup, nowNanos));
+      }
+    }
+    // An open block has made the rollup, so its buckets all come from the live rows.
+    return reading(read.from(schema.oldestLiveTime(nowNanos)));
+  }
+
+  /** Returns this plan for a rollup of its table, or with null for the table's own rows. */
+  public ScanPlan reading(Rollup.@Nullable Contents rollup) {
+    Table other =
+        new Table(
+            table.timeColumnId(), table.firstTagId(), table.tagIds(), table.hasLostTags(), rollup);
+    return new ScanPlan(
+        other, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
+  }
+
   public boolean readsEverySeries() {
     return tagFilters.isEmpty();
   }
@@ -256,7 +293,8 @@ public record ScanPlan(
       }
     }
     Table widened =
-        new Table(table.timeColumnId(), table.firstTagId(), tagIds, table.hasLostTags());
+        new Table(
+            table.timeColumnId(), table.firstTagId(), tagIds, table.hasLostTags(), table.rollup());
     return new ScanPlan(widened, minTime, maxTime, tagFilters, filter, rowFilter, output, resume);
   }
 
@@ -268,7 +306,8 @@ public record ScanPlan(
     if (schema.nextColumnId() - schema.columns().size() <= TableSchema.MOST_COLUMNS) {
       return this;
     }
-    Table wary = new Table(table.timeColumnId(), table.firstTagId(), table.tagIds(), true);
+    Table wary =
+        new Table(table.timeColumnId(), table.firstTagId(), table.tagIds(), true, table.rollup());
     return new ScanPlan(
         wary, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
   }

@@ -1,10 +1,12 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * VAR_SAMP and VAR_POP of doubles. The cells are the count, the mean and the sum of squared
- * distances from it, which unlike a sum of squares stays accurate for a large mean.
+ * VAR_SAMP, VAR_POP and WEIGHTED_SQUARES of doubles. The cells are the count, the mean and the sum
+ * of squared distances from it, which unlike a sum of squares stays accurate for a large mean.
  */
 final class VarianceAccumulator extends Accumulator {
   VarianceAccumulator(Aggregate aggregate) {
@@ -26,6 +28,24 @@ final class VarianceAccumulator extends Accumulator {
       squares += distance * distance;
     }
     combine(group * 3, to - from, origin + offset, squares);
+  }
+
+  @Override
+  void add(int[] groupOfRow, Vector values, @Nullable Vector weights) {
+    if (!(weights instanceof Vector.Longs counts)) {
+      super.add(groupOfRow, values, weights);
+      return;
+    }
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if (!values.isNull(row)) {
+        double value = ((Vector.Doubles) values).values()[row];
+        combine(
+            groupOfRow[row] * 3,
+            counts.values()[row],
+            value,
+            Double.isFinite(value) ? 0 : Double.NaN);
+      }
+    }
   }
 
   private void combine(int cell, long count, double mean, double squares) {
@@ -52,7 +72,9 @@ final class VarianceAccumulator extends Accumulator {
     if (Double.isInfinite(toDouble(state.cells()[group * 3 + 2]))) {
       throw overflow();
     }
-    if (freedom == 0) {
+    if (aggregate.function() == Aggregate.Function.WEIGHTED_SQUARES) {
+      results.addDouble(toDouble(state.cells()[group * 3 + 2]));
+    } else if (freedom == 0) {
       results.addNull();
     } else {
       results.addDouble(toDouble(state.cells()[group * 3 + 2]) / freedom);

@@ -1,0 +1,151 @@
+package io.tallow.model.scan;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ColumnType;
+import io.tallow.model.Rollup;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rollup computes for each series. Columns are named by id.
+ *
+ * @param bucket the stored buckets
+ * @param period the view's own key of time, which never falls as time rises. It is the bucket
+ *     itself, or something like a month, which is made of whole buckets.
+ * @param filter the rows that count
+ */
+public record RollupQuery(
+    Expression.Bucket bucket,
+    Expression period,
+    @Nullable Expression filter,
+    List<Aggregate> aggregates) {
+  public static RollupQuery of(Rollup.Contents contents) {
+    return decode(contents.query());
+  }
+
+  public static RollupQuery decode(String encoded) {
+    return RollupQueryFormat.decode(encoded);
+  }
+
+  public String encode() {
+    return RollupQueryFormat.encode(this);
+  }
+
+  /** Returns the start of a time's bucket, or the earliest time if it starts before that. */
+  public long bucketStart(long time) {
+    long start =
+        time - Math.floorMod(Math.floorMod(time, bucket.width()) - bucket.origin(), bucket.width());
+    return start > time ? Long.MIN_VALUE : start;
+  }
+
+  /** Returns the last time in a time's bucket. */
+  public long bucketEnd(long time) {
+    long end =
+        time
+            + Math.floorMod(
+                bucket.origin() - 1 - Math.floorMod(time, bucket.width()), bucket.width());
+    return end < time ? Long.MAX_VALUE : end;
+  }
+
+  public long periodStart(long time) {
+    return bucketStart(furthestInPeriod(time, -bucket.width()));
+  }
+
+  public long periodEnd(long time) {
+    return bucketEnd(furthestInPeriod(time, bucket.width()));
+  }
+
+  /** Doubles its steps until one leaves the period, and then halves them. */
+  private long furthestInPeriod(long time, long step) {
+    // The calendar's functions fail near the ends of time.
+    long furthest = Long.MAX_VALUE / 4 * 3;
+    if (period.equals(bucket) || time < -furthest || time > furthest) {
+      return time;
+    }
+    long own = periodAt(time);
+    long reached = time;
+    boolean grows = true;
+    for (long steps = 1; steps > 0; steps = grows ? steps * 2 : steps / 2) {
+      if (Math.abs(reached + (double) steps * step) < (double) furthest
+          && periodAt(reached + steps * step) == own) {
+        reached += steps * step;
+      } else {
+        grows = false;
+      }
+    }
+    return reached;
+  }
+
+  private long periodAt(long time) {
+    Vector times = new Vector.Longs(new long[] {time}, null, 1);
+    return ((Vector.Longs) Evaluator.evaluate(period, Rows.of(1, _ -> times))).values()[0];
+  }
+
+  /** Returns the column that holds one of the aggregates. */
+  public Expression.Column column(Rollup.Contents contents, int aggregate) {
+    return new Expression.Column(contents.id() + aggregate, aggregates.get(aggregate).resultType());
+  }
+
+  /**
+   * Describes a rollup as a table that can be scanned like any other. It has a row for each series
+   * and bucket, and a field for each aggregate. It shares its id, version and key with the real
+   * table.
+   */
+  public static TableSchema tableOf(TableSchema table, Rollup rollup) {
+    List<Column> columns = new ArrayList<>(table.columns());
+    columns.removeIf(column -> column.role() == ColumnRole.FIELD);
+    int id = rollup.id();
+    for (Aggregate aggregate : of(rollup.contents()).aggregates) {
+      String input =
+          table.columns().stream()
+              .filter(each ->
+                  aggregate.input() instanceof Expression.Column read && read.id() == each.id())
+              .map(Column::name)
+              .findAny()
+              .orElse(aggregate.input() == null ? "*" : "...");
+      String name = aggregate.function().name().toLowerCase(Locale.ROOT) + "(" + input + ")";
+      columns.add(new Column(id++, name, storedType(aggregate.resultType()), ColumnRole.FIELD));
+    }
+    columns.sort(Comparator.comparingInt(Column::id));
+    return rollup.expiryOn(table).withColumns(columns).withRollups(List.of(rollup));
+  }
+
+  private static ColumnType storedType(ValueType type) {
+    return switch (type) {
+      case TIMESTAMP -> ColumnType.TIMESTAMP;
+      case UNSIGNED -> ColumnType.UNSIGNED;
+      case BOOLEAN -> ColumnType.BOOLEAN;
+      case DOUBLE, REAL -> ColumnType.DOUBLE;
+      case TEXT, NUMERIC -> ColumnType.TEXT;
+      default -> ColumnType.BIGINT;
+    };
+  }
+
+  /** Returns the rollup if {@link #tableOf} made the table, and else null. */
+  static Rollup.@Nullable Contents shownBy(TableSchema table) {
+    if (table.allRollups().size() == 1) {
+      Rollup only = table.allRollups().getFirst();
+      for (Column column : table.columns()) {
+        if (column.id() == only.id()) {
+          return only.contents();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the start of the rollup's earliest period that has not expired. */
+  public static long oldestLiveTime(TableSchema table, Rollup rollup, long nowNanos) {
+    return of(rollup.contents()).periodStart(rollup.expiryOn(table).oldestLiveTime(nowNanos));
+  }
+}

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An acknowledged write, or a query, proves that a value was current at some moment within it. A
  * later query may return another value only if that value's write could still take effect when the
- * proof began. A write takes effect once: by its definite reply, or by its first sighting if that
- * is sooner. One with neither can take effect at any later time.
+ * proof began. A write takes effect once: by its reply, even a 503, or by its first sighting if
+ * that is sooner. One with neither can take effect at any later time.
  */
 final class Cell {
   private record Proof(Request request, long value) {
@@ -42,6 +42,9 @@ final class Cell {
   private @Nullable Proof latest;
   private @Nullable Proof latestOther;
 
+  /** Likewise, of the queries that found no value. */
+  private @Nullable Proof latestMiss;
+
   void written(Write write) {
     writes.put(write.id(), write);
     if (write.call().succeeded()) {
@@ -52,8 +55,8 @@ final class Cell {
   void returned(Read read, long value) {
     var answer = new Proof(read, value);
     answers.add(answer);
+    proofs.add(answer);
     if (value != Row.NULL) {
-      proofs.add(answer);
       firstSeen.merge(value, answer.end(), Math::min);
     }
   }
@@ -76,7 +79,9 @@ final class Cell {
   }
 
   private void remember(Proof proof) {
-    if (latest == null || proof.start() > latest.start()) {
+    if (proof.value() == Row.NULL) {
+      latestMiss = latestMiss == null || proof.start() > latestMiss.start() ? proof : latestMiss;
+    } else if (latest == null || proof.start() > latest.start()) {
       if (latest != null && latest.value() != proof.value()) {
         latestOther = latest;
       }
@@ -97,8 +102,12 @@ final class Cell {
           DURABLE_WRITES, name + " holds a value that nobody had written to it", answer.request());
     }
     Proof newer = latest != null && latest.value() == answer.value() ? latestOther : latest;
-    long tookEffectBy =
-        Math.min(source.call().settled(), firstSeen.getOrDefault(source.id(), answer.end()));
+    long answeredAt = source.call().status() == 503 ? source.call().end() : source.call().settled();
+    long tookEffectBy = Math.min(answeredAt, firstSeen.getOrDefault(source.id(), answer.end()));
+    if (latestMiss != null && tookEffectBy < latestMiss.start()) {
+      return Violation.of(
+          DURABLE_WRITES, name + " appeared late", source, latestMiss.request(), answer.request());
+    }
     if (newer != null && tookEffectBy < newer.start()) {
       return replaced(name + " went back to write " + source.id(), newer, answer.request(), source);
     }

@@ -49,9 +49,16 @@ class DurableWritesTest {
   }
 
   @Test
-  void anUndecidedWriteMayLandLateOrNever() {
-    assertThat(
-            check(write(1, 10, 20, 503), write(2, 30, 40, 204), read(2, 50, 60), read(1, 70, 80)))
+  void aWriteMustNotAppearAfterIts503() {
+    var failed = write(1, 10, 20, 503);
+    assertBroken("went back", failed, write(2, 30, 40, 204), read(1, 70, 80));
+    assertBroken("appeared late", failed, read(0, 30, 40), read(1, 50, 60));
+    assertThat(check(failed, read(0, 15, 40), read(1, 50, 60))).isEmpty();
+  }
+
+  @Test
+  void anUnansweredWriteMayLandLateOrNever() {
+    assertThat(check(write(1, 10, 20, 0), write(2, 30, 40, 204), read(2, 50, 60), read(1, 70, 80)))
         .isEmpty();
     assertThat(check(write(1, 10, 20, 0), read(0, 30, 40))).isEmpty();
   }

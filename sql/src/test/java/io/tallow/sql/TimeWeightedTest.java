@@ -2,13 +2,14 @@ package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.TableSchema;
+import io.tallow.model.View;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case runs on the storage nodes, and on the gateway as it does before cluster version 5. */
 class TimeWeightedTest {
@@ -55,13 +56,75 @@ class TimeWeightedTest {
     }
   }
 
+  /** Each source hides the rows from 11:00 on. TOTALS are the sums by minute. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (TOTALS WHERE time < END GROUP BY 1) s @ 02:00:00
+          (TOTALS WHERE time >= START AND time < END GROUP BY 1) s @ 01:05:00
+          (TOTALS GROUP BY 1) s WHERE time >= START AND time < END @ 01:50:00
+          (TOTALS WHERE time < END GROUP BY 1) s WHERE time < '2030-01-01' @ 02:00:00
+          (TOTALS WHERE time < (SELECT max(time) + INTERVAL '65 minutes' FROM fleet) GROUP BY 1) s @ 02:00:00
+          (TOTALS GROUP BY 1 HAVING time_bucket('1 minute', time) < END) s @ 02:00:00
+          (TOTALS WHERE time < END GROUP BY 1 ORDER BY 1 LIMIT 9) s @ 02:00:00
+          (TOTALS WHERE time < END GROUP BY 1) s JOIN (SELECT DISTINCT power FROM fleet) p USING (power) @ 02:00:00
+          (SELECT time, sum(power) AS power FROM fleet GROUP BY 1) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT DISTINCT time, power FROM fleet WHERE time < END) s @ 02:00:00
+          (SELECT DISTINCT ON (time) time, power FROM fleet ORDER BY time) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT max(time) AS time, max(power) AS power FROM fleet WHERE time < END GROUP BY time_bucket('1 minute', time)) s @ 02:00:00
+          (SELECT date_trunc('minute', time, 'Europe/Paris') AS time, power FROM fleet WHERE time < END) s @ 02:00:00
+          (SELECT date_trunc('day', time, 'Europe/Paris') AS time, max(power) AS power FROM fleet WHERE time < END GROUP BY 1) s @ 13:00:00
+          (SELECT time_bucket_gapfill('5 minutes', time) AS time, locf(max(power)) AS power FROM fleet WHERE time >= START AND time < END GROUP BY 1) s @ 01:05:00
+          (SELECT time, max(power) OVER (PARTITION BY time) AS power FROM fleet) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT time, power FROM fleet WHERE time < START UNION ALL SELECT time, power FROM fleet WHERE time >= START AND time < END) s @ 02:00:00
+          (WITH t AS MATERIALIZED (SELECT time, power FROM fleet WHERE time < END) SELECT * FROM t WHERE power <= (SELECT max(power) FROM t)) s @ 02:00:00
+          fleet JOIN (SELECT time AS other FROM fleet) o ON other = time WHERE other >= START AND other < END @ 01:50:00
+          fleet JOIN (SELECT DISTINCT time FROM fleet) o USING (time) WHERE time < END @ 02:00:00
+          (SELECT f.time, p.power FROM fleet f ASOF JOIN (SELECT * FROM fleet WHERE power >= 0) p ON p.farm = f.farm AND p.time < f.time) s WHERE time >= START AND time < END @ 00:55:00
+          (SELECT f.time, p.power FROM fleet f ASOF JOIN fleet p ON p.farm = f.farm AND p.time <= f.time) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT f.time, p.power FROM fleet f ASOF LEFT JOIN fleet p ON p.time <= f.time) s WHERE time >= START AND time < END AND power >= 0 @ 01:50:00
+          (SELECT f.* FROM fleet f JOIN (VALUES (0), (200)) v (kw) ON kw = coalesce(power, 7)) s WHERE time >= START AND time < END @ 01:50:00
+          v @ 02:00:00
+          v WHERE time >= START @ 01:50:00
+          """)
+  void noValueHoldsWhereRowsAreHidden(String source, String expected) {
+    var outputs =
+        List.of(
+            new View.Output("time", "timestamp with time zone"),
+            new View.Output("power", "double precision"));
+    var fleet =
+        new View.Source("\"fleet\"", "Fleet", View.inputsOf(client.backend.current, _ -> true));
+    String totals =
+        spelled("SELECT time, sum(power) AS power FROM fleet WHERE time < END GROUP BY 1");
+    client.backend.view =
+        TableSchema.ofView(8, 1, "v", 1, new View(totals, "Z", outputs, List.of(fleet)));
+    for (int version : List.of(4, 5)) {
+      client.backend.version = version;
+      assertThat(client.run(spelled("SELECT duration_where(power > 100, time) FROM " + source)))
+          .as("%s at version %d", source, version)
+          .containsExactly(expected);
+    }
+  }
+
   @Test
-  @ExpectedToFail("The last value holds until now, since the groups hide the range")
-  void aRangeBelowGroupsEndsTheLastValue() {
-    assertThat(
-            client.run(
-                "SELECT duration_where(total > 100, minute) FROM (SELECT time_bucket('1 minute', time) AS minute, sum(power) AS total FROM fleet WHERE time < '2024-07-01 11:00Z' GROUP BY 1) totals"))
-        .containsExactly("02:00:00");
+  void eachOuterRowCanGiveARange() {
+    String query =
+        spelled(
+            "SELECT (SELECT duration_where(power > 100, time) FROM fleet WHERE time >= day - INTERVAL '2 hours' AND time < day)"
+                + " FROM (VALUES (START), (END)) ends (day) ORDER BY day");
+    assertThat(client.run(query)).containsExactly("00:10:00", "01:50:00");
+    assertThat(client.run("EXPLAIN " + query)).isNotEmpty();
+  }
+
+  private static String spelled(String sql) {
+    return sql.replace(
+            "TOTALS",
+            "SELECT time_bucket('1 minute', time) AS time, sum(power) AS power FROM fleet")
+        .replace("START", "TIMESTAMPTZ '2024-07-01 09:00Z'")
+        .replace("END", "TIMESTAMPTZ '2024-07-01 11:00Z'");
   }
 
   @Test
@@ -86,6 +149,9 @@ class TimeWeightedTest {
           SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start
           SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < '2024-07-01 11:00Z' @ each branch
+          SELECT duration_where(p > 0, m) FROM (SELECT time_bucket('1 minute', time) m, sum(power) p FROM fleet WHERE time::date = '2024-06-30' GROUP BY 1) s @ no plain end
+          SELECT duration_where(power > 0, time + INTERVAL '1 hour') FROM fleet WHERE time < '2024-07-01 10:00Z' @ no plain end
+          SELECT integral(power, time) FROM fleet JOIN (VALUES (now()), (now() - INTERVAL '1 day')) days (last) ON time < last AND time >= last - INTERVAL '1 day' GROUP BY last @ LATERAL
           """)
   void whatHasNoAnswerIsRefused(String sql, String message) {
     assertThat(client.failure(sql)).hasMessageContaining(message);

@@ -73,6 +73,11 @@ public final class Planner {
     return exactly(query.input(), query.outputs()).plan();
   }
 
+  /** Plans with the rewrites, which only a plan that is made while the query runs can have. */
+  Plan inStages(Projection query) {
+    return later.apply(query);
+  }
+
   Layout exactly(Node node, List<? extends Expression> outputs) {
     return plan(node, Expressions.columns(outputs)).project(outputs);
   }
@@ -146,7 +151,7 @@ public final class Planner {
   }
 
   private Layout group(Node.Group group, ScanPlan.@Nullable FirstBuckets first) {
-    if (TimeWeightedPlanner.suits(group)) {
+    if (WeighedRange.timeOf(group) != null) {
       return TimeWeightedPlanner.plan(this, ids, group);
     }
     List<Expression> keys = List.copyOf(group.keys().values());

@@ -23,7 +23,7 @@ public final class Refiltering {
       boolean suits =
           switch (step) {
             case Node.Filter _, Node.Compute _, Node.Top _, Node.Window _ -> true;
-            case Node.Group group -> !TimeWeightedPlanner.suits(group);
+            case Node.Group group -> WeighedRange.timeOf(group) == null;
             default -> false;
           };
       if (!suits) {

@@ -49,6 +49,7 @@ final class TimeGrain {
     }
     Long offset = key.children().isEmpty() ? null : offsetOf(key.children().getFirst());
     long step = offset == null ? 0 : stepOf(key);
+    Expression.Bucket local = shortLocalBucket(key, time);
     if (offset != null && step != 0) {
       width = gcd(width, gcd(step, offset));
       if (key instanceof Expression.Bucket bucket && offset == 0) {
@@ -56,14 +57,7 @@ final class TimeGrain {
       } else {
         hasOthers = true;
       }
-    } else if (key instanceof Expression.Call start
-        && start.operation() == Operation.SUBTRACT
-        && start.argument(0).equals(time)
-        && start.argument(1) instanceof Expression.Call into
-        && into.operation() == Operation.SUBTRACT
-        && into.argument(1) instanceof Expression.Bucket local
-        && local.input().equals(into.argument(0))) {
-      // A short bucket in a zone is the time, less how far its reading is into the bucket.
+    } else if (local != null) {
       add(local);
     } else {
       key.children().forEach(this::add);
@@ -124,5 +118,42 @@ final class TimeGrain {
 
   private static long gcd(long one, long other) {
     return other == 0 ? Math.abs(one) : gcd(other, one % other);
+  }
+
+  /** Whether a value is the time itself, or the start of a bucket that the time lies in. */
+  static boolean isStartOfBucket(Expression value, Expression time) {
+    return isStartOfBucket(value, time, null);
+  }
+
+  /** The value is a reading in this zone, or an instant if that is null. */
+  private static boolean isStartOfBucket(
+      Expression value, Expression time, @Nullable Expression zone) {
+    if (value instanceof Expression.Bucket bucket) {
+      return isStartOfBucket(bucket.input(), time, zone);
+    }
+    if (!(value instanceof Expression.Call call)) {
+      return zone == null && value.equals(time);
+    }
+    Expression operand = call.argument(0);
+    return switch (call.operation()) {
+      case CAST, MONTH_BUCKET -> isStartOfBucket(operand, time, zone);
+      case FROM_LOCAL, FIRST_AT_LOCAL ->
+          zone == null && isStartOfBucket(operand, time, call.argument(1));
+      case TO_LOCAL -> call.argument(1).equals(zone) && isStartOfBucket(operand, time, null);
+      default -> zone == null && shortLocalBucket(call, time) != null;
+    };
+  }
+
+  /** A short bucket in a zone is the time, less how far its reading is into the bucket. */
+  private static Expression.@Nullable Bucket shortLocalBucket(Expression key, Expression time) {
+    return key instanceof Expression.Call start
+            && start.operation() == Operation.SUBTRACT
+            && start.argument(0).equals(time)
+            && start.argument(1) instanceof Expression.Call into
+            && into.operation() == Operation.SUBTRACT
+            && into.argument(1) instanceof Expression.Bucket local
+            && local.input().equals(into.argument(0))
+        ? local
+        : null;
   }
 }

@@ -55,16 +55,10 @@ final class TimeWeightedPlanner {
     this.range = new WeighedRange(group.input(), time);
   }
 
-  static boolean suits(Node.Group group) {
-    for (Reduction reduction : group.reductions().values()) {
-      if (reduction instanceof Reduction.TimeWeighted) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  static Layout plan(Planner planner, ColumnIds ids, Node.Group group) {
+  static Layout plan(Planner planner, ColumnIds ids, Node.Group step) {
+    new WeighedRange(step.input(), requireNonNull(WeighedRange.timeOf(step)))
+        .requireSameForAllRows();
+    Node.Group group = WeighedEnd.settled(step);
     Map<Column, Reduction> others = new LinkedHashMap<>(group.reductions());
     others.values().removeIf(Reduction.TimeWeighted.class::isInstance);
     return others.isEmpty()
@@ -220,7 +214,7 @@ final class TimeWeightedPlanner {
   private Plan onGateway(Weighing weighing) {
     Node stored = range.stored();
     if (stored == null) {
-      return overRows(range.rows(), weighing);
+      return overRows(range.rows(), weighing, planner::plan);
     }
     Node.Table table = requireNonNull(Nodes.tableOf(stored));
     List<Column> columns = Expressions.concat(table.tags(), List.of(table.time()));
@@ -228,21 +222,51 @@ final class TimeWeightedPlanner {
     fields.removeIf(Nodes.of(table).negate().or(columns::contains));
     columns.addAll(fields);
     List<Expression> all = List.copyOf(columns);
-    Function<Node, Plan> withNeighbours =
+    UnaryOperator<Node> over =
+        rows -> Nodes.upwards(range.rows(), node -> node.equals(stored) ? rows : node);
+    Function<Node, Node> withRange =
         neighbours -> {
           Node inRange = Nodes.where(stored, range.conditions());
-          Node both =
+          return over.apply(
               new Node.Union(
-                  columns, List.of(new Projection(neighbours, all), new Projection(inRange, all)));
-          return overRows(
-              Nodes.upwards(range.rows(), node -> node.equals(stored) ? both : node), weighing);
+                  columns, List.of(new Projection(neighbours, all), new Projection(inRange, all))));
         };
-    Plan outline = withNeighbours.apply(new Node.Shared(ids.slot(), columns));
+    Plan outline =
+        overRows(withRange.apply(new Node.Shared(ids.slot(), columns)), weighing, planner::plan);
     return new Plan.Staged(
         neighbours(stored, List.copyOf(fields), Planner.typesOf(columns), weighing),
         outline.types(),
-        rows -> withNeighbours.apply(new Node.Values(columns, rows)),
+        rows -> {
+          Node neighbours = new Node.Values(columns, rows);
+          Supplier<Plan> nearby =
+              () -> overRows(withRange.apply(neighbours), weighing, planner::inStages);
+          return rows.size() == 0 || !joinsTellRowsApart(stored)
+              ? nearby.get()
+              : new Plan.Staged(
+                  samplesAmong(over.apply(neighbours)),
+                  outline.types(),
+                  // Where a neighbour has no partner, the sample may be any row further away.
+                  samples ->
+                      samples.size() >= rows.size()
+                          ? nearby.get()
+                          : overRows(range.rows(), weighing, planner::inStages),
+                  () -> outline);
+        },
         () -> outline);
+  }
+
+  /** Whether the joins above the table may keep some rows of a series and drop others. */
+  private boolean joinsTellRowsApart(Node stored) {
+    Node.Table table = requireNonNull(Nodes.tableOf(stored));
+    return Nodes.referenced(Nodes.upwards(range.rows(), node -> node.equals(stored) ? table : node))
+        .stream()
+        .anyMatch(column -> Nodes.provides(table, column) && !table.isOfSeries(column));
+  }
+
+  private Plan samplesAmong(Node rows) {
+    List<Expression> present =
+        measures.stream().map(each -> Expressions.isPresent(requireNonNull(each.input()))).toList();
+    return planner.inStages(new Projection(Nodes.where(rows, present), List.of(time)));
   }
 
   /** The stored rows next to the range that give each measure a sample. */
@@ -274,7 +298,7 @@ final class TimeWeightedPlanner {
         types, searches.stream().<Supplier<Plan>>map(each -> () -> each).toList());
   }
 
-  private Plan overRows(Node rows, Weighing weighing) {
+  private Plan overRows(Node rows, Weighing weighing, Function<Projection, Plan> planning) {
     List<Expression> series = new ArrayList<>(first.inputs().subList(2, first.inputs().size()));
     // Rows that no table gave their time have one series in each group.
     if (series.isEmpty() && range.stored() == null) {
@@ -284,7 +308,8 @@ final class TimeWeightedPlanner {
     }
     List<Column> columns = List.copyOf(Nodes.readBy(group));
     Layout input =
-        planner.exactly(rows, columns).including(Expressions.concat(series, List.of(time)));
+        new Layout(planning.apply(new Projection(rows, List.copyOf(columns))), columns)
+            .including(Expressions.concat(series, List.of(time)));
     return new Plan.Weigh(
         input.plan(),
         input.sortKeys(Expressions.ascending(series)),

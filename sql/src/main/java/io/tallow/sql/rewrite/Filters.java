@@ -9,6 +9,7 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.TimeRange;
+import io.tallow.sql.plan.WeighedRange;
 import io.tallow.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,8 +67,24 @@ final class Filters {
     return Nodes.where(Nodes.mapInputs(node, input -> push(input, replaced(passed, below))), kept);
   }
 
-  /** A condition on a time bucket stays above: in the scan it would rule out minute summaries. */
   private static Node group(Node.Group group, List<Expression> conditions) {
+    Expression time = WeighedRange.timeOf(group);
+    if (time != null) {
+      // The rows next to the range are samples too, so the range must reach no step below.
+      var range = new WeighedRange(group.input(), time);
+      Node pushed =
+          groupOfAllRows(
+              new Node.Group(range.rows(), group.keys(), group.reductions()), conditions);
+      Node below = pushed instanceof Node.Filter filter ? filter.input() : pushed;
+      return Nodes.where(
+          Nodes.mapInputs(below, rows -> Nodes.where(rows, range.conditions())),
+          Nodes.conditionsOf(pushed));
+    }
+    return groupOfAllRows(group, conditions);
+  }
+
+  /** A condition on a time bucket stays above: in the scan it would rule out minute summaries. */
+  private static Node groupOfAllRows(Node.Group group, List<Expression> conditions) {
     if (group.keys().isEmpty() || conditions.isEmpty()) {
       return Nodes.where(Nodes.mapInputs(group, Filters::pushDown), conditions);
     }

@@ -4,6 +4,7 @@ import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.WeighedEnd;
 import java.util.function.UnaryOperator;
 
 /** Applies the rewrites in their order. */
@@ -25,7 +26,8 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
     result = apply(settle(result), new KnownRows(ids)::apply);
     result = settle(result);
     result = result.over(JoinOrder.apply(result.input()));
-    result = settle(apply(result, Narrowing::apply));
+    result = result.over(WeighedEnd.apply(result.input()));
+    result = settle(apply(result, new Narrowing(WeighedEnd.originsIn(result.input()))::apply));
     result = Pruning.apply(apply(result, Narrowing::cutAsOf));
     return Pruning.apply(settle(apply(result, this::groupOnStorage)));
   }

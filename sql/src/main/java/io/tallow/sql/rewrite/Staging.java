@@ -10,9 +10,8 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Projection;
-import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Sizes;
-import java.util.HashSet;
+import io.tallow.sql.plan.WeighedEnd;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -40,6 +39,9 @@ public final class Staging {
 
   /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */
   public Plan start(Projection query) {
+    if (WeighedEnd.isNeededIn(query.input())) {
+      WeighedEnd.check(Inlining.apply(query).input());
+    }
     return Rewriter.isSimple(query.input())
         ? plan(query)
         : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
@@ -62,7 +64,7 @@ public final class Staging {
       return planRewritten(rewrite(query));
     }
     Projection rewritten = rewriter.rewrite(query);
-    Cut cut = new Cut(ids.slot(), readsTable(rewritten.input()));
+    Cut cut = new Cut(ids.slot(), rewritten.input());
     Projection rest = rewritten.over(cut.apply(rewritten.input()));
     if (cut.let != null) {
       return shared(cut.let, rest);
@@ -130,11 +132,12 @@ public final class Staging {
     @Nullable Node side;
 
     /** A time-weighted aggregate also reads rows outside its range, so its table must stay one. */
-    final Set<Column> weighedTimes = new HashSet<>();
+    final Set<Column> weighedTimes;
 
-    Cut(int slot, boolean readsTable) {
+    Cut(int slot, Node query) {
       this.slot = slot;
-      this.readsTable = readsTable;
+      this.readsTable = readsTable(query);
+      this.weighedTimes = WeighedEnd.originsIn(query);
     }
 
     Node apply(Node node) {
@@ -144,14 +147,6 @@ public final class Staging {
       if (node instanceof Node.Let found) {
         let = found;
         return found.body();
-      }
-      if (node instanceof Node.Group group) {
-        for (Reduction reduction : group.reductions().values()) {
-          if (reduction instanceof Reduction.TimeWeighted weighted
-              && weighted.time() instanceof Column time) {
-            weighedTimes.add(time);
-          }
-        }
       }
       if (!(node instanceof Node.Join join)) {
         return Nodes.mapInputs(node, this::apply);

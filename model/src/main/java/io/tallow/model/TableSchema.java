@@ -109,7 +109,7 @@ public record TableSchema(
   }
 
   public TableSchema {
-    columns = columns.stream().map(Column::shared).toList();
+    columns = SharedColumns.of(columns);
     rollups = rollups == null || rollups.isEmpty() ? null : List.copyOf(rollups);
   }
 

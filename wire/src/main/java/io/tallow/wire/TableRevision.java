@@ -4,6 +4,7 @@ import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A table's version as its difference from an earlier one. The log, every owner and every gateway
@@ -54,7 +55,8 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
 
   private static int commonStart(List<Column> one, List<Column> other) {
     int count = 0;
-    while (count < Math.min(one.size(), other.size()) && one.get(count).equals(other.get(count))) {
+    while (count < Math.min(one.size(), other.size())
+        && Objects.equals(one.get(count), other.get(count))) {
       count++;
     }
     return count;

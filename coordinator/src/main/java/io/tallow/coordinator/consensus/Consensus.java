@@ -4,6 +4,7 @@ import io.tallow.wire.Address;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One member's view of a replicated log of opaque entries.
@@ -25,6 +26,11 @@ public interface Consensus extends AutoCloseable {
    * proposal that is repeated, fails and commits anyway, or commits in a later term is harmless.
    */
   CompletableFuture<Void> propose(long term, byte[] entry);
+
+  /** The same for an entry that any thread may encode, which spares the loop that work. */
+  default CompletableFuture<Void> propose(long term, Supplier<byte[]> entry) {
+    return propose(term, entry.get());
+  }
 
   /** Tries to make another member the leader. Nothing is reported if it fails. */
   void handOver(String member);

@@ -8,6 +8,7 @@ import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.disk.client.Replicas;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -48,12 +49,20 @@ public final class SegmentDisks {
   private final LogQuorums quorums;
   private final Map<String, Integer> offers = new HashMap<>();
 
+  /** By lease: whether all replicas are in its cell, and apart from it and from each other. */
+  private final TopologyMemo<Map<Long, Boolean>> wellPlaced;
+
+  /** By cell: the fewest open logs on any of its disk nodes. */
+  private final TopologyMemo<Map<Integer, Integer>> fewestLogs;
+
   public SegmentDisks(Term term, Context context) {
     this.term = term;
     this.context = context;
     state = context.state();
     liveness = context.liveness();
     quorums = new LogQuorums(context);
+    wellPlaced = new TopologyMemo<>(state, HashMap::new);
+    fewestLogs = new TopologyMemo<>(state, HashMap::new);
   }
 
   /**
@@ -133,6 +142,10 @@ public final class SegmentDisks {
         || (open.replicas().getFirst().name().equals(disk) && quorums.shouldAskAgain(writer))) {
       return true;
     }
+    if (wellPlaced.get().computeIfAbsent(writer.id(), this::isWellPlaced)) {
+      return false;
+    }
+
     List<NodeIdentity> apart =
         context.domains().ofWidth(open.replicas().size()).oneOfEach(open.replicas());
     if (!Replicas.includes(apart, disk)) {
@@ -153,14 +166,33 @@ public final class SegmentDisks {
                     && isGood(node));
   }
 
+  private boolean isWellPlaced(long leaseId) {
+    Lease writer = state.leases().findLive(leaseId);
+    Segment open = writer == null ? null : writer.lastSegment();
+    if (writer == null || open == null) {
+      return false;
+    }
+    List<NodeIdentity> replicas = open.replicas();
+    int cell = state.cellOf(writer.node().name());
+    return context.domains().ofWidth(replicas.size()).oneOfEach(replicas).size() == replicas.size()
+        && replicas.stream()
+            .allMatch(disk ->
+                state.cellOf(disk.name()) == cell && nearness(disk, writer) == Nearness.APART);
+  }
+
   /**
    * A log that should leave this disk for one with far fewer, or null. A disk that was away has
    * none, and its host's share of the work would otherwise stay with the others.
    */
   @Nullable Lease surplusOn(String disk) {
     int logs = logsOn(disk);
-    for (Node other : state.sites().inCell(state.cellOf(disk), Role.DISK)) {
-      if (logsOn(other.name()) + 1 < logs - logs / 5
+    int farFewer = logs - logs / 5 - 1;
+    int cell = state.cellOf(disk);
+    if (fewestLogs.get().computeIfAbsent(cell, this::fewestLogsIn) >= farFewer) {
+      return null;
+    }
+    for (Node other : state.sites().inCell(cell, Role.DISK)) {
+      if (logsOn(other.name()) < farFewer
           && liveness.isUsable(other)
           && !liveness.isCold(other.name())
           && isGood(other)) {
@@ -179,6 +211,13 @@ public final class SegmentDisks {
       }
     }
     return null;
+  }
+
+  private int fewestLogsIn(int cell) {
+    return state.sites().inCell(cell, Role.DISK).stream()
+        .mapToInt(disk -> state.leases().countOpenOn(disk.name()))
+        .min()
+        .orElse(0);
   }
 
   private Nearness nearness(NodeIdentity disk, Lease writer) {

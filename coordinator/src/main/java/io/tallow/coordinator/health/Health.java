@@ -71,20 +71,23 @@ final class Health {
     now += listened;
     uptime += elapsed;
     // The others may have been paused with the leader, and may wake a little later.
-    hosts().forEach(host -> host.lately.note(Math.min(elapsed - listened, patience / 2), now));
+    if (elapsed > listened) {
+      hosts().forEach(host -> host.lately.note(Math.min(elapsed - listened, patience / 2), now));
+    }
   }
 
   /** Starts afresh with a node's new life or lease. Only its record stays. */
   void expect(NodeIdentity identity, long dueAt) {
-    NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity));
+    HostWatch host = hosts.computeIfAbsent(identity.host(), HostWatch::new);
+    NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity, host));
     if (!node.identity.host().equals(identity.host())) {
       leaveHost(node);
+      node.host = host;
     }
     byAddress.remove(node.identity.address(), node);
     byAddress.put(identity.address(), node);
     boolean restarted = node.identity.bootId() != identity.bootId();
     node.identity = identity;
-    HostWatch host = hostOf(node);
     if (restarted) {
       node.isHeldBack = true;
       host.restartedAt = uptime;
@@ -178,7 +181,7 @@ final class Health {
   }
 
   HostWatch hostOf(NodeWatch node) {
-    return hosts.computeIfAbsent(node.identity.host(), HostWatch::new);
+    return node.host;
   }
 
   boolean isUp(NodeWatch node) {

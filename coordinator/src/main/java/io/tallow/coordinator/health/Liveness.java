@@ -5,6 +5,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -50,6 +51,7 @@ public final class Liveness {
   /** For each role, the best verdict that at least half of its working nodes reach. */
   private final Map<Role, HealthState> usual = new EnumMap<>(Role.class);
 
+  private final TopologyMemo<Boolean> isOnOneHost;
   private final long firstIdOfTerm;
   private long reviewedAt;
   private Duration unwatchedBeforeTerm = Duration.ZERO;
@@ -69,6 +71,11 @@ public final class Liveness {
     this.clocks = clocks;
     this.state = state;
     this.config = config;
+    String ownHost = config.self().host();
+    isOnOneHost =
+        new TopologyMemo<>(
+            state,
+            () -> state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost)));
     reviewedAt = loop.nanoTime();
     firstIdOfTerm = state.nextId();
     survivorsBelow = mostHostsAwaitTheirFailovers() ? 0 : firstIdOfTerm;
@@ -269,10 +276,7 @@ public final class Liveness {
 
   /** The time, by the hosts' clocks. Only a cluster on one host knows it without a second. */
   public HostClocks.Range time() {
-    String ownHost = config.self().host();
-    return state.nodes().stream().allMatch(node -> node.identity().host().equals(ownHost))
-        ? clocks.alone()
-        : clocks.amongHosts();
+    return isOnOneHost.get() ? clocks.alone() : clocks.amongHosts();
   }
 
   public void leaseLost(String node, String reason) {

@@ -20,6 +20,7 @@ final class NodeWatch {
   private static final int PROBATIONS_UNTIL_FORGIVEN = 32;
 
   NodeIdentity identity;
+  HostWatch host;
   Probe.@Nullable Reply reply;
 
   /** When the answer to the outstanding probe is due. */
@@ -74,8 +75,9 @@ final class NodeWatch {
   private long probationUntil = NEVER;
   private int strikes;
 
-  NodeWatch(NodeIdentity identity) {
+  NodeWatch(NodeIdentity identity, HostWatch host) {
     this.identity = identity;
+    this.host = host;
   }
 
   /** Whether an observer has tried it in vain since its last sign of life. */

@@ -49,6 +49,13 @@ public final class Prober {
   private static final class Line {
     final String node;
     int failuresInARow;
+    boolean ended;
+
+    /** The node and its live lease, as they were committed at this topology. */
+    long topology = -1;
+
+    @Nullable Node known;
+    long lease;
 
     Line(String node) {
       this.node = node;
@@ -135,7 +142,10 @@ public final class Prober {
 
   private Line expect(NodeIdentity node) {
     Line line = new Line(node.name());
-    lines.put(node.name(), line);
+    Line earlier = lines.put(node.name(), line);
+    if (earlier != null) {
+      earlier.ended = true;
+    }
     health.expect(node, health.now);
     return line;
   }
@@ -144,18 +154,20 @@ public final class Prober {
     if (!isCurrent(line)) {
       return;
     }
-    Node node = committed.findNode(line.node);
+    refresh(line);
+    Node node = line.known;
     if (node == null) {
+      line.ended = true;
       lines.remove(line.node);
       health.forget(line.node);
       return;
     }
-    long lease = committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
+
     Probe probe =
         new Probe(
             config.self().address(),
             holdMillis,
-            lease,
+            line.lease,
             committed.index(),
             liveness.time().earliest(),
             advisor.adviceFor(node.identity()),
@@ -183,8 +195,18 @@ public final class Prober {
         });
   }
 
-  private boolean isCurrent(Line line) {
-    return line.equals(lines.get(line.node));
+  private void refresh(Line line) {
+    if (line.topology != committed.topology()) {
+      Node node = committed.findNode(line.node);
+      line.topology = committed.topology();
+      line.known = node;
+      line.lease =
+          node == null || committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
+    }
+  }
+
+  private static boolean isCurrent(Line line) {
+    return !line.ended;
   }
 
   private int holdFor(Node node) {

@@ -4,14 +4,17 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,12 +79,23 @@ public final class Watchdog {
     liveness.review();
     observers.askAboutTheSilent();
     health.nodes().forEach(this::log);
-    List<Lease> doomed = state.leases().all().stream().filter(this::isDoomed).toList();
+    List<Lease> doomed =
+        health.nodes().stream()
+            .filter(NodeWatch::isDead)
+            .flatMap(this::leaseOf)
+            .filter(this::isDoomed)
+            .sorted(Comparator.comparingLong(Lease::id))
+            .toList();
     anyDoomed = !doomed.isEmpty();
     if (anyDoomed) {
       boolean hasSuccessors = !isSplit() && state.leases().all().stream().anyMatch(this::hasRoom);
       doomed.forEach(lease -> revokeOrSpare(lease, hasSuccessors));
     }
+  }
+
+  private Stream<Lease> leaseOf(NodeWatch watch) {
+    Node node = state.findNode(watch.identity.name());
+    return Stream.ofNullable(node == null ? null : state.leases().findLive(node.lease()));
   }
 
   /** A failover that cannot finish could only stop a node that may still be serving. */

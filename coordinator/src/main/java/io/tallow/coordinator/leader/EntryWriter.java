@@ -32,10 +32,20 @@ final class EntryWriter {
     final List<Event<Task>> events = new ArrayList<>();
     final List<Runnable> actions = new ArrayList<>();
     @Nullable Entry entry;
-    byte[] encoded = {};
+    volatile byte @Nullable [] encoded;
     int touched;
     boolean isWanted;
     Loop.@Nullable Timer lingering;
+
+    /** Any thread may call it, since a closed batch's changes and events stay as they are. */
+    byte[] encode() {
+      byte[] bytes = encoded;
+      if (bytes == null) {
+        bytes = Codec.encode(Objects.requireNonNull(entry));
+        encoded = bytes;
+      }
+      return bytes;
+    }
 
     int size() {
       return changes.size() + events.size();
@@ -169,16 +179,14 @@ final class EntryWriter {
     inFlight = batch;
     closeIsDue = false;
     sequence++;
-    Entry entry = new Entry(Committed.FORMAT, sequence, author, batch.changes, batch.events);
-    batch.entry = entry;
-    batch.encoded = Codec.encode(entry);
+    batch.entry = new Entry(Committed.FORMAT, sequence, author, batch.changes, batch.events);
     propose(batch);
   }
 
   private void propose(Batch batch) {
     proposeAgain(PATIENCE, batch);
     consensus
-        .propose(termNumber, batch.encoded)
+        .propose(termNumber, batch::encode)
         .whenComplete((_, failure) -> {
           if (failure != null && batch.equals(inFlight)) {
             proposeAgain(RETRY_PAUSE, batch);

@@ -8,13 +8,17 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.wire.RegionSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Sees to it that every region has a standing heir, and that no node is heir to too many. */
@@ -39,6 +43,9 @@ final class HeirNamer {
   private final RoundRobin reviews = new RoundRobin(REVIEWED_A_ROUND);
   private int rounds;
 
+  /** The heirs that suit all their owners. A new owner gets a new heir, so that stays true. */
+  private final TopologyMemo<Set<Long>> fitting;
+
   /**
    * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
    */
@@ -48,6 +55,7 @@ final class HeirNamer {
     this.cures = cures;
     this.workspace = workspace;
     state = workspace.state();
+    fitting = new TopologyMemo<>(state, HashSet::new);
   }
 
   void start() {
@@ -85,17 +93,35 @@ final class HeirNamer {
    * has too many, which may have nowhere to go.
    */
   private Stream<Region> misplaced(HeirChooser chooser) {
+    Set<Long> known = fitting.get();
+    int most = mostRegions();
+    Predicate<Long> needsLook =
+        heir -> !known.contains(heir) || state.regions().countLeftTo(heir) > most;
     List<Long> heirs =
-        reviews.next(state.regions().heirs(), state.regions()::countLeftTo).stream()
+        reviews
+            .next(
+                state.regions().heirs(),
+                heir -> needsLook.test(heir) ? state.regions().countLeftTo(heir) : 0)
+            .stream()
+            .filter(needsLook)
             .filter(this::stays)
             .toList();
+
     Leases leases = state.leases();
+    List<Region> wrong = new ArrayList<>();
+    for (long heir : heirs) {
+      List<Region> found =
+          state.regions().leftTo(heir).stream()
+              .filter(each -> !chooser.fits(leases.get(each.lease()), leases.get(heir)))
+              .toList();
+      wrong.addAll(found);
+      if (found.isEmpty()) {
+        known.add(heir);
+      }
+    }
     return Stream.concat(
-            heirs.stream()
-                .flatMap(heir -> state.regions().leftTo(heir).stream())
-                .filter(each -> !chooser.fits(leases.get(each.lease()), leases.get(each.heir()))),
-            heirs.stream()
-                .flatMap(heir -> state.regions().leftTo(heir).stream().skip(mostRegions())))
+            wrong.stream(),
+            heirs.stream().flatMap(heir -> state.regions().leftTo(heir).stream().skip(most)))
         .distinct();
   }
 

@@ -5,6 +5,8 @@ import io.tallow.coordinator.disks.StandIns;
 import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.placement.RackRisks;
 import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.TopologyMemo;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -19,11 +21,13 @@ final class PlacementKeeper {
 
   private final Workspace workspace;
   private final Context context;
+  private final TopologyMemo<List<Change>> cellChanges;
   private List<String> logged = List.of();
 
   PlacementKeeper(Workspace workspace) {
     this.workspace = workspace;
     context = workspace.context();
+    cellChanges = new TopologyMemo<>(workspace.state(), () -> Cells.changes(context.domains()));
   }
 
   void start() {
@@ -33,7 +37,7 @@ final class PlacementKeeper {
 
   /** Cells come first, so that no copy goes to a new disk node that is about to change cell. */
   private void round() {
-    Cells.changes(context.domains()).forEach(workspace::change);
+    cellChanges.get().forEach(workspace::change);
     StandIns.changes(context).forEach(workspace::change);
     RestoreCopies.startIfNeeded(context, workspace.ledger(), workspace.executor());
   }

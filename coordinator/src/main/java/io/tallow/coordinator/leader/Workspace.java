@@ -71,9 +71,7 @@ public final class Workspace implements Host<Task, Change> {
     writer =
         new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
     LongConsumer touched = executor::signal;
-    observer =
-        new Observer(
-            touched.andThen(context.strays()::touched).andThen(_ -> writer.touched()), _ -> {});
+    observer = new Observer(touched.andThen(_ -> writer.touched()), _ -> {});
     version = new ClusterVersion(this, config.versions());
   }
 

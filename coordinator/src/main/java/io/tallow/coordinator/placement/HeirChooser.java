@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +45,14 @@ public final class HeirChooser {
   private final ClusterState state;
   private final Regions regions;
   private final TenantSpread spread;
-  private final Map<Integer, List<Lease>> candidatesByCell;
+  private final Map<Integer, List<Lease>> candidatesByCell = new HashMap<>();
   private final Map<Long, Distance> bestByOwner = new HashMap<>();
-  private final List<Lease> candidates;
+
   private final Predicate<Lease> able;
-  private final Map<String, List<Lease>> leasesByHost;
+
   private final RandomGenerator random;
   private final Map<String, Map<Long, Integer>> sharesByHost = new HashMap<>();
+  private @Nullable List<Lease> candidates;
 
   /** The caller applies each choice to the state before it asks for the next. */
   public HeirChooser(FailureDomains domains, Predicate<Lease> able, RandomGenerator random) {
@@ -62,16 +62,11 @@ public final class HeirChooser {
     spread = new TenantSpread(regions);
     this.random = random;
     this.able = able;
-    candidates = state.leases().all().stream().filter(able).toList();
-    candidatesByCell = candidates.stream().collect(Collectors.groupingBy(this::cellOf));
-    leasesByHost =
-        state.leases().all().stream()
-            .filter(Lease::isLive)
-            .collect(Collectors.groupingBy(lease -> lease.node().host()));
   }
 
   public boolean hasChoice() {
-    return candidates.size() > 1 || (candidates.size() == 1 && regions.countOwners() > 1);
+    long count = state.leases().all().stream().filter(able).limit(2).count();
+    return count > 1 || (count == 1 && regions.countOwners() > 1);
   }
 
   /** Whether the two would not fail together and share a cell, as far as any heir could. */
@@ -163,7 +158,7 @@ public final class HeirChooser {
       return cellOf(owner) == cellOf(heir) ? Distance.APART_IN_ITS_CELL : Distance.APART;
     }
     boolean other =
-        leasesByHost.size() > 1
+        state.leases().countLiveHosts() > 1
             ? !heir.node().host().equals(owner.node().host())
             : heir.id() != owner.id();
     return other ? Distance.IN_ITS_RACK : Distance.UNFIT;
@@ -196,13 +191,28 @@ public final class HeirChooser {
   private Stream<Long> draw(Lease owner) {
     List<Lease> pool =
         bestFor(owner) == Distance.APART_IN_ITS_CELL
-            ? candidatesByCell.getOrDefault(cellOf(owner), List.of())
-            : candidates;
+            ? candidatesByCell.computeIfAbsent(cellOf(owner), this::candidatesIn)
+            : candidates();
     Stream<Lease> drawn =
         pool.size() <= DRAWS
             ? pool.stream()
             : Stream.generate(() -> pool.get(random.nextInt(pool.size()))).limit(DRAWS);
     return drawn.map(Lease::id);
+  }
+
+  private List<Lease> candidates() {
+    if (candidates == null) {
+      candidates = state.leases().all().stream().filter(able).toList();
+    }
+    return candidates;
+  }
+
+  private List<Lease> candidatesIn(int cell) {
+    return state.sites().inCell(cell, Role.STORAGE).stream()
+        .flatMap(node -> Stream.ofNullable(state.leases().findLive(node.lease())))
+        .filter(able)
+        .sorted(Comparator.comparingLong(Lease::id))
+        .toList();
   }
 
   private int cellOf(Lease lease) {
@@ -211,7 +221,7 @@ public final class HeirChooser {
 
   private Map<Long, Integer> sharesOf(String host) {
     Map<Long, Integer> shares = new HashMap<>();
-    for (Lease lease : leasesByHost.getOrDefault(host, List.of())) {
+    for (Lease lease : state.leases().liveOn(host)) {
       regions.ownedBy(lease.id()).forEach(region -> shares.merge(region.heir(), 1, Integer::sum));
     }
     return shares;

@@ -28,11 +28,7 @@ public final class Strays {
   public Strays(FailureDomains domains) {
     this.domains = domains;
     state = domains.state();
-  }
-
-  /** Hears of each change to a region. Ids of other things do no harm. */
-  public void touched(long id) {
-    unchecked.add(id);
+    state.regions().whenRefiled(unchecked::add);
   }
 
   /** Checks some more, and returns whether all have been checked since a node changed place. */

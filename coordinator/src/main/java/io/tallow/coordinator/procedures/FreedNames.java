@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Table;
 import io.tallow.model.Column;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.TableRevision;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
@@ -40,8 +41,13 @@ public final class FreedNames {
         free(old, null);
       }
       if (!next.holds(old, Reliance.BEGUN_READ, null)) {
-        Set<String> kept = next.columns().stream().map(Column::name).collect(Collectors.toSet());
-        old.columns().stream()
+        TableRevision revision = TableRevision.between(old, next);
+        Set<String> kept =
+            revision.outline().columns().stream().map(Column::name).collect(Collectors.toSet());
+        old
+            .columns()
+            .subList(revision.keptFirst(), old.columns().size() - revision.keptLast())
+            .stream()
             .filter(column -> !kept.contains(column.name()))
             .forEach(column -> free(old, column.name()));
       }

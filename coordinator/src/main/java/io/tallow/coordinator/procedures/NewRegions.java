@@ -15,7 +15,6 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -87,7 +86,7 @@ final class NewRegions {
     DiskChooser trusted =
         context.disks(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()));
     DiskChooser usable = context.disks(liveness::isUsable);
-    DiskChooser fullOrNot = context.disks(Set.copyOf(liveness.disksFullOrNot())::contains);
+    DiskChooser fullOrNot = context.disks(disk -> !disk.draining() && liveness.isUp(disk.name()));
     List<Change> changes = new ArrayList<>();
     for (KeyRange range : ranges) {
       var group = new Region.Group(table.databaseId(), range.first());

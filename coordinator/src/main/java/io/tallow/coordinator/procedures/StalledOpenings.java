@@ -53,7 +53,7 @@ public final class StalledOpenings {
 
   /** Whether it has stalled, and its owner holds its current orders. */
   boolean hasOrders(Region region) {
-    Report report = reports.get(region.id());
+    Report report = reports.isEmpty() ? null : reports.get(region.id());
     return report != null && isStalled(region) && report.index >= region.tenure().changedAt();
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -86,8 +87,13 @@ public final class RatisConsensus implements Consensus {
 
   @Override
   public CompletableFuture<Void> propose(long term, byte[] entry) {
+    return propose(term, () -> entry);
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(long term, Supplier<byte[]> entry) {
     return ask(member -> {
-      List<ByteString> parts = Parts.cut(entry);
+      List<ByteString> parts = Parts.cut(entry.get());
       for (ByteString part : parts.subList(0, parts.size() - 1)) {
         var _ = member.submit(part);
       }

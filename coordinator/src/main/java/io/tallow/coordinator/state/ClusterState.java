@@ -54,6 +54,7 @@ public final class ClusterState {
 
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Map<Role, Map<String, Node>> nodesByRole = new EnumMap<>(Role.class);
+  private final Map<Role, List<Node>> listedByRole = new EnumMap<>(Role.class);
   private final Map<String, Build> builds = new LinkedHashMap<>();
   private final SequencedMap<Long, Reports.Failover> failovers = new LinkedHashMap<>();
   private final Map<Role, Long> smallestHeaps = new EnumMap<>(Role.class);
@@ -64,6 +65,7 @@ public final class ClusterState {
   private final StatementKeys statementKeys;
   private final SpentKeys spentKeys;
   private final Sites sites = new Sites();
+  private long nodeChanges;
   private long index;
   private long nextId;
   private int version;
@@ -115,6 +117,14 @@ public final class ClusterState {
   /** How many changes have been applied. It orders commands and catalogs (S2). */
   public long index() {
     return index;
+  }
+
+  /**
+   * Rises whenever a node changes, or a lease does other than by a flush. That is rare, so what
+   * follows from them alone need not be worked out again until then.
+   */
+  public long topology() {
+    return nodeChanges + leases.changes();
   }
 
   /** The lowest id never given to a database, table, region, lease or token. */
@@ -190,7 +200,8 @@ public final class ClusterState {
   }
 
   public List<Node> nodes(Role role) {
-    return List.copyOf(nodesByRole.getOrDefault(role, Map.of()).values());
+    return listedByRole.computeIfAbsent(
+        role, _ -> List.copyOf(nodesByRole.getOrDefault(role, Map.of()).values()));
   }
 
   public @Nullable Node findNode(String name) {
@@ -336,7 +347,7 @@ public final class ClusterState {
   }
 
   void put(Node node) {
-    smallestHeaps.clear();
+    nodesChanged();
     sites.refile(nodes.put(node.name(), node), node);
     nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
   }
@@ -360,10 +371,16 @@ public final class ClusterState {
   }
 
   void removeNode(String name) {
-    smallestHeaps.clear();
+    nodesChanged();
     builds.remove(name);
     sites.refile(nodes.remove(name), null);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
+  }
+
+  private void nodesChanged() {
+    nodeChanges++;
+    smallestHeaps.clear();
+    listedByRole.clear();
   }
 
   void skipTo(long unused) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Values in the order of their ids. They are kept in short sorted arrays, since a tree would take
@@ -99,6 +100,10 @@ final class IdMap<V> {
       }
     }
     return Collections.unmodifiableList(all);
+  }
+
+  Stream<V> stream() {
+    return runs.stream().flatMap(run -> run.values.stream());
   }
 
   /** The last run that begins at or before the id, or else the first. */

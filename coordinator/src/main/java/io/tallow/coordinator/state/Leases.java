@@ -23,7 +23,9 @@ public final class Leases {
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
 
   private final IdIndex<String, Lease> byDisk = new IdIndex<>();
+  private final IdIndex<String, Lease> liveByHost = new IdIndex<>();
   private final Map<String, Integer> openLogsByDisk = new HashMap<>();
+  private long changes;
 
   public @Nullable Lease find(long id) {
     return byId.get(id);
@@ -47,6 +49,14 @@ public final class Leases {
     return byDisk.list(disk, lease -> lease);
   }
 
+  public List<Lease> liveOn(String host) {
+    return liveByHost.list(host, lease -> lease);
+  }
+
+  public int countLiveHosts() {
+    return liveByHost.keys().size();
+  }
+
   /** How many live leases write to a disk node. */
   public int countOpenOn(String disk) {
     return openLogsByDisk.getOrDefault(disk, 0);
@@ -62,13 +72,20 @@ public final class Leases {
 
   void put(Lease lease) {
     Lease old = byId.put(lease.id(), lease);
-    if (old != null) {
-      unfile(old);
+    boolean onlyFlushed =
+        old != null && old.phase() == lease.phase() && old.segments().equals(lease.segments());
+    if (!onlyFlushed) {
+      if (old != null) {
+        unfile(old);
+      }
+      countOpen(lease, 1);
+      changes++;
     }
     disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), lease));
-    countOpen(lease, 1);
 
-    if (!lease.isLive()) {
+    if (lease.isLive()) {
+      liveByHost.put(lease.node().host(), lease.id(), lease);
+    } else {
       closures.remove(lease.id());
     }
   }
@@ -76,10 +93,17 @@ public final class Leases {
   void remove(long id) {
     unfile(get(id));
     byId.remove(id);
+    changes++;
+  }
+
+  /** Rises when a lease comes or goes, or changes its phase or its segments. */
+  long changes() {
+    return changes;
   }
 
   private void unfile(Lease lease) {
     disksOf(lease).forEach(disk -> byDisk.remove(disk, lease.id()));
+    liveByHost.remove(lease.node().host(), lease.id());
     countOpen(lease, -1);
   }
 

@@ -6,13 +6,12 @@ import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,8 @@ public final class Regions {
     }
   }
 
-  private final Map<Long, Slot> byId = new LinkedHashMap<>();
+  private final IdTable<Slot> byId = new IdTable<>();
+  private final IdMap<Slot> inOrder = new IdMap<>();
   private final IdIndex<Long, Slot> byTable = new IdIndex<>();
   private final IdIndex<Long, Slot> byOwner = new IdIndex<>();
   private final IdIndex<Long, Slot> openingByOwner = new IdIndex<>();
@@ -50,9 +50,18 @@ public final class Regions {
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
   private final Charges<Long> charges;
+  private LongConsumer onRefiled = _ -> {};
 
   Regions(Charges<Long> charges) {
     this.charges = charges;
+  }
+
+  /**
+   * Tells the listener of each region that is added or removed, or whose owner or disks may have
+   * changed.
+   */
+  public void whenRefiled(LongConsumer listener) {
+    onRefiled = onRefiled.andThen(listener);
   }
 
   public @Nullable Region find(long id) {
@@ -66,7 +75,7 @@ public final class Regions {
 
   /** Those of the ids that still exist. */
   public List<Region> findAll(List<Long> ids) {
-    return ids.stream().filter(byId::containsKey).map(this::get).toList();
+    return ids.stream().filter(id -> find(id) != null).map(this::get).toList();
   }
 
   /** A view, so its size costs nothing. */
@@ -74,18 +83,23 @@ public final class Regions {
     return new AbstractCollection<>() {
       @Override
       public Iterator<Region> iterator() {
-        return byId.values().stream().map(Slot::region).iterator();
+        return inOrder.stream().map(Slot::region).iterator();
+      }
+
+      @Override
+      public Object[] toArray() {
+        return inOrder.list(Slot::region).toArray();
       }
 
       @Override
       public int size() {
-        return byId.size();
+        return inOrder.size();
       }
     };
   }
 
   public int countOwned() {
-    return byId.size() - countOwnedBy(Tenure.NO_OWNER);
+    return inOrder.size() - countOwnedBy(Tenure.NO_OWNER);
   }
 
   /** Hidden ones included. */
@@ -201,6 +215,7 @@ public final class Regions {
     if (slot == null) {
       slot = new Slot(region);
       byId.put(region.id(), slot);
+      inOrder.put(region.id(), slot);
       charges.add(region.databaseId(), CatalogBytes.REGION);
     }
     slot.region = region;
@@ -216,25 +231,33 @@ public final class Regions {
   }
 
   void remove(Region region) {
-    Slot slot = Objects.requireNonNull(byId.remove(region.id()), "no such region");
+    Slot slot = Objects.requireNonNull(byId.get(region.id()), "no such region");
+    byId.remove(region.id());
+    inOrder.remove(region.id());
     charges.add(region.databaseId(), -CatalogBytes.REGION);
     unconfirmed.remove(region.id());
     refile(slot, slot.region, null);
   }
 
   /** Most changes are orders and their confirmations, which no index is about. */
+  @SuppressWarnings("ReferenceEquality") // It saves reading contents that are the same object.
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
         && isOpening(old) == isOpening(now)
         && old.heir() == now.heir()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
-        && Objects.equals(old.contents(), now.contents());
+        && (old.contents() == now.contents() || isFiledAlike(old.contents(), now.contents()));
+  }
+
+  private static boolean isFiledAlike(Contents old, Contents now) {
+    return Objects.equals(old.disks(), now.disks()) && old.replay().equals(now.replay());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
   private void refile(Slot slot, @Nullable Region old, @Nullable Region now) {
     long id = slot.region.id();
+    onRefiled.accept(id);
     var change = new Refiling(slot, old, now);
     change.in(byTable, region -> List.of(region.tableId()));
     change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());

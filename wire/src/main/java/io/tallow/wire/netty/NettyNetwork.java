@@ -14,6 +14,7 @@ import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ public final class NettyNetwork implements Network {
   private final UnsentReplies unsentReplies;
   private final CallTimeouts timeouts;
   private final Address address;
+  private final ConnectionSharing sharing = new ConnectionSharing();
 
   /** The one that was used longest ago comes first. */
   private final Map<Lane, Outbound> connections = new LinkedHashMap<>(16, 0.75f, true);
@@ -76,14 +78,8 @@ public final class NettyNetwork implements Network {
   public void listen(String interfaceName) throws IOException {
     ChannelFuture bound =
         Sockets.server(loop)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    transport.credentials().ifPresent(tls -> tls.secureInbound(channel));
-                    channel.pipeline().addLast(new Doorway(transport, NettyNetwork.this));
-                  }
-                })
+            .handler(sharing)
+            .childHandler(acceptor())
             .bind(interfaceName, address.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -91,6 +87,21 @@ public final class NettyNetwork implements Network {
       throw new IOException(
           "cannot listen on " + interfaceName + ":" + address.port() + ": " + cause, bound.cause());
     }
+  }
+
+  /** Prepares an accepted connection to be run by this network's loop. */
+  ChannelInitializer<Channel> acceptor() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        transport.credentials().ifPresent(tls -> tls.secureInbound(channel));
+        channel.pipeline().addLast(new Doorway(transport, NettyNetwork.this));
+      }
+    };
+  }
+
+  void shareConnectionsWith(List<NettyNetwork> helpers) {
+    sharing.setHelpers(helpers);
   }
 
   @Override

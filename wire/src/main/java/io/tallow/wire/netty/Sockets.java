@@ -3,6 +3,7 @@ package io.tallow.wire.netty;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -69,6 +70,12 @@ public final class Sockets {
     ServerBootstrap bootstrap = listener(loop);
     options().forEach(bootstrap::childOption);
     return bootstrap;
+  }
+
+  /** Gives a loop a connection that another loop has accepted. */
+  static void adopt(Channel accepted, NettyLoop loop) {
+    accepted.config().setAllocator(loop.buffers).setOptions(Map.copyOf(options()));
+    loop.eventLoop().register(accepted);
   }
 
   private static Map<ChannelOption<Object>, Object> options() {

@@ -4,72 +4,99 @@ import io.tallow.wire.Address;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network of a node that calls thousands of others. Sockets would take most of its loop's time,
- * so calls to all but the first few peers are encoded, sent and timed on other threads.
+ * The network of a node that has thousands of peers. Sockets would take most of its loop's time, so
+ * all but the first few connections in each direction are run by other threads.
  */
 public final class SpreadNetwork implements Network {
   /** A small cluster's calls cross no thread. */
   static final int PEERS_ON_OWN_LOOP = 64;
 
+  private record Helper(NettyNetwork network, HelperLoop loop) {}
+
   private final NettyNetwork own;
-  private final List<NettyNetwork> helpers;
-  private final Map<Address, Integer> peerNumbers = new HashMap<>();
+  private final List<Helper> helpers;
+  private final Set<Address> ownPeers = new HashSet<>();
 
   /** Each helper has a loop of its own. */
   public SpreadNetwork(NettyNetwork own, List<NettyNetwork> helpers) {
     this.own = own;
-    this.helpers = helpers;
+    this.helpers =
+        helpers.stream()
+            .map(helper -> new Helper(helper, new HelperLoop(own.loop(), helper.loop())))
+            .toList();
   }
 
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    NettyNetwork helper = helperFor(to);
-    if (helper == null || request.cancellable()) {
+    Helper helper = helperFor(to);
+    if (helper == null) {
       return own.call(to, request, timeout);
     }
-    CompletableFuture<R> reply = new CompletableFuture<>();
-    helper
-        .loop()
-        .execute(() -> {
-          CompletableFuture<R> call = helper.call(to, request, timeout);
-          call.whenComplete((value, failure) ->
-              own.loop()
-                  .execute(() -> {
-                    var _ =
-                        failure == null
-                            ? reply.complete(value)
-                            : reply.completeExceptionally(failure);
-                  }));
-        });
-    return reply;
+    return across(
+        helper.loop()::toHelper,
+        helper.loop()::toNode,
+        request,
+        () -> helper.network().call(to, request, timeout));
   }
 
   @Override
   public void connect(Address to) {
-    NettyNetwork helper = helperFor(to);
+    Helper helper = helperFor(to);
     if (helper == null) {
       own.connect(to);
     } else {
-      helper.loop().execute(() -> helper.connect(to));
+      helper.loop().toHelper(() -> helper.network().connect(to));
     }
   }
 
   @Override
   public void serve(Handler handler) {
+    for (Helper helper : helpers) {
+      HelperLoop loop = helper.loop();
+      helper
+          .network()
+          .serve(
+              request -> across(loop::toNode, loop::toHelper, request, () -> own.handle(request)));
+    }
+    // Last, so that calls from within this process come straight to the node's loop.
     own.serve(handler);
+    own.shareConnectionsWith(helpers.stream().map(Helper::network).toList());
   }
 
-  private @Nullable NettyNetwork helperFor(Address peer) {
-    int number = peerNumbers.computeIfAbsent(peer, _ -> peerNumbers.size());
-    return number < PEERS_ON_OWN_LOOP || helpers.isEmpty()
+  /** Starts a request on another loop, and completes the result on this one. */
+  private static <R> CompletableFuture<R> across(
+      Executor there, Executor here, Request<?> request, Supplier<CompletableFuture<R>> start) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    there.execute(() -> {
+      CompletableFuture<R> started = start.get();
+      if (request.cancellable()) {
+        result.whenCompleteAsync((_, _) -> started.cancel(false), there);
+      }
+      started.whenComplete((value, failure) ->
+          here.execute(() -> {
+            var _ =
+                failure == null ? result.complete(value) : result.completeExceptionally(failure);
+          }));
+    });
+    return result;
+  }
+
+  private @Nullable Helper helperFor(Address peer) {
+    if (ownPeers.size() < PEERS_ON_OWN_LOOP) {
+      ownPeers.add(peer);
+    }
+    // The hash is mixed, since a cluster's addresses may all differ by even numbers.
+    return helpers.isEmpty() || ownPeers.contains(peer)
         ? null
-        : helpers.get(number % helpers.size());
+        : helpers.get(((peer.hashCode() * 0x9e3779b1) >>> 16) % helpers.size());
   }
 }

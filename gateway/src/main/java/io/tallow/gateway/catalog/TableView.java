@@ -5,6 +5,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowRules;
 import io.tallow.wire.Route;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -57,8 +58,16 @@ public final class TableView {
     return found >= 0 ? found : -found - 1;
   }
 
-  /** Returns the regions that hold any key of these ranges. */
+  /** Returns the regions that hold any key of these ranges, which must be ascending. */
   public List<Route> routesOf(List<KeyRange> ranges) {
-    return routes.stream().filter(r -> ranges.stream().anyMatch(r.range()::overlaps)).toList();
+    List<Route> found = new ArrayList<>(1);
+    int next = 0;
+    for (KeyRange range : ranges) {
+      next = Math.max(next, indexOf(range.first()));
+      while (next < routes.size() && routes.get(next).range().overlaps(range)) {
+        found.add(routes.get(next++));
+      }
+    }
+    return found;
   }
 }

@@ -7,7 +7,6 @@ import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +36,17 @@ final class Admission {
     return admit(Kind.QUERY);
   }
 
-  <T> CompletableFuture<T> scan(boolean isWide, Supplier<CompletableFuture<T>> scan) {
+  /** Returns what the scan must wait for, or null if it may go at once. */
+  @Nullable CompletableFuture<?> scan(boolean isWide) {
     scanned = true;
     if (!isWide || !entered || ended) {
-      return scan.get();
+      return null;
     }
     if (widened == null) {
       leave();
       widened = admit(Kind.WIDE_QUERY);
     }
-    return widened.thenCompose(_ -> scan.get());
+    return widened;
   }
 
   /** The statement has its first page, or has failed. */

@@ -19,12 +19,11 @@ final class QueryQuotas {
     this.loop = loop;
   }
 
+  /** The database must have a quota. */
   <T> CompletableFuture<T> run(
       Database database, RunningStatement statement, Supplier<CompletableFuture<T>> scan) {
     int quota = database.options().maxConcurrentQueries();
-    if (quota == 0) {
-      return scan.get();
-    }
+
     Window window =
         byDatabase.computeIfAbsent(
             database.id(),

@@ -1,5 +1,7 @@
 package io.tallow.gateway.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.catalog.DatabaseView;
@@ -12,17 +14,14 @@ import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.SqlLimits;
-import io.tallow.wire.Done;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +47,8 @@ final class RunningStatement {
   private final Loop loop;
   private final CatalogMirror mirror;
 
-  /** By id, the databases whose time limits count, as they were last seen. */
-  private final Map<Long, Database> databases = new HashMap<>();
+  /** The databases whose time limits count, as they were last seen. */
+  private final List<Database> databases = new ArrayList<>(1);
 
   private boolean passedLimitOfDatabase;
 
@@ -62,14 +61,14 @@ final class RunningStatement {
   private final Job job;
   private final MemoryBudget memory;
   private final Origin origin;
-  private final Set<String> nodes = new TreeSet<>();
+  private final List<String> nodes = new ArrayList<>(1);
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
   private boolean writesInPieces;
   private boolean monitoring;
   private final Admission admission;
   private final Executor turns;
-  private final Executor workers;
+  private final SharedWorkers workers;
   private final AtomicLong keptBytes = new AtomicLong();
   private final IdleResults idleResults;
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
@@ -92,7 +91,7 @@ final class RunningStatement {
     job.received(origin.text().length());
     this.admission = new Admission(resources.door(), job);
     this.turns = resources.loop().of(job);
-    this.workers = resources.workers().of(job);
+    this.workers = resources.workers();
     this.mirror = shared.router.mirror();
     this.ownLimitNanos = timeout.isZero() ? NO_LIMIT : timeout.toNanos();
     this.limitNanos = ownLimitNanos;
@@ -151,8 +150,8 @@ final class RunningStatement {
     return monitoring;
   }
 
-  /** The storage nodes that it waits for. */
-  Set<String> nodes() {
+  /** The storage nodes that it waits for, once for each call. */
+  List<String> nodes() {
     return nodes;
   }
 
@@ -190,59 +189,92 @@ final class RunningStatement {
     awaitedNanos = 0;
     renewPatience();
     setTimer();
-    CompletableFuture<T> done = new CompletableFuture<>();
-    CompletableFuture<Done> begun = new CompletableFuture<>();
-    var returned = new AtomicBoolean();
-    counted(resume(begun))
-        .thenCompose(_ -> {
-          origin.principal().requireValid();
-          hold(0);
-          return work.get();
-        })
-        .whenComplete((value, failure) -> {
-          stopTimer();
-          admission.end();
-          failed |= failure != null;
-          stepEnd = loop.nanoTime();
-          workedNanos += stepEnd - stepStart;
-          idleResults.watch(memory);
-          // In a turn of its own, so that what the client does next is not charged to this one.
-          Runnable answer = () -> turns.execute(() -> complete(done, value, failure));
-          if (returned.get()) {
-            answer.run();
-          } else {
-            // What the caller does with the page must be inside that turn too.
-            loop.execute(answer);
-          }
-        });
-    // Only now: on a free loop the turn runs at once, and the work must be inside it.
-    admission.enter().whenComplete((_, refusal) -> complete(begun, Done.DONE, refusal));
-    returned.set(true);
-    return done.exceptionallyCompose(this::confirmLimit);
+    return new Step<>(work).begin();
+  }
+
+  /**
+   * It waits for the door, works in the statement's turns, and then answers in a turn of its own.
+   */
+  private final class Step<T> extends NextTurn<Object, T> {
+    private final Supplier<CompletableFuture<T>> work;
+    private boolean returned;
+
+    Step(Supplier<CompletableFuture<T>> work) {
+      super(RunningStatement.this);
+      this.work = work;
+    }
+
+    CompletableFuture<T> begin() {
+      waits++;
+      var _ = after(admission.enter());
+      returned = true;
+      return result;
+    }
+
+    @Override
+    void goOn(Object admitted) {
+      waits--;
+      try {
+        origin.principal().requireValid();
+        hold(0);
+        work.get().whenComplete(this::end);
+      } catch (RuntimeException | Error failure) {
+        end(null, failure);
+      }
+    }
+
+    @Override
+    void fail(Throwable refusal) {
+      waits--;
+      end(null, refusal);
+    }
+
+    private void end(@Nullable T value, @Nullable Throwable failure) {
+      stopTimer();
+      admission.end();
+      failed |= failure != null;
+      stepEnd = loop.nanoTime();
+      workedNanos += stepEnd - stepStart;
+      idleResults.watch(memory);
+      // What the client does next must not be charged to this turn.
+      Runnable answer = () -> answer(value, failure);
+      if (returned) {
+        inTurn(answer);
+      } else {
+        // What the caller does with the page must be inside that turn too.
+        loop.execute(() -> inTurn(answer));
+      }
+    }
+
+    private void answer(@Nullable T value, @Nullable Throwable failure) {
+      if (failure == null) {
+        result.complete(value);
+      } else {
+        withConfirmedLimit(failure).thenAccept(result::completeExceptionally);
+      }
+    }
   }
 
   /**
    * No region need have confirmed the limit that stopped the statement, so the coordinator must.
    */
-  private <T> CompletableFuture<T> confirmLimit(Throwable failure) {
+  private CompletableFuture<Throwable> withConfirmedLimit(Throwable failure) {
     if (!passedLimitOfDatabase) {
-      return CompletableFuture.failedFuture(failure);
+      return completedFuture(failure);
     }
     return mirror
         .confirmed()
-        .handle((catalog, unconfirmed) -> unconfirmed == null && hasSameLimits(catalog))
-        .thenCompose(stands ->
-            CompletableFuture.failedFuture(
-                stands
-                    ? failure
-                    : new TallowException(
-                        ErrorCode.UNAVAILABLE,
-                        TallowException.of(failure).getMessage()
-                            + "; that limit may have changed, so run it again")));
+        .handle((catalog, unconfirmed) ->
+            unconfirmed == null && hasSameLimits(catalog)
+                ? failure
+                : new TallowException(
+                    ErrorCode.UNAVAILABLE,
+                    TallowException.of(failure).getMessage()
+                        + "; that limit may have changed, so run it again"));
   }
 
   private boolean hasSameLimits(Catalog catalog) {
-    return databases.values().stream()
+    return databases.stream()
         .allMatch(seen -> {
           DatabaseView now = catalog.databases().get(seen.name());
           return now != null && limitOf(now.database()) == limitOf(seen);
@@ -256,14 +288,22 @@ final class RunningStatement {
 
   /** Holds the statement to a database's limit too, in place of an earlier one of that database. */
   void limitTo(Database database) {
-    databases.put(database.id(), database);
+    int place = 0;
+    while (place < databases.size() && databases.get(place).id() != database.id()) {
+      place++;
+    }
+    if (place == databases.size()) {
+      databases.add(database);
+    } else {
+      databases.set(place, database);
+    }
     applyLimits();
   }
 
   private void applyLimits() {
     long lowest = ownLimitNanos;
-    for (Database each : databases.values()) {
-      lowest = Math.min(lowest, limitOf(each));
+    for (int i = 0; i < databases.size(); i++) {
+      lowest = Math.min(lowest, limitOf(databases.get(i)));
     }
     if (lowest != limitNanos) {
       limitNanos = lowest;
@@ -346,25 +386,27 @@ final class RunningStatement {
               job.check();
               return charged(work);
             },
-            workers);
+            workers.of(job));
     return resume(
         job.failOnStop(loop.adopt(computed).copy()).whenComplete((_, _) -> renewPatience()));
   }
 
   /** Goes on after a wait, in the statement's next turn on the loop. */
   <T> CompletableFuture<T> resume(CompletableFuture<T> awaited) {
-    CompletableFuture<T> resumed = new CompletableFuture<>();
-    awaited.whenComplete((value, failure) ->
-        turns.execute(() -> {
-          Supplier<Boolean> goOn =
-              () -> complete(resumed, value, job.isStopped() ? job.reason() : failure);
-          var _ = timer == null ? goOn.get() : charged(goOn);
-        }));
-    return resumed;
+    return new NextTurn<T, T>(this) {
+      @Override
+      void goOn(T value) {
+        result.complete(value);
+      }
+    }.after(awaited);
+  }
+
+  void inTurn(Runnable task) {
+    turns.execute(task);
   }
 
   /** What a turn has built may wait for the next, so the most that any turn took stays charged. */
-  private <T> T charged(Supplier<T> turn) {
+  <T> T charged(Supplier<T> turn) {
     return Scratch.during(
         job.memory(),
         () -> {
@@ -373,11 +415,6 @@ final class RunningStatement {
           Scratch.keep(Math.max(0, used - keptBytes.getAndAccumulate(used, Math::max)));
           return result;
         });
-  }
-
-  private static <T> boolean complete(
-      CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
-    return failure == null ? future.complete(value) : future.completeExceptionally(failure);
   }
 
   /** Reserves memory for this many values, unless it already has. Any thread may call it. */

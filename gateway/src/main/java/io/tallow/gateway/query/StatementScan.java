@@ -1,12 +1,12 @@
 package io.tallow.gateway.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.ReadContext;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
@@ -26,12 +26,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One round of a statement's scan, over the regions that its table has now. */
-final class StatementScan {
+final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<ScanResult>>
+    implements ReadContext.Observer {
   private static final Duration PAUSE_WHEN_STALE = Duration.ofMillis(2);
 
   /** Reading all of more regions keeps many nodes busy at once. */
@@ -39,7 +38,7 @@ final class StatementScan {
 
   private final Backends shared;
   private final Router router;
-  private final RunningStatement statement;
+
   private final ScanPlan plan;
   private final @Nullable ColumnUse use;
   private TableSchema table;
@@ -52,10 +51,11 @@ final class StatementScan {
       TableSchema table,
       ScanPlan plan,
       @Nullable ColumnUse use) {
+    super(statement);
     this.use = use;
     this.shared = shared;
     this.router = shared.router;
-    this.statement = statement;
+
     this.table = table;
     this.plan = plan;
   }
@@ -77,48 +77,57 @@ final class StatementScan {
     statement.limitTo(database);
     shared.statements.poisonGuard().check(statement);
     values = 0;
-    boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
-    Supplier<CompletableFuture<Optional<List<ScanResult>>>> scan =
-        () ->
-            statement
-                .admission()
-                .scan(
-                    isWide,
-                    () -> router.scan(table, regions, plan, use, statement.context(this::sent)));
-    return statement
-        .resume(shared.quotas.run(database, statement, scan))
-        .thenCompose(results -> {
-          if (results.isEmpty()) {
-            return again();
-          }
-          statement.renewPatience();
-          return completedFuture(results.get());
-        });
+    return after(
+        database.options().maxConcurrentQueries() == 0
+            ? pastTheDoor(regions)
+            : shared.quotas.run(database, statement, () -> pastTheDoor(regions)));
   }
 
-  private BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node) {
+  private CompletableFuture<Optional<List<ScanResult>>> pastTheDoor(List<Route> regions) {
+    boolean isWide = plan.readsEverySeries() && regions.size() > MOST_REGIONS_OF_SMALL;
+    CompletableFuture<?> admitted = statement.admission().scan(isWide);
+    return admitted == null ? send(regions) : admitted.thenCompose(_ -> send(regions));
+  }
+
+  private CompletableFuture<Optional<List<ScanResult>>> send(List<Route> regions) {
+    return router.scan(table, regions, plan, use, statement.context(this));
+  }
+
+  @Override
+  void goOn(Optional<List<ScanResult>> results) {
+    if (results.isPresent()) {
+      statement.renewPatience();
+      result.complete(results.get());
+    } else {
+      again();
+    }
+  }
+
+  @Override
+  public void sent(NodeIdentity node, long sentAt) {
     statement.nodes().add(node.name());
-    long sentAt = router.loop().nanoTime();
-    PoisonQueryGuard poisonGuard = shared.statements.poisonGuard();
-    poisonGuard.sent(node, sentAt);
-    return (answer, failure) -> {
-      statement.nodes().remove(node.name());
-      if (failure != null
-          && TallowException.unwrap(failure) instanceof CallFailure lost
-          && lost.kind() == CallFailure.Kind.LOST) {
-        poisonGuard.lost(statement, node, sentAt);
-      } else {
-        poisonGuard.answered(node);
-      }
-      if (answer instanceof StorageRequest.Scanned(_, ScanResult result) && result != null) {
-        charge(result);
-      }
-    };
+    shared.statements.poisonGuard().sent(node, sentAt);
+  }
+
+  @Override
+  public void ended(
+      NodeIdentity node, long sentAt, @Nullable Object reply, @Nullable Throwable failure) {
+    statement.nodes().remove(node.name());
+    if (failure != null
+        && TallowException.unwrap(failure) instanceof CallFailure lost
+        && lost.kind() == CallFailure.Kind.LOST) {
+      shared.statements.poisonGuard().lost(statement, node, sentAt);
+    } else {
+      shared.statements.poisonGuard().answered(node);
+    }
+    if (reply instanceof StorageRequest.Scanned(_, ScanResult part) && part != null) {
+      charge(part);
+    }
   }
 
   /** As each node's part arrives, so that a full gateway holds one part too many at most. */
-  private void charge(ScanResult result) {
-    values += result.weight();
+  private void charge(ScanResult part) {
+    values += part.weight();
     try {
       statement.hold(values);
     } catch (TallowException full) {
@@ -127,15 +136,20 @@ final class StatementScan {
   }
 
   /** After a split the version still stands, and the same plan goes to the new regions. */
-  private CompletableFuture<List<ScanResult>> again() {
+  private void again() {
     if (retrying == null) {
       statement.renewPatience();
       retrying = statement.patience();
     } else if (retrying.hasPassed()) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "the table's regions keep changing");
     }
-    return statement
+    statement
         .await(router.loop().sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()))
-        .thenCompose(_ -> start());
+        .thenCompose(_ -> start())
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            fail(failure);
+          }
+        });
   }
 }

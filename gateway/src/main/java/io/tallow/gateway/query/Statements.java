@@ -182,7 +182,7 @@ public final class Statements {
         statement.isWorking(),
         name,
         origin.token().name(),
-        List.copyOf(statement.nodes()),
+        statement.nodes().stream().distinct().sorted().toList(),
         job.memory().held());
   }
 

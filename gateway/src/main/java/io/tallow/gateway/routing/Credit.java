@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * What a gateway may have under way at each storage node. Credit returns when a call ends, and a
@@ -32,17 +31,6 @@ final class Credit {
   }
 
   /** Fails with OVERLOADED if there was no credit while the call could still end in time. */
-  <R> CompletableFuture<R> call(
-      NodeIdentity node,
-      Job job,
-      Kind kind,
-      long bytes,
-      Deadline patience,
-      Supplier<CompletableFuture<R>> call) {
-    return windowAt(node).run(job, kind, shareOf(bytes), longestWait(patience), call);
-  }
-
-  /** The same for a caller that releases the place itself. */
   CompletableFuture<Window.Place> enter(
       NodeIdentity node, Job job, Kind kind, long bytes, Deadline patience) {
     return windowAt(node).enter(job, kind, shareOf(bytes), longestWait(patience));

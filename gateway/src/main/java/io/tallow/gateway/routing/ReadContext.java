@@ -5,7 +5,6 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +19,13 @@ public record ReadContext(Job job, Deadline deadline, Deadline patience, Observe
 
   /** Hears where a read runs. */
   public interface Observer {
-    Observer NONE = _ -> (_, _) -> {};
+    Observer NONE = new Observer() {};
 
-    /** Returns who is to hear of the call's reply or failure, before the router acts on it. */
-    BiConsumer<@Nullable Object, @Nullable Throwable> sent(NodeIdentity node);
+    default void sent(NodeIdentity node, long sentAt) {}
+
+    /** Hears of a call's reply or failure, before the router acts on it. */
+    default void ended(
+        NodeIdentity node, long sentAt, @Nullable Object reply, @Nullable Throwable failure) {}
   }
 
   /** An context that no client can stop. */

@@ -1,174 +1,416 @@
 package io.tallow.gateway.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.Window;
 import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers a request that is safe to repeat, such as a scan. A node answers for all of its regions
- * or for none. The result is empty if the table or its regions have changed.
+ * Takes a request that is safe to repeat, such as a scan, to the owners of its regions. It makes
+ * one call to each node, and a node answers for all of its regions or for none.
+ *
+ * <p>A region's part is sent again after a refusal, or once its call is abandoned, until the time
+ * is up. However the delivery ends, the nodes that still work on it are told to stop. The result is
+ * empty if the table or its regions have changed.
  */
-final class ReadDelivery<R> extends Delivery<Optional<List<R>>> {
+final class ReadDelivery<R, T> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
-
   private static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF =
+      Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
 
-  /** Makes the request to one node. */
-  interface Question<R> {
+  /** Makes the request to one node, and reads its reply. */
+  interface Question<R, T> {
     StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
+
+    Outcome outcomeOf(R reply);
+
+    /** Asked only if the outcome is DONE. */
+    T answerIn(R reply);
   }
 
-  private final ReadContext context;
-  private final Question<R> request;
-  private final Function<R, Outcome> outcomeOf;
-  private final List<R> replies = new ArrayList<>();
-  private Loop.Timer nextCheck = () -> {};
+  /** One region's share of the request. */
+  private final class Part {
+    Target target;
+    boolean settled;
 
+    /** The call that may still act on this part. A reply to any other call is ignored. */
+    @Nullable Call call;
+
+    Part(Target target) {
+      this.target = target;
+    }
+
+    boolean hasMoved() {
+      Route route = links.mirror().route(target.regionId());
+      return route == null || route.epoch() > target.epoch();
+    }
+
+    boolean isStillAt(NodeIdentity node) {
+      Route route = links.mirror().route(target.regionId());
+      return route != null && route.epoch() == target.epoch() && node.equals(route.owner());
+    }
+
+    boolean isBlocked() {
+      return !settled
+          && (call == null || !call.sent || links.network().isUnreachable(call.node.address()));
+    }
+  }
+
+  private final Links links;
+  private final Set<ReadDelivery<?, ?>> underWay;
+  private final Question<R, T> question;
+  private final ReadContext context;
+  private final Job job;
+  private final Loop loop;
+  private final List<Part> parts;
+  private final List<T> answers = new ArrayList<>(1);
+  private final CompletableFuture<Optional<List<T>>> result = new CompletableFuture<>();
+  private final Runnable check = this::check;
+  private Loop.@Nullable Timer nextCheck;
+  private int unsettled;
+  private boolean stale;
+  private boolean ended;
+
+  private Duration nextPause = BACKOFF.first();
+  private int pauses;
+  private boolean pausing;
+  private boolean resting;
+  private String obstacle = "there was no time left to ask its owner";
+
+  /** It is in {@code underWay} from its start to its end. */
   ReadDelivery(
       Links links,
-      List<Part> parts,
-      Question<R> request,
-      Function<R, Outcome> outcomeOf,
+      Set<ReadDelivery<?, ?>> underWay,
+      TableSchema table,
+      List<Route> regions,
+      Question<R, T> question,
       ReadContext context) {
-    super(links, context.job(), parts, context.deadline());
+    this.links = links;
+    this.underWay = underWay;
+    this.question = question;
     this.context = context;
-    this.request = request;
-    this.outcomeOf = outcomeOf;
+    job = context.job();
+    loop = context.deadline().loop();
+    unsettled = regions.size();
+    parts = new ArrayList<>(unsettled);
+    for (int i = 0; i < unsettled; i++) {
+      parts.add(new Part(new Target(regions.get(i).regionId(), 0, table.id(), table.version())));
+    }
   }
 
-  @Override
-  void start() {
-    nextCheck = deadline.loop().schedule(context.patience().remaining(), this::giveUpIfBlocked);
-    context.job().failOnStop(result).whenComplete((_, _) -> nextCheck.cancel());
-    super.start();
+  CompletableFuture<Optional<List<T>>> start() {
+    underWay.add(this);
+    checkAfter(context.patience().remaining());
+    job.whenStopped(check);
+    advance();
+    return result;
+  }
+
+  /** Does whatever the current routes allow. It runs again on each change to the catalog. */
+  void advance() {
+    if (ended || context.deadline().hasPassed()) {
+      return;
+    }
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (!part.settled && part.call != null && part.hasMoved()) {
+        part.call.abandon();
+      }
+    }
+    List<Call> calls = new ArrayList<>(1);
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (!part.settled && part.call == null && (!resting || part.hasMoved())) {
+        assign(part, calls);
+      }
+    }
+    for (int i = 0; i < calls.size() && !ended; i++) {
+      calls.get(i).takeCredit();
+    }
+    finishIfSettled();
+  }
+
+  private void assign(Part part, List<Call> calls) {
+    Target planned = part.target;
+    Route route = links.mirror().route(planned.regionId());
+    if (route == null) {
+      stale = true;
+      settle(part);
+    } else if (route.owner() == null) {
+      obstacle = "it is failing over";
+      job.waitedForOwner();
+    } else {
+      if (planned.epoch() != 0 && route.epoch() > planned.epoch()) {
+        job.waitedForOwner();
+      }
+      part.target =
+          new Target(route.regionId(), route.epoch(), planned.tableId(), planned.version());
+      part.call = callTo(route.owner(), calls);
+      part.call.parts.add(part);
+      part.call.targets.add(part.target);
+    }
+  }
+
+  /** A tenant's regions lie on a few dozen nodes at most, and most reads go to one. */
+  private Call callTo(NodeIdentity node, List<Call> calls) {
+    for (int i = 0; i < calls.size(); i++) {
+      if (calls.get(i).node.equals(node)) {
+        return calls.get(i);
+      }
+    }
+    Call call = new Call(node);
+    calls.add(call);
+    return call;
+  }
+
+  private void settle(Part part) {
+    part.settled = true;
+    unsettled--;
+  }
+
+  private void finishIfSettled() {
+    if (unsettled == 0 && end()) {
+      result.complete(stale ? Optional.empty() : Optional.of(answers));
+    }
+  }
+
+  private void fail(Throwable failure) {
+    if (end()) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** Returns false if it has ended before. */
+  private boolean end() {
+    if (ended) {
+      return false;
+    }
+    ended = true;
+    underWay.remove(this);
+    requireNonNull(nextCheck).cancel();
+    job.forgetWhenStopped(check);
+    for (int i = 0; i < parts.size() && unsettled > 0; i++) {
+      Part part = parts.get(i);
+      if (!part.settled && part.call != null) {
+        part.call.cancel();
+      }
+    }
+    return true;
+  }
+
+  private void checkAfter(Duration wait) {
+    Duration left = context.deadline().remaining();
+    nextCheck = loop.schedule(wait.compareTo(left) < 0 ? wait : left, check);
   }
 
   /** Once patience has run out, every region must be being worked on. */
-  private void giveUpIfBlocked() {
-    if (parts.stream().anyMatch(this::isBlocked)) {
+  private void check() {
+    TallowException stopped = job.reason();
+    if (stopped != null) {
+      fail(stopped);
+    } else if (context.deadline().hasPassed() || parts.stream().anyMatch(Part::isBlocked)) {
       giveUp();
     } else {
-      nextCheck = deadline.loop().schedule(CHECK_PERIOD, this::giveUpIfBlocked);
+      checkAfter(CHECK_PERIOD);
     }
   }
 
-  private boolean isBlocked(Part part) {
-    return !part.settled
-        && (part.call == null
-            || !part.call.sent
-            || links.network().isUnreachable(part.call.node.address()));
-  }
-
-  @Override
-  void send(Call call) {
-    StorageRequest<R> asked = questionFor(call);
-    CompletableFuture<R> reply =
-        asked instanceof StorageRequest.Scan
-            ? links
-                .credit()
-                .call(
-                    call.node,
-                    context.job(),
-                    asked.bulk() ? Kind.WIDE_QUERY : Kind.QUERY,
-                    0,
-                    context.patience(),
-                    // Made anew, since it says how much patience is left.
-                    () -> ask(call, questionFor(call)))
-            : ask(call, asked);
-    call.reply = reply;
-    reply.whenComplete((value, failure) -> answered(call, value, failure));
-  }
-
-  private StorageRequest<R> questionFor(Call call) {
-    return request.about(call.targets(), !replies.isEmpty());
-  }
-
-  private CompletableFuture<R> ask(Call call, StorageRequest<R> asked) {
-    call.sent = true;
-    CompletableFuture<R> reply =
-        links.network().call(call.node.address(), asked, deadline.remaining());
-    var observer = context.observer().sent(call.node);
-    CompletableFuture<R> observed = new CompletableFuture<>();
-    reply.whenComplete((value, failure) -> {
-      observer.accept(value, failure);
-      var _ = failure == null ? observed.complete(value) : observed.completeExceptionally(failure);
-    });
-    return Network.passCancel(observed, reply);
-  }
-
-  private void answered(Call call, @Nullable R reply, @Nullable Throwable failure) {
-    if (!call.equals(call.parts.getFirst().call)) {
-      return;
-    }
-    if (reply != null) {
-      take(call, reply);
-    } else if (failure != null
-        && TallowException.unwrap(failure) instanceof TallowException error) {
-      failed(call, error);
-    } else {
-      refused(call, "its owner cannot be reached");
-    }
-  }
-
-  private void failed(Call call, TallowException error) {
-    boolean overloaded = error.code() == ErrorCode.OVERLOADED;
-    // A node that is overloaded is asked again only while it would have time to answer.
-    boolean late = context.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
-    if (!error.code().isTemporary() || (overloaded && late && call.sent)) {
-      result.completeExceptionally(error);
-      return;
-    }
-    if (overloaded) {
-      backOff(OVERLOAD_PAUSE);
-    }
-    refused(call, error.getMessage());
-  }
-
-  private void take(Call call, R reply) {
-    switch (outcomeOf.apply(reply)) {
-      case DONE -> {
-        replies.add(reply);
-        call.parts.forEach(this::settle);
-        finishIfSettled();
-      }
-      case STALE_SCHEMA -> result.complete(Optional.empty());
-      case NOT_SERVING, UNKNOWN -> refused(call, "its owner is not serving it");
-      case BUSY -> {
-        backOff(OVERLOAD_PAUSE);
-        refused(call, "its owner is overloaded, or waits for a coordinator");
+  private void giveUp() {
+    for (Part part : parts) {
+      if (!part.settled) {
+        String cause =
+            part.call == null
+                ? obstacle
+                : part.call.node.name()
+                    + (part.call.sent ? " has not answered" : " is behind with its work");
+        fail(
+            new TallowException(
+                ErrorCode.UNAVAILABLE,
+                "region " + part.target.regionId() + " is unavailable: " + cause));
+        return;
       }
     }
   }
 
-  private void refused(Call call, String reason) {
-    call.parts.forEach(part -> retry(part, reason));
-    if (context.patience().hasPassed()) {
-      giveUp();
-    }
+  /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
+  private void backOff() {
+    nextPause = OVERLOAD_PAUSE;
+    resting = true;
   }
 
-  /** A node that keeps some of the regions is alive, and will finish what it has begun. */
-  @Override
-  void abandon(Call call, Part moved) {
-    if (call.parts.stream().noneMatch(part -> isStillAt(call.node, part))) {
-      cancel(call);
-    }
+  private void endPause() {
+    pausing = false;
+    resting = false;
+    advance();
   }
 
-  @Override
-  void finish() {
-    result.complete(stale ? Optional.empty() : Optional.of(replies));
+  /** One try at one node. It takes that node's reply. */
+  private final class Call implements BiConsumer<@Nullable R, @Nullable Throwable> {
+    final NodeIdentity node;
+    final List<Part> parts = new ArrayList<>(1);
+    final List<Target> targets = new ArrayList<>(1);
+
+    /** Its credit, and then its reply. */
+    @Nullable CompletableFuture<?> awaited;
+
+    Window.@Nullable Place credit;
+    boolean sent;
+    long sentAt;
+
+    Call(NodeIdentity node) {
+      this.node = node;
+    }
+
+    StorageRequest<R> request() {
+      return question.about(targets, !answers.isEmpty());
+    }
+
+    void takeCredit() {
+      StorageRequest<R> request = request();
+      if (!(request instanceof StorageRequest.Scan)) {
+        send(request);
+        return;
+      }
+      Kind kind = request.bulk() ? Kind.WIDE_QUERY : Kind.QUERY;
+      CompletableFuture<Window.Place> place =
+          links.credit().enter(node, job, kind, 0, context.patience());
+      if (place.state() == Future.State.SUCCESS) {
+        credit = place.resultNow();
+        send(request);
+      } else {
+        awaited = place;
+        place.whenComplete(this::gotCredit);
+      }
+    }
+
+    void gotCredit(Window.@Nullable Place place, @Nullable Throwable refusal) {
+      credit = place;
+      if (refusal == null) {
+        // Made anew, since it says how much patience is left.
+        send(request());
+      } else {
+        accept(null, refusal);
+      }
+    }
+
+    void send(StorageRequest<R> request) {
+      CompletableFuture<R> reply;
+      try {
+        reply = links.network().call(node.address(), request, context.deadline().remaining());
+      } catch (RuntimeException unsendable) {
+        accept(null, unsendable);
+        return;
+      }
+      awaited = reply;
+      sent = true;
+      sentAt = loop.nanoTime();
+      context.observer().sent(node, sentAt);
+      reply.whenComplete(this);
+    }
+
+    @Override
+    public void accept(@Nullable R reply, @Nullable Throwable failure) {
+      if (sent) {
+        context.observer().ended(node, sentAt, reply, failure);
+      }
+      if (credit != null) {
+        credit.release();
+      }
+      if (!equals(parts.getFirst().call)) {
+        return;
+      }
+      if (reply != null) {
+        take(reply);
+      } else if (failure != null
+          && TallowException.unwrap(failure) instanceof TallowException error) {
+        failed(error);
+      } else {
+        refused("its owner cannot be reached");
+      }
+    }
+
+    void take(R reply) {
+      switch (question.outcomeOf(reply)) {
+        case DONE -> {
+          answers.add(question.answerIn(reply));
+          for (int i = 0; i < parts.size(); i++) {
+            settle(parts.get(i));
+          }
+          finishIfSettled();
+        }
+        case STALE_SCHEMA -> {
+          if (end()) {
+            result.complete(Optional.empty());
+          }
+        }
+        case NOT_SERVING, UNKNOWN -> refused("its owner is not serving it");
+        case BUSY -> {
+          backOff();
+          refused("its owner is overloaded, or waits for a coordinator");
+        }
+      }
+    }
+
+    void failed(TallowException error) {
+      boolean overloaded = error.code() == ErrorCode.OVERLOADED;
+      // A node that is overloaded is asked again only while it would have time to answer.
+      boolean late = context.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
+      if (!error.code().isTemporary() || (overloaded && late && sent)) {
+        fail(error);
+        return;
+      }
+      if (overloaded) {
+        backOff();
+      }
+      refused(error.getMessage());
+    }
+
+    /** Its parts are sent again after a pause, or sooner if the catalog changes. */
+    void refused(String reason) {
+      parts.forEach(part -> part.call = null);
+      obstacle = reason;
+      if (context.patience().hasPassed()) {
+        giveUp();
+      } else if (!pausing) {
+        pausing = true;
+        loop.schedule(nextPause, ReadDelivery.this::endPause);
+        nextPause = BACKOFF.after(++pauses + 1);
+      }
+    }
+
+    /** A node that keeps some of the regions is alive, and will finish what it has begun. */
+    void abandon() {
+      if (parts.stream().noneMatch(part -> part.isStillAt(node))) {
+        cancel();
+      }
+    }
+
+    void cancel() {
+      parts.forEach(part -> part.call = equals(part.call) ? null : part.call);
+      if (awaited != null) {
+        awaited.cancel(false);
+      }
+    }
   }
 }

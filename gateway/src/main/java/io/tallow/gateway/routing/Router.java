@@ -2,7 +2,6 @@ package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.CatalogMirror;
-import io.tallow.gateway.routing.Delivery.Part;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
@@ -19,8 +18,6 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.StorageRequest.Outcome;
-import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window;
 import io.tallow.wire.node.ConfirmedClock;
@@ -29,15 +26,12 @@ import io.tallow.wire.node.Presence;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the rest of the cluster. Use it on its loop. */
@@ -72,7 +66,7 @@ public final class Router {
   private final TryReports tryReports;
   private final Corrections corrections = new Corrections(this);
   private final ConfirmedClock clock;
-  private final Set<Delivery<?>> deliveries = new LinkedHashSet<>();
+  private final Set<ReadDelivery<?, ?>> deliveries = new LinkedHashSet<>();
   private Network.@Nullable Handler peers;
 
   public Router(Loop loop, Network network, NodeIdentity self, List<Address> coordinators) {
@@ -98,7 +92,7 @@ public final class Router {
     network.serve(this::handle);
     presence.register(self);
     fitness.start();
-    mirror.onChange(() -> List.copyOf(deliveries).forEach(Delivery::advance));
+    mirror.onChange(() -> List.copyOf(deliveries).forEach(ReadDelivery::advance));
     CompletableFuture<Catalog> loaded = mirror.start();
     loaded.thenRun(() -> namedGateways.meet(mirror.firstGateways()));
     return loaded;
@@ -207,18 +201,7 @@ public final class Router {
       ScanPlan plan,
       @Nullable ColumnUse use,
       ReadContext context) {
-    return read(
-            table,
-            regions,
-            (targets, vouched) ->
-                new StorageRequest.Scan(targets, plan, context.caller(), vouched, use),
-            Scanned::outcome,
-            context)
-        .thenApply(found -> found.map(Router::resultsOf));
-  }
-
-  private static List<ScanResult> resultsOf(List<Scanned> replies) {
-    return replies.stream().map(reply -> Objects.requireNonNull(reply.result())).toList();
+    return read(table, regions, new Questions.Scan(plan, use, context), context);
   }
 
   /** Flushes regions, and compacts them if asked. Gives false if the table has changed. */
@@ -227,8 +210,7 @@ public final class Router {
     return read(
             table,
             regions,
-            (targets, _) -> new StorageRequest.Flush(targets, compact),
-            o -> o,
+            new Questions.Command(targets -> new StorageRequest.Flush(targets, compact)),
             ReadContext.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
@@ -238,8 +220,7 @@ public final class Router {
     return read(
             table,
             regions,
-            (targets, _) -> new StorageRequest.Purge(targets),
-            o -> o,
+            new Questions.Command(StorageRequest.Purge::new),
             ReadContext.of(loop, "", limit))
         .thenApply(Optional::isPresent);
   }
@@ -289,23 +270,11 @@ public final class Router {
         () -> ask(request, deadline.remaining()));
   }
 
-  private <R> CompletableFuture<Optional<List<R>>> read(
+  private <R, T> CompletableFuture<Optional<List<T>>> read(
       TableSchema table,
       List<Route> regions,
-      ReadDelivery.Question<R> request,
-      Function<R, Outcome> outcomeOf,
+      ReadDelivery.Question<R, T> question,
       ReadContext context) {
-    List<Part> parts = new ArrayList<>(regions.size());
-    for (Route region : regions) {
-      parts.add(new Part(parts.size(), region.regionId(), table.id(), table.version()));
-    }
-    return run(new ReadDelivery<>(links, parts, request, outcomeOf, context));
-  }
-
-  private <T> CompletableFuture<T> run(Delivery<T> delivery) {
-    deliveries.add(delivery);
-    delivery.result.whenComplete((_, _) -> deliveries.remove(delivery));
-    delivery.start();
-    return delivery.result;
+    return new ReadDelivery<>(links, deliveries, table, regions, question, context).start();
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.storage.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -7,6 +8,7 @@ import io.tallow.disk.LogWriter;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -15,10 +17,10 @@ import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.wire.Caller;
+import io.tallow.wire.Done;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
-import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.runtime.Loop;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a scan while it confirms that its answer is not stale, and answers only if both succeed. */
 public final class Scans {
@@ -58,43 +61,81 @@ public final class Scans {
     return running;
   }
 
-  private final class Run {
+  /** Where a scan goes on in its next turn. */
+  private enum Stage {
+    PIN,
+    READ,
+    REPLY
+  }
+
+  /**
+   * One scan, which is also its reply and the task of its turns. All of its work on the loop is in
+   * turns, so that writes and probes pass any number of scans. The usual scan takes one turn, and
+   * then waits only for the disks.
+   */
+  private final class Run extends CompletableFuture<Scanned> implements Runnable {
     final Scan request;
     final Job job;
-    final CompletableFuture<Scanned> reply = new CompletableFuture<>();
+    final Executor turns;
+    final List<Region> targets;
+    final List<RegionStore.Snapshot> snapshots;
+    Stage stage = Stage.PIN;
     Loop.Timer timer = () -> {};
+    long pinnedAt;
 
     /** What to answer if the caller's patience ends now. It is DONE once nothing is waited for. */
     Outcome checked = Outcome.NOT_SERVING;
 
-    boolean confirmed;
+    /** Succeeds once the disks have confirmed that this node still owns its regions (S13). */
+    @Nullable CompletableFuture<Done> stillOwner;
+
+    @Nullable CompletableFuture<ScanResult> rows;
+    @Nullable Scanned found;
+
+    /** Whether no turn and no worker will use its memory again. */
+    boolean hasStoppedWork;
 
     Run(Scan request) {
       this.request = request;
       Caller caller = request.caller();
       job = new Job(services.loop(), caller.tenant(), caller.id(), services.engine().scanMemory());
+      turns = loop.of(job);
+      targets = new ArrayList<>(request.targets().size());
+      snapshots = new ArrayList<>(request.targets().size());
     }
 
     CompletableFuture<Scanned> start() {
       job.memory().charge(BYTES_PER_SCAN);
       running++;
       timer = after(request.caller().waitMillis(), this::endPatience);
-      reply.whenComplete((_, _) -> {
-        timer.cancel();
-        job.stop(unwanted());
-      });
-      // All of its work on the loop is in turns, so that writes and probes pass any number of
-      // scans.
-      regions
-          .readable(request.targets())
-          .thenComposeAsync(_ -> pinAndRead(), loop.of(job))
-          .whenComplete((scanned, failure) -> {
-            running--;
-            var _ =
-                failure == null ? reply.complete(scanned) : reply.completeExceptionally(failure);
-            job.close();
-          });
-      return reply;
+      CompletableFuture<?> readable = regions.readable(request.targets());
+      if (readable.state() == State.SUCCESS) {
+        turns.execute(this);
+      } else {
+        readable.whenComplete(
+            (_, failure) -> turns.execute(failure == null ? this : () -> fail(failure)));
+      }
+      return this;
+    }
+
+    @Override
+    public void run() {
+      try {
+        switch (stage) {
+          case PIN -> pin();
+          case READ -> read();
+          case REPLY -> reply();
+        }
+      } catch (RuntimeException | Error failure) {
+        fail(failure);
+      }
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterrupt) {
+      boolean cancelled = super.cancel(mayInterrupt);
+      answered();
+      return cancelled;
     }
 
     Loop.Timer after(int millis, Runnable task) {
@@ -102,8 +143,8 @@ public final class Scans {
     }
 
     void endPatience() {
-      if (checked != Outcome.DONE || !confirmed) {
-        reply.complete(new Scanned(checked == Outcome.BUSY ? checked : Outcome.NOT_SERVING, null));
+      if (checked != Outcome.DONE || requireNonNull(stillOwner).state() != State.SUCCESS) {
+        answer(refusal(checked == Outcome.BUSY ? checked : Outcome.NOT_SERVING));
       } else {
         // The caller cancels sooner, unless it is cut off.
         int left = request.caller().millisLeft() - request.caller().waitMillis();
@@ -111,91 +152,136 @@ public final class Scans {
       }
     }
 
-    CompletableFuture<Scanned> pinAndRead() {
+    void pin() {
       job.check();
       int[] fields = services.engine().fieldsOf(request.plan());
-      List<Region> targets = new ArrayList<>(request.targets().size());
-      for (Target target : request.targets()) {
-        Region region = regions.serving(target);
+      for (int i = 0; i < request.targets().size(); i++) {
+        Region region = regions.serving(request.targets().get(i));
         if (region == null) {
-          return refusal(Outcome.NOT_SERVING);
+          stopWork();
+          answer(refusal(Outcome.NOT_SERVING));
+          return;
         }
         region.scanned(fields);
         targets.add(region);
+        // Pinned before the version check, so that no row of a later version is seen (S5).
+        snapshots.add(region.store().pin());
       }
-      // Pinned before the version check, so that no row of a later version is seen (S5).
-      List<RegionStore.Snapshot> snapshots =
-          targets.stream().map(region -> region.store().pin()).toList();
-      long now = services.clock().wallNanos();
-      CompletableFuture<Boolean> stillOwner =
-          log.confirmOpen().handle((_, failure) -> confirmed = failure == null); // S13
-      checked = Outcome.BUSY;
-      CompletableFuture<Outcome> version = checkVersion(targets);
-      return version
-          .thenComposeAsync(
-              outcome -> {
-                checked = outcome;
-                return outcome == Outcome.DONE
-                    ? read(targets.getFirst(), snapshots, now)
-                    : refusal(outcome);
-              },
-              version.isDone() ? Runnable::run : loop.of(job))
-          .whenComplete((_, _) -> snapshots.forEach(RegionStore.Snapshot::close))
-          .thenCompose(scanned ->
-              job.failOnStop(stillOwner)
-                  .thenApply(owner -> owner ? scanned : new Scanned(Outcome.NOT_SERVING, null)));
+      pinnedAt = services.clock().wallNanos();
+      stillOwner = log.confirmOpen();
+      CompletableFuture<Outcome> version = checkVersion(targets.getFirst());
+      for (int i = 1; i < targets.size(); i++) {
+        version =
+            version.thenCombine(
+                checkVersion(targets.get(i)), (one, other) -> one == Outcome.DONE ? other : one);
+      }
+      checked = version.getNow(Outcome.BUSY);
+      if (version.isDone()) {
+        read();
+        return;
+      }
+      stage = Stage.READ;
+      version.whenComplete((outcome, failure) -> {
+        checked = failure == null ? outcome : checked;
+        turns.execute(failure == null ? this : () -> fail(failure));
+      });
     }
 
-    CompletableFuture<Outcome> checkVersion(List<Region> targets) {
-      CompletableFuture<Outcome> all = completedFuture(Outcome.DONE);
-      for (Region region : targets) {
-        all =
-            all.thenCombine(
-                versions.forScan(region, version(), request.use(), request.vouched()),
-                (one, other) -> one == Outcome.DONE ? other : one);
-      }
-      return all;
+    CompletableFuture<Outcome> checkVersion(Region region) {
+      return versions.forScan(region, version(), request.use(), request.vouched());
     }
 
     long version() {
       return request.targets().getFirst().version();
     }
 
-    CompletableFuture<Scanned> read(
-        Region first, List<RegionStore.Snapshot> snapshots, long pinnedAt) {
+    void read() {
       // Rows expire by the version that was checked, at the time when they were pinned.
-      if (!first.schema().holds(version(), Reliance.SCAN, request.use())) {
-        return refusal(Outcome.STALE_SCHEMA);
+      TableSchema schema = targets.getFirst().schema();
+      if (checked != Outcome.DONE || !schema.holds(version(), Reliance.SCAN, request.use())) {
+        answerIfOwner(refusal(checked == Outcome.DONE ? Outcome.STALE_SCHEMA : checked));
+        return;
       }
-      ScanPlan plan =
-          request
-              .plan()
-              .notBefore(first.schema().oldestLiveTime(pinnedAt))
-              .withoutSeriesOfLostTags(first.schema());
+      ScanPlan plan = request.plan().liveAt(schema, pinnedAt).withoutSeriesOfLostTags(schema);
       Executor workers = services.workers().of(job);
       // A small scan is quickest on the loop, as long as the loop has time for it.
-      CompletableFuture<ScanResult> result =
-          completedFuture(plan)
-              .thenComposeAsync(
-                  _ -> {
-                    job.check();
-                    return services.engine().scan(plan, snapshots, workers, job.memory());
-                  },
-                  loop.isInDemand() ? workers : Runnable::run);
-      // Encoding a large reply is work for the loop too.
-      Executor replying = task -> services.loop().execute(() -> loop.of(job).execute(task));
-      return (result.isDone() ? result : result.whenCompleteAsync((_, _) -> {}, replying))
-          .thenApply(found -> new Scanned(Outcome.DONE, found))
-          .exceptionallyCompose(failure ->
-              // The next owner may have deleted objects that these snapshots list.
-              request.targets().stream().anyMatch(target -> regions.serving(target) == null)
-                  ? refusal(Outcome.NOT_SERVING)
-                  : failedFuture(failure));
+      rows =
+          loop.isInDemand()
+              ? completedFuture(plan).thenComposeAsync(_ -> scan(plan, workers), workers)
+              : scan(plan, workers);
+      if (rows.isDone()) {
+        reply();
+      } else {
+        // Encoding a large reply is work for the loop too.
+        stage = Stage.REPLY;
+        rows.whenCompleteAsync((_, _) -> turns.execute(this), services.loop());
+      }
+    }
+
+    CompletableFuture<ScanResult> scan(ScanPlan plan, Executor workers) {
+      try {
+        job.check();
+        return services.engine().scan(plan, snapshots, workers, job.memory());
+      } catch (RuntimeException failure) {
+        return failedFuture(failure);
+      }
+    }
+
+    void reply() {
+      if (requireNonNull(rows).state() == State.SUCCESS) {
+        answerIfOwner(new Scanned(Outcome.DONE, rows.resultNow()));
+      } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
+        // The next owner may have deleted objects that these snapshots list.
+        answerIfOwner(refusal(Outcome.NOT_SERVING));
+      } else {
+        fail(rows.exceptionNow());
+      }
+    }
+
+    void answerIfOwner(Scanned scanned) {
+      stopWork();
+      job.check();
+      found = scanned;
+      requireNonNull(stillOwner)
+          .whenComplete((_, fenced) ->
+              answer(fenced == null && found != null ? found : refusal(Outcome.NOT_SERVING)));
+    }
+
+    void stopWork() {
+      hasStoppedWork = true;
+      while (!snapshots.isEmpty()) {
+        snapshots.removeLast().close();
+      }
+    }
+
+    void fail(Throwable failure) {
+      stopWork();
+      completeExceptionally(failure);
+      answered();
+    }
+
+    void answer(Scanned scanned) {
+      complete(scanned);
+      answered();
+    }
+
+    /** Work that is still under way stops at its next check, and then comes here again. */
+    void answered() {
+      timer.cancel();
+      if (!hasStoppedWork) {
+        job.stop(unwanted());
+      } else if (!job.isClosed()) {
+        // Silent disks keep this object for longer than its memory is charged.
+        rows = null;
+        found = null;
+        running--;
+        job.close();
+      }
     }
   }
 
-  private static CompletableFuture<Scanned> refusal(Outcome outcome) {
-    return completedFuture(new Scanned(outcome, null));
+  private static Scanned refusal(Outcome outcome) {
+    return new Scanned(outcome, null);
   }
 
   private static TallowException unwanted() {

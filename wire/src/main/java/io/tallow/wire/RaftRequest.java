@@ -2,6 +2,7 @@ package io.tallow.wire;
 
 import io.tallow.model.version.Since;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Requests between coordinators, on a port of their own. */
@@ -46,7 +47,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param promise the id of the peer's pact that it keeps, or 0
    * @param reaches the peers that answer it
    * @param fourVoters whether it has applied the entry that made the arbiter a voter
-   * @param arbiterAt where the arbiter last answered it
+   * @param reachedAt the addresses of the peers that answer it, in the same order
    */
   record Standing(
       long bootId,
@@ -62,7 +63,13 @@ public sealed interface RaftRequest<R> extends Request<R> {
       List<String> reaches,
       @Since(value = 5, hint = true) boolean fourVoters,
       @Since(value = 5, hint = true) boolean isArbiter,
-      @Since(value = 5, hint = true) @Nullable Address arbiterAt) {}
+      @Since(value = 5, hint = true) @Nullable List<Address> reachedAt) {
+    /** Where a peer answers this member, if it does. */
+    public Optional<Address> addressOf(String peer) {
+      int index = reaches.indexOf(peer);
+      return reachedAt == null || index < 0 ? Optional.empty() : Optional.of(reachedAt.get(index));
+    }
+  }
 
   /**
    * A member's request that its partner have no dealings with the third (S15).

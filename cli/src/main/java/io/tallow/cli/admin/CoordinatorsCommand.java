@@ -69,7 +69,10 @@ public final class CoordinatorsCommand {
         Address address = voters.get(rows.size());
         Optional<Standing> standing = standing(client, address);
         if (voters.size() == target.coordinators.size()) {
-          standing.map(Standing::arbiterAt).map(RaftPort::coordinatorAt).ifPresent(voters::add);
+          standing
+              .flatMap(member -> member.addressOf(RaftConfig.ARBITER))
+              .map(RaftPort::coordinatorAt)
+              .ifPresent(voters::add);
         }
         rows.add(
             Arrays.asList(

@@ -131,7 +131,7 @@ final class LocalMember {
       @Nullable Pact pact,
       long promise,
       List<String> reaches,
-      @Nullable Address arbiterAt) {
+      @Nullable List<Address> reachedAt) {
     boolean four = fourVoters;
     TermIndex last = lastEntry();
     return new Standing(
@@ -149,7 +149,7 @@ final class LocalMember {
         reaches,
         four,
         config.isArbiter(),
-        arbiterAt);
+        reachedAt);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

@@ -181,7 +181,8 @@ final class OldDiskGuard {
   /** The same without pacts, from the answers of coordinators and the arbiter alike. */
   boolean isBestOfEnough(
       TermIndex candidateLastEntry, Collection<Standing> answers, Standing self) {
-    return FourVoters.areInForce(answers)
+    // Until four are in force, the arbiter's vote only adds to those of two coordinators.
+    return (FourVoters.areInForce(answers) || self.isArbiter())
         ? FourVoters.areEnough(self, answers) && isBehindNone(candidateLastEntry, answers)
         : isBestOfAll(
             candidateLastEntry, answers.stream().filter(peer -> !peer.isArbiter()).toList(), false);

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +18,10 @@ final class PeerAddresses {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAddresses.class);
 
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+
+  /** Where others have reached a member, until it calls. */
+  private final Map<String, Address> reported = new ConcurrentHashMap<>();
+
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Set<Long> replaced = new HashSet<>();
 
@@ -29,12 +32,12 @@ final class PeerAddresses {
   }
 
   Address of(String peer) {
-    return Objects.requireNonNull(addresses.get(peer));
+    return find(peer).orElseThrow();
   }
 
   /** Any thread may ask. */
   Optional<Address> find(String member) {
-    return Optional.ofNullable(addresses.get(member));
+    return Optional.ofNullable(reported.getOrDefault(member, addresses.get(member)));
   }
 
   /** The other coordinators. */
@@ -46,9 +49,12 @@ final class PeerAddresses {
     return addresses.keySet();
   }
 
-  /** Takes a peer's word, since the arbiter does not know where a coordinator has moved to. */
-  void arbiterSeenAt(Address address) {
-    addresses.putIfAbsent(RaftConfig.ARBITER, address);
+  /** Takes a peer's word for a member that does not answer here. */
+  void seenAt(String member, Address address) {
+    if (member.equals(RaftConfig.ARBITER)) {
+      addresses.putIfAbsent(member, address);
+    }
+    reported.put(member, address);
   }
 
   /** Returns false for a process whose member has moved on, since it would have a second vote. */
@@ -59,6 +65,7 @@ final class PeerAddresses {
     if (!addresses.containsKey(sender.name()) || replaced.contains(sender.bootId())) {
       return false;
     }
+    reported.remove(sender.name());
     Long earlier = bootIds.put(sender.name(), sender.bootId());
     if (!sender.address().equals(addresses.put(sender.name(), sender.address()))) {
       String advice =

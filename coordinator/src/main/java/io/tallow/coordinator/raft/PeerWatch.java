@@ -6,7 +6,6 @@ import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.AskStanding;
 import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.RaftRequest.Standing;
@@ -67,6 +66,9 @@ final class PeerWatch {
   /** The peers that answered the last time that they were asked. Read on any thread. */
   private final Map<String, Standing> present = new ConcurrentHashMap<>();
 
+  /** Each peer's last answer since this start, even if it has been too slow or silent since. */
+  private final Map<String, Standing> latest = new HashMap<>();
+
   private final Map<String, Loop.Timer> nextPolls = new HashMap<>();
   private @Nullable String lastLeader;
   private long lastLeadersTerm;
@@ -109,14 +111,25 @@ final class PeerWatch {
   }
 
   boolean areFourVoters() {
-    return FourVoters.areInForce(present.values());
+    return FourVoters.areInForce(latest.values());
   }
 
   /** The arbiter leaves an election to any coordinator whose log is as good. */
   boolean shouldStand() {
+    return !config.isArbiter() || outranksAll();
+  }
+
+  /**
+   * With one of four voters absent, a candidate needs every vote, so two candidates both lose. The
+   * one with the best log therefore discourages its rivals, if it reaches enough voters to win.
+   */
+  boolean discouragesRivals() {
+    return self.info().isCandidate() && self.listsArbiter() && present.size() >= 2 && outranksAll();
+  }
+
+  private boolean outranksAll() {
     Standing own = ownStanding();
-    return !own.isArbiter()
-        || present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
+    return present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
   }
 
   boolean isPresent(String peer) {
@@ -142,12 +155,13 @@ final class PeerWatch {
   Standing ownStanding() {
     // The promise is read first, so that the log that is reported has all that came before it.
     long promise = absences.promise(self.isAdmitted());
+    List<String> reached = List.copyOf(present.keySet());
     return self.standing(
         isLeaderLost(),
         guard.pact(),
         promise,
-        List.copyOf(present.keySet()),
-        isPresent(RaftConfig.ARBITER) ? addresses.of(RaftConfig.ARBITER) : null);
+        reached,
+        reached.stream().map(addresses::of).toList());
   }
 
   /** Ratis forgets the leader as soon as it asks whether it could win, and even if it could not. */
@@ -177,8 +191,14 @@ final class PeerWatch {
     return members;
   }
 
-  /** Asks afresh whether any member could have more in its log than the candidate. */
+  /**
+   * Finds out whether any member could have more in its log than the candidate. Three voters must
+   * ask afresh. Among four, any answers since this start will do, which keeps a vote to one call.
+   */
   CompletableFuture<Boolean> isBestOfAll(TermIndex candidate) {
+    if (areFourVoters() && guard.isBestOfEnough(candidate, latest.values(), ownStanding())) {
+      return completedFuture(true);
+    }
     return askAll()
         .thenCompose(answers -> {
           boolean isBest = guard.isBestOfEnough(candidate, answers, ownStanding());
@@ -244,13 +264,10 @@ final class PeerWatch {
 
   private void answered(String peer, Standing standing, boolean upheld) {
     present.put(peer, standing);
-    Address arbiter = standing.arbiterAt();
-    if (arbiter != null && !config.isArbiter() && !isPresent(RaftConfig.ARBITER)) {
-      addresses.arbiterSeenAt(arbiter);
-      pollNewPeers();
-    }
+    latest.put(peer, standing);
+    learnAddresses(standing);
     if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
-      guard.reportedAmongFour(present.values(), ownStanding());
+      guard.reportedAmongFour(latest.values(), ownStanding());
       guard.windUpPacts(peer, standing);
     } else if (!standing.isArbiter()) {
       guard.reported(peer, standing, ownStanding(), upheld);
@@ -267,6 +284,16 @@ final class PeerWatch {
     if (standing.leaderLost()) {
       considerSucceeding();
     }
+  }
+
+  /** Two members that have both moved can only find each other through a third. */
+  private void learnAddresses(Standing third) {
+    for (String name : third.reaches()) {
+      if (!name.equals(config.name()) && !isPresent(name)) {
+        third.addressOf(name).ifPresent(address -> addresses.seenAt(name, address));
+      }
+    }
+    pollNewPeers();
   }
 
   /** The present peers, but for an arbiter that has yet to be added. */

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -150,12 +151,13 @@ public final class RatisConsensus implements Consensus {
 
   private LocalMember launch(ReplicaFeed feed) throws IOException {
     new TermFile(config.folder()).mendIfEmptied();
+    RaftProperties properties = RatisSettings.properties(config);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.name()))
             .setGroup(RatisSettings.group(config, link.isVoter().join()))
-            .setProperties(RatisSettings.properties(config))
-            .setParameters(RatisRpcType.parameters(new RatisSender(link, feed)))
+            .setProperties(properties)
+            .setParameters(RatisRpcType.parameters(new RatisSender(link, feed, properties)))
             .setStateMachine(feed)
             .setOption(StartupOption.RECOVER)
             .build();

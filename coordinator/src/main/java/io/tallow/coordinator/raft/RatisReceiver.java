@@ -104,6 +104,9 @@ final class RatisReceiver implements Network.Handler {
     if (!guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())) {
       return refuse("it may have voted in that term already (S15)");
     }
+    if (request.getPreVote() && peers.discouragesRivals()) {
+      return refuse("it stands itself, with a log that is as good");
+    }
     boolean isUnlisted =
         delivery.sender().name().equals(RaftConfig.ARBITER)
             && !self.listsArbiter()

@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -49,7 +51,9 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
 
   private final PeerLink link;
   private final ReplicaFeed feed;
+  private final RaftProperties properties;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
+  private final JoiningOrder joining = new JoiningOrder(this::matchIndexes);
 
   private record Follower(LeaderState leader, FollowerInfo info) {
     /**
@@ -62,7 +66,8 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
     }
   }
 
-  RatisSender(PeerLink link, ReplicaFeed feed) {
+  RatisSender(PeerLink link, ReplicaFeed feed, RaftProperties properties) {
+    this.properties = properties;
     this.feed = feed;
     this.link = link;
   }
@@ -70,6 +75,7 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     String peer = recipient(request.getServerRequest());
+    RatisSettings.useUsualTimeouts(properties);
     return RequestVoteReplyProto.parseFrom(await(peer, link.askForVote(peer, request)));
   }
 
@@ -78,7 +84,9 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       throws IOException {
     String peer = recipient(request.getServerRequest());
     Follower follower = requireNonNull(followers.get(peer));
-    var reply = AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, request));
+
+    var reply =
+        AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, joining.allowed(peer, request)));
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       throw follower.refusedIn(reply.getTerm());
     }
@@ -89,6 +97,14 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       follower.info().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
     }
     return reply;
+  }
+
+  private Map<String, Long> matchIndexes() {
+    return followers.entrySet().stream()
+        .filter(follower -> link.isPresent(follower.getKey()))
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, follower -> follower.getValue().info().getMatchIndex()));
   }
 
   @Override
@@ -125,6 +141,8 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    // Ratis starts with every follower overdue, so a winner that is slow to send would step down.
+    follower.updateLastRpcResponseTime();
     followers.put(follower.getId().toString(), new Follower(leader, follower));
     return ServerFactory.super.newLogAppender(server, leader, follower);
   }

@@ -71,6 +71,15 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, millis(NEVER.toMillis()));
   }
 
+  /**
+   * The short first time-out only serves to begin the first election soon. Ratis would also wait no
+   * longer than that for votes, round after round, and a process that has just started is slow.
+   */
+  static void useUsualTimeouts(RaftProperties properties) {
+    Rpc.setFirstElectionTimeoutMax(properties, Rpc.timeoutMax(properties));
+    Rpc.setFirstElectionTimeoutMin(properties, Rpc.timeoutMin(properties));
+  }
+
   private static void setLog(RaftProperties properties, RaftConfig config) throws IOException {
     // These entries double the syncs, and serve an empty-disk check that OldDiskGuard replaces.
     Log.setLogMetadataEnabled(properties, false);

@@ -112,4 +112,33 @@ class ArbiterTest {
       await(() -> arbiter.words.equals(words));
     }
   }
+
+  @ParameterizedTest(name = "members {0} and {1}")
+  @CsvSource({"0, 1", "0, 3"})
+  void twoDestroyedVotersAreReplacedAtOtherAddresses(int one, int other) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, 8)) {
+      group.addArbiter();
+      group.settle();
+      List<String> words = new ArrayList<>(group.commit("word", 40));
+      List<Node> destroyed = List.of(group.nodes.get(one), group.nodes.get(other));
+      destroyed.forEach(Node::stop);
+
+      for (Node node : destroyed) {
+        node.wipe();
+        node.moveToANewAddress();
+        node.start();
+      }
+      await(() -> group.nodes.stream().allMatch(node -> node.words.equals(words)));
+      group.settle();
+
+      // The two were not told of each other, and one of them may now have to lead.
+      Node replacement = destroyed.getFirst();
+      await(() -> {
+        group.leaderNow().ifPresent(leader -> leader.handOverTo(replacement));
+        return replacement.leading;
+      });
+      words.addAll(group.commit("after", 1));
+      await(() -> group.nodes.stream().allMatch(node -> node.words.equals(words)));
+    }
+  }
 }

@@ -6,16 +6,20 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 
 /** Cuts the links between members, and loses, delays and repeats their messages. */
 final class FaultyLinks {
   private record Link(Address from, Address to) {}
 
   private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
+  private final Map<Address, BiPredicate<Address, Request<?>>> losses = new ConcurrentHashMap<>();
+  private volatile Duration lag = Duration.ZERO;
   private volatile Random noise;
 
   /** Calls fail in this direction only. */
@@ -23,8 +27,19 @@ final class FaultyLinks {
     cuts.add(new Link(from, to));
   }
 
+  /** Loses those of a member's calls that match, by their recipient and request. */
+  void lose(Address from, BiPredicate<Address, Request<?>> which) {
+    losses.put(from, which);
+  }
+
+  void delay(Duration everyCall) {
+    lag = everyCall;
+  }
+
   void heal() {
     cuts.clear();
+    losses.clear();
+    lag = Duration.ZERO;
   }
 
   /** Disturbs about one call in eight, or with null none. */
@@ -37,8 +52,12 @@ final class FaultyLinks {
       @Override
       public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
         Random random = noise;
-        if (cuts.contains(new Link(self, to))) {
+        if (cuts.contains(new Link(self, to))
+            || losses.getOrDefault(self, (_, _) -> false).test(to, request)) {
           return lost();
+        }
+        if (lag.isPositive()) {
+          return loop.sleep(lag).thenCompose(_ -> real.call(to, request, timeout));
         }
         if (random == null) {
           return real.call(to, request, timeout);

@@ -159,6 +159,7 @@ final class FourVotersModel {
   private void vote(State state, int from, int to) {
     Member candidate = state.members[from];
     Member voter = state.members[to].following(candidate.term);
+
     boolean isStranger =
         from == ARBITER
             && !state.listsArbiter(voter)
@@ -174,6 +175,7 @@ final class FourVotersModel {
       var lastEntry = OldDiskGuard.lastEntry(standing(state, from, false));
       Standing self = standing(state, to, false);
       if (possibleAnswers(state, to).stream()
+          .map(answers -> FourVoters.areInForce(answers) ? oldest(state, answers) : answers)
           .noneMatch(answers -> guardOf(to).isBestOfEnough(lastEntry, answers, self))) {
         return;
       }
@@ -244,8 +246,26 @@ final class FourVotersModel {
     return all;
   }
 
+  /**
+   * Among four voters, a vote may rest on earlier answers. The most lenient are those from when the
+   * entry that added the arbiter was the last.
+   */
+  private List<Standing> oldest(State state, List<Standing> answers) {
+    int joined = lastTerm(state.committed & state.arbiterEntries);
+    return answers.stream()
+        .map(peer -> {
+          int index = (int) peer.bootId();
+          int log = state.members[index].log;
+          return standing(state, index, peer.fourVoters(), joined == 0 ? log : upTo(log, joined));
+        })
+        .toList();
+  }
+
   private Standing standing(State state, int index, boolean applied) {
-    int log = state.members[index].log;
+    return standing(state, index, applied, state.members[index].log);
+  }
+
+  private Standing standing(State state, int index, boolean applied, int log) {
     return new Standing(
         index,
         state.members[index].term,

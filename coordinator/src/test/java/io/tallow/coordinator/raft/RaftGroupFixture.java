@@ -299,6 +299,10 @@ final class RaftGroupFixture implements AutoCloseable {
           .join();
     }
 
+    Address address() {
+      return peer.address();
+    }
+
     Path folder() {
       return config.folder();
     }

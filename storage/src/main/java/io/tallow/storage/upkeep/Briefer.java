@@ -1,6 +1,5 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.storage.pace.SpareTime;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
@@ -10,6 +9,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest.Brief;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.storage.pace.SpareTime;
+import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 
 /**

@@ -1,8 +1,8 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.storage.pace.SpareTime;
 import io.tallow.storage.region.Region;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,4 +1,4 @@
-package io.tallow.storage.pace;
+package io.tallow.wire.fair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

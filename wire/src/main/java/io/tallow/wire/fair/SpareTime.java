@@ -1,4 +1,4 @@
-package io.tallow.storage.pace;
+package io.tallow.wire.fair;
 
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;

@@ -234,6 +234,15 @@ public record TableSchema(
         .toList();
   }
 
+  /** The stored columns that tell rows apart. */
+  public List<Column> rowKey() {
+    return key();
+  }
+
+  public List<Column> fields() {
+    return columns.stream().filter(column -> column.role() == ColumnRole.FIELD).toList();
+  }
+
   /** The name that PostgreSQL would give to the primary key. */
   public String keyName() {
     return name + "_pkey";

@@ -50,6 +50,9 @@ final class SessionCommands {
               ErrorCode.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
         settings.resetAll();
+        if (discard) {
+          var _ = transaction.locks().unlockAllOfSession();
+        }
         yield Result.done(discard ? "DISCARD ALL" : "RESET");
       }
       case SessionCommand.Deallocate deallocate ->

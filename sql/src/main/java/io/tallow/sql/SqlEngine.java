@@ -6,6 +6,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
@@ -77,6 +78,19 @@ public final class SqlEngine {
 
   /** The same, with the values of its parameters. */
   public CompletableFuture<Result> execute(
+      Session session, String sql, List<Argument> arguments, @Nullable String idempotencyKey) {
+    session.setText(sql);
+    CompletableFuture<Result> result = executeText(session, sql, arguments, idempotencyKey);
+    Transaction transaction = session.transaction();
+    return result
+        .handle((_, _) ->
+            transaction.locks().isEmpty() || transaction.state() != Transaction.State.IDLE
+                ? result
+                : transaction.releaseLocks().thenCompose(_ -> result))
+        .thenCompose(ended -> ended);
+  }
+
+  private CompletableFuture<Result> executeText(
       Session session, String sql, List<Argument> arguments, @Nullable String idempotencyKey) {
     return parse(session, sql)
         .thenCompose(statements -> {
@@ -200,6 +214,7 @@ public final class SqlEngine {
         case Statement.InsertQuery insert ->
             queries.describe(context, insert).thenApply(Description::withoutRows);
         case Modification change -> modifications.describe(context, change);
+        case Statement.LockingQuery locking -> describe(context, locking.query());
         case SessionCommand.Declare declare ->
             describe(context, declare.query()).thenApply(Description::withoutRows);
         case Statement.Show _, SessionCommand.ShowSetting _ ->
@@ -212,21 +227,21 @@ public final class SqlEngine {
   }
 
   private CompletableFuture<Description> describe(Context context, Query query) {
-    Cancelling cancelling = Cancelling.of(query);
-    return cancelling == null
+    SideEffects calls = SideEffects.of(query);
+    return calls == null
         ? queries.describe(context, query)
         : queries
-            .describe(context, cancelling.ofIds())
-            .thenApply(ids -> ids.with(cancelling.columns(ids.columns())));
+            .describe(context, calls.ofArguments())
+            .thenApply(ids -> ids.with(calls.columns(ids.columns())));
   }
 
   private CompletableFuture<Result> run(Context context, Query query) {
-    Cancelling cancelling = Cancelling.of(query);
-    return cancelling == null
+    SideEffects calls = SideEffects.of(query);
+    return calls == null
         ? queries.run(context, query)
         : queries
-            .run(context, cancelling.ofIds())
-            .thenCompose(ids -> cancelling.run(context.session().backend(), ids));
+            .run(context, calls.ofArguments())
+            .thenCompose(ids -> calls.run(context.session(), ids));
   }
 
   private CompletableFuture<Result> run(
@@ -246,23 +261,50 @@ public final class SqlEngine {
       }
       case Statement.InsertQuery insert ->
           queries.insert(Context.running(session, arguments), insert);
+      case Modification.Update change ->
+          recorded(session, () -> modify(session, change, arguments, idempotencyKey));
       case Modification change -> modify(session, change, arguments, idempotencyKey);
+      case Statement.LockingQuery locking ->
+          modifications.lock(Context.running(session, arguments), locking);
       case Statement.CopyOut copy when session.isLasting() ->
           run(Context.running(session, arguments), copy.query())
               .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
-      case Definition definition -> define(session, definition, idempotencyKey);
+      case Definition definition ->
+          recorded(session, () -> define(session, definition, idempotencyKey));
       case SessionCommand.Commit commit
           when !commit.chain() || session.transaction().state() != Transaction.State.IDLE ->
           session
               .transaction()
-              .commitBlock(session.backend(), null)
-              .thenApply(_ -> SessionCommands.run(session, commit));
-      case SessionCommand command ->
-          CompletableFuture.completedFuture(SessionCommands.run(session, command));
+              .commitExplicitly(session.backend())
+              .thenCompose(_ -> command(session, commit));
+      case SessionCommand command -> command(session, command);
     };
+  }
+
+  private static CompletableFuture<Result> command(Session session, SessionCommand command) {
+    Result result = SessionCommands.run(session, command);
+    return session.transaction().locks().released().thenApply(_ -> result);
+  }
+
+  /**
+   * Has {@code system.changes} show the statement, whether it takes effect now or with its block.
+   */
+  private static CompletableFuture<Result> recorded(
+      Session session, Supplier<CompletableFuture<Result>> work) {
+    Block block = session.transaction().block();
+    int before = block.size();
+    session.backend().recordAs(List.of(session.text()));
+    return work.get()
+        .thenApply(result -> {
+          session.backend().recordAs(List.of());
+          if (block.size() > before) {
+            block.noteStatement(session.text());
+          }
+          return result;
+        });
   }
 
   private static CompletableFuture<Result> define(

@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /** Requests from operators. Lists are read through the log, so they are never stale. */
@@ -54,9 +55,31 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
       implements AdminRequest<Done> {}
 
   /** Adds a token for one database, or for all. Its name must be new. */
-  record CreateToken(String name, @Nullable String database, Token.Right right, String hash)
-      implements AdminRequest<CoordinatorRequest.Changed> {}
+  record CreateToken(
+      String name,
+      @Nullable String database,
+      Token.Right right,
+      String hash,
+      @Since(value = 5, hint = true) @Nullable Author author)
+      implements AdminRequest<CoordinatorRequest.Changed> {
+    public CreateToken(String name, @Nullable String database, Token.Right right, String hash) {
+      this(name, database, right, hash, null);
+    }
+  }
 
   /** Removes a token, if there is one of that name. */
-  record DropToken(String name) implements AdminRequest<CoordinatorRequest.Changed> {}
+  record DropToken(String name, @Since(value = 5, hint = true) @Nullable Author author)
+      implements AdminRequest<CoordinatorRequest.Changed> {
+    public DropToken(String name) {
+      this(name, null);
+    }
+  }
+
+  /** Lists who changed what, in one database or with 0 in the whole cluster. */
+  @Since(5)
+  record ListChanges(long databaseId) implements AdminRequest<RecordedChange.Listing> {}
+
+  /** Lists connections' locks, in one database or with 0 in all. */
+  @Since(5)
+  record ListSessionLocks(long databaseId) implements AdminRequest<LockHolder.Listing> {}
 }

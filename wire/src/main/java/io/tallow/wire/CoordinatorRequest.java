@@ -3,6 +3,7 @@ package io.tallow.wire;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.SessionLock;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -207,8 +208,18 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       String idempotencyKey,
       @Since(value = 4, hint = true) long databaseId,
       @Since(5) @Nullable Ticket ticket,
-      @Since(5) boolean isClientsKey)
+      @Since(5) boolean isClientsKey,
+      @Since(value = 5, hint = true) @Nullable Author author)
       implements CoordinatorRequest<Changed> {
+    public ChangeSchema(
+        SchemaChange change,
+        String idempotencyKey,
+        long databaseId,
+        @Nullable Ticket ticket,
+        boolean isClientsKey) {
+      this(change, idempotencyKey, databaseId, ticket, isClientsKey, null);
+    }
+
     public ChangeSchema(SchemaChange change, String idempotencyKey, long databaseId) {
       this(change, idempotencyKey, databaseId, null, false);
     }
@@ -227,7 +238,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   @Since(5)
   record CorrectRows(
-      String database, long databaseId, String idempotencyKey, @Nullable CorrectionOrder order)
+      String database,
+      long databaseId,
+      String idempotencyKey,
+      @Nullable CorrectionOrder order,
+      @Nullable Author author)
       implements CoordinatorRequest<Corrected> {}
 
   /**
@@ -263,6 +278,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       StatementTry attempt,
       @Since(value = 4, hint = true) long databaseId)
       implements CoordinatorRequest<StatementTry> {}
+
+  /**
+   * Asks that a connection hold just these locks, and says that it is still open (S21).
+   *
+   * @param hasHeld whether the connection has been told that it holds some
+   * @param waitMillis how long the answer may wait for locks that others hold
+   */
+  @Since(SessionLock.SINCE)
+  record SetLocks(LockHolder holder, boolean hasHeld, int waitMillis)
+      implements CoordinatorRequest<LockHolder.Answer> {}
 
   /** Says that the block which fills a staged table is still open. */
   @Since(5)

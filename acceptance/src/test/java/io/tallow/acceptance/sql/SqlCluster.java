@@ -7,6 +7,7 @@ import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -33,7 +34,16 @@ final class SqlCluster implements AutoCloseable {
   }
 
   SqlCluster() throws IOException {
-    cluster = LocalCluster.start(new ClusterShape(1, 1, 2, 1, 1));
+    this(1);
+  }
+
+  SqlCluster(int gateways) throws IOException {
+    cluster = LocalCluster.start(new ClusterShape(1, 1, 2, gateways, 1));
+  }
+
+  /** Each gateway's, as host:port. */
+  List<String> postgresAddresses() throws IOException {
+    return cluster.file().postgres();
   }
 
   TallowClient http() throws IOException {

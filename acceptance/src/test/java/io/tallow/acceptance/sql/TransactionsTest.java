@@ -89,12 +89,12 @@ class TransactionsTest {
             "session_authorization = 'reader'",
             "default_transaction_isolation = 'serializable'",
             "default_transaction_read_only = 'perhaps'",
-            "lock_timeout = 100")) {
+            "idle_session_timeout = 100")) {
       assertFails("SET " + setting, "0A000");
     }
     assertFails("SET statement_timeout = -1", "22023");
     assertFails("COMMIT READ ONLY", "42601");
-    for (String options : List.of("-c%20role=reader", "-c%20lock_timeout=5", "-e")) {
+    for (String options : List.of("-c%20role=reader", "-c%20idle_session_timeout=5", "-e")) {
       assertThatThrownBy(() -> reconnect("options=" + options)).isInstanceOf(SQLException.class);
     }
     for (String command : List.of("BEGIN READ ONLY", "ROLLBACK", "SET TIME ZONE 'Asia/Tokyo'")) {

@@ -40,10 +40,17 @@ final class AdminRequests {
   private final Reporter reporter;
   private final Balancer balancer;
   private final Membership membership;
+  private final LockManager locks;
   private final Executor<Task, Change> executor;
   private final Catalog catalog;
 
-  AdminRequests(Workspace workspace, Reporter reporter, Balancer balancer, Membership membership) {
+  AdminRequests(
+      Workspace workspace,
+      Reporter reporter,
+      Balancer balancer,
+      Membership membership,
+      LockManager locks) {
+    this.locks = locks;
     this.membership = membership;
     this.balancer = balancer;
     this.workspace = workspace;
@@ -69,7 +76,9 @@ final class AdminRequests {
       case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended());
       case AdminRequest.HoldStep r -> hold(new Hold(r.step(), r.database()), r.held());
       case AdminRequest.CreateToken r -> createToken(r);
-      case AdminRequest.DropToken r -> dropToken(r.name());
+      case AdminRequest.DropToken r -> dropToken(r);
+      case AdminRequest.ListChanges r -> report(new ChangeRecorder(workspace).list(r.databaseId()));
+      case AdminRequest.ListSessionLocks r -> report(locks.list(r.databaseId()));
     };
   }
 
@@ -156,6 +165,7 @@ final class AdminRequests {
         workspace.context().room().require(databaseId, CatalogBytes.of(token));
       }
       workspace.change(new Change.TokenAdded(token));
+      new ChangeRecorder(workspace).token(request.author(), "create_token", token.name());
     } else if (!existing.hash().equals(request.hash())) {
       throw new TallowException(
           ErrorCode.DUPLICATE_OBJECT, "token \"" + request.name() + "\" already exists");
@@ -163,10 +173,11 @@ final class AdminRequests {
     return changed();
   }
 
-  private CompletableFuture<CoordinatorRequest.Changed> dropToken(String name) {
-    Token token = findToken(name);
+  private CompletableFuture<CoordinatorRequest.Changed> dropToken(AdminRequest.DropToken request) {
+    Token token = findToken(request.name());
     if (token != null) {
       workspace.change(new Change.TokenRemoved(token.id()));
+      new ChangeRecorder(workspace).token(request.author(), "drop_token", token.name());
     }
     return changed();
   }

@@ -8,13 +8,15 @@ import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CorrectionOrder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns deletes and updates into procedures, and their results into replies. */
-record CorrectionRequests(Workspace workspace) {
+record CorrectionRequests(Workspace workspace, LockManager locks) {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
   CompletableFuture<CoordinatorRequest.Corrected> correct(CoordinatorRequest.CorrectRows request) {
@@ -36,7 +38,7 @@ record CorrectionRequests(Workspace workspace) {
     CorrectionOrder order = request.order();
     return order == null
         ? workspace.answer(() -> new CoordinatorRequest.Corrected(false, false, 0))
-        : outcome(submit(CorrectRows.of(order, key), database), false);
+        : outcome(submit(CorrectRows.of(order, key), database, request.author()), false);
   }
 
   /** It left no trace, and failed for a reason that passes. */
@@ -47,7 +49,7 @@ record CorrectionRequests(Workspace workspace) {
         && ErrorCode.valueOf(result.failure().code()).isTemporary();
   }
 
-  private long submit(Submission<Task> submission, String tenant) {
+  private long submit(Submission<Task> submission, String tenant, @Nullable Author author) {
     Tenancies.requireNoDrop(workspace.ledger(), tenant);
     long bytes = submission.firstStep().bytes();
     if (!workspace.executor().hasRoomFor(tenant)
@@ -58,7 +60,9 @@ record CorrectionRequests(Workspace workspace) {
       throw new TallowException(
           ErrorCode.OVERLOADED, "too many changes are queued or have lately run; try again later");
     }
-    return workspace.executor().submitAnew(submission);
+    long id = locks.submitFor(author, () -> workspace.executor().submitAnew(submission));
+    new ChangeRecorder(workspace).procedure(author, submission, id);
+    return id;
   }
 
   private CompletableFuture<CoordinatorRequest.Corrected> outcome(long id, boolean wasKnown) {

@@ -41,6 +41,7 @@ public final class Leader {
   private final SchemaRequests schemas;
   private final StatementTries tries;
   private final StagedTableKeeper staged;
+  private final LockManager locks;
   private final Reporter reporter;
   private final RebalanceBudget cures;
   private final Balancer balancer;
@@ -76,7 +77,8 @@ public final class Leader {
     fatalRewrites = new FatalRewrites(workspace);
     storage = new StorageRequests(workspace, fatalRewrites);
     segmentDisks = new SegmentDisks(term, workspace.context());
-    schemas = new SchemaRequests(workspace);
+    locks = new LockManager(workspace);
+    schemas = new SchemaRequests(workspace, locks);
     tries = new StatementTries(workspace);
     staged = new StagedTableKeeper(workspace);
     reporter = new Reporter(workspace, consensus);
@@ -88,7 +90,7 @@ public final class Leader {
             workspace.ledger(),
             workspace.executor());
     balancer = new Balancer(term, workspace.state(), workspace.liveness(), cures);
-    admin = new AdminRequests(workspace, reporter, balancer, membership);
+    admin = new AdminRequests(workspace, reporter, balancer, membership, locks);
   }
 
   public static TallowException notLeader() {
@@ -126,6 +128,8 @@ public final class Leader {
     workspace.executor().start();
     tries.start();
     staged.start();
+    locks.start();
+    new ChangeRecorder(workspace).start();
     if (workspace.config().autoBalance()) {
       balancer.start();
     }
@@ -214,7 +218,8 @@ public final class Leader {
           CompletableFuture.completedFuture(staged.keep(r.table()));
       case CoordinatorRequest.TakeTicket _ ->
           CompletableFuture.completedFuture(schemas.issueTicket());
-      case CoordinatorRequest.CorrectRows r -> new CorrectionRequests(workspace).correct(r);
+      case CoordinatorRequest.CorrectRows r -> new CorrectionRequests(workspace, locks).correct(r);
+      case CoordinatorRequest.SetLocks r -> locks.set(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
           workspace.answerAtLeisure(

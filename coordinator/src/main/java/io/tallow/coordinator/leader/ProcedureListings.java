@@ -48,7 +48,7 @@ final class ProcedureListings {
         row.finishedAtMillis());
   }
 
-  private static String cut(String text) {
+  static String cut(String text) {
     return text.length() <= LONGEST_TEXT
         ? text
         : text.substring(0, text.offsetByCodePoints(LONGEST_TEXT - 1, 1)) + "...";

@@ -17,6 +17,7 @@ import io.tallow.procedure.Failure;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Submission;
+import io.tallow.wire.Author;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Token;
@@ -35,11 +36,13 @@ final class SchemaRequests {
   private final Workspace workspace;
   private final Executor<Task, Change> executor;
   private final Tickets tickets;
+  private final LockManager lockManager;
 
   /** Unfinished procedures for writes, by what they add, so that equal requests share one. */
   private final Map<SchemaChange.EnsureTable, Long> ensuring = new HashMap<>();
 
-  SchemaRequests(Workspace workspace) {
+  SchemaRequests(Workspace workspace, LockManager lockManager) {
+    this.lockManager = lockManager;
     this.workspace = workspace;
     executor = workspace.executor();
     tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
@@ -54,7 +57,7 @@ final class SchemaRequests {
     CatalogLimits.checkName("database", change.database());
     Tenancies.requireSame(workspace.state().catalog(), change.database(), request.databaseId());
     if (change instanceof SchemaChange.EnsureTable ensure) {
-      return ensure(ensure);
+      return ensure(ensure, request.author());
     }
     CatalogLimits.checkCount(
         "characters in an idempotency key",
@@ -77,7 +80,7 @@ final class SchemaRequests {
     SchemaChange change = request.change();
     CoordinatorRequest.Ticket ticket = request.ticket();
     if (ticket == null) {
-      return submit(change, key);
+      return submit(change, key, request.author());
     }
     List<Lock> locks = SchemaChanges.submission(change, workspace.state().version()).locks();
     var spent = SpentKeys.Key.of(change.database(), request.databaseId() + " " + key);
@@ -85,7 +88,7 @@ final class SchemaRequests {
       workspace.state().spentKeys().requireUnused(spent);
       tickets.requireInTurn(ticket, locks);
     }
-    long id = submit(change, key);
+    long id = submit(change, key, request.author());
     tickets.note(ticket, locks);
     if (!change.onlyAdds() && request.isClientsKey()) {
       workspace.change(new Change.KeySpent(spent));
@@ -111,7 +114,8 @@ final class SchemaRequests {
         || change instanceof SchemaChange.DropDatabase);
   }
 
-  private CompletableFuture<CoordinatorRequest.Changed> ensure(SchemaChange.EnsureTable request) {
+  private CompletableFuture<CoordinatorRequest.Changed> ensure(
+      SchemaChange.EnsureTable request, @Nullable Author author) {
     Catalog catalog = workspace.state().catalog();
     long databaseId = catalog.database(request.database()).id();
     Table table = catalog.findTable(databaseId, request.table());
@@ -130,14 +134,14 @@ final class SchemaRequests {
           .require(
               databaseId,
               missing.stream().mapToLong(column -> CatalogBytes.ofName(column.name())).sum());
-      id = submit(request, null);
+      id = submit(request, null, author);
       ensuring.put(need, id);
       executor.whenFinished(id, _ -> ensuring.remove(need));
     }
     return outcome(id);
   }
 
-  private long submit(SchemaChange change, @Nullable String key) {
+  private long submit(SchemaChange change, @Nullable String key, @Nullable Author author) {
     Submission<Task> submission =
         SchemaChanges.submission(change, workspace.state().version()).withKey(key);
     String tenant = change.database();
@@ -157,7 +161,9 @@ final class SchemaRequests {
           ErrorCode.OVERLOADED,
           "too many schema changes are queued or have lately run; try again later");
     }
-    return executor.submitAnew(submission);
+    long id = lockManager.submitFor(author, () -> executor.submitAnew(submission));
+    new ChangeRecorder(workspace).procedure(author, submission, id);
+    return id;
   }
 
   private static boolean frees(SchemaChange change) {

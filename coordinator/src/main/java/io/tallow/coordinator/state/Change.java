@@ -9,6 +9,7 @@ import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RecordedChange;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Segment;
@@ -52,6 +53,16 @@ public sealed interface Change {
 
   @Since(5)
   record KeySpent(SpentKeys.Key key) implements Change {}
+
+  /** Replaces all the locks of one connection. */
+  @Since(5)
+  record LocksSet(LockTable.Holding holding) implements Change {}
+
+  @Since(5)
+  record ChangeRecorded(RecordedChange change) implements Change {}
+
+  @Since(5)
+  record RecordedChangeFailed(long procedureId, String error) implements Change {}
 
   record NodeDraining(String node, boolean draining) implements Change {}
 

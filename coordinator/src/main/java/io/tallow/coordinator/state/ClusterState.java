@@ -9,6 +9,7 @@ import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
+import io.tallow.wire.RecordedChange;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
@@ -43,11 +44,13 @@ public final class ClusterState {
       @Nullable List<Reports.Failover> failovers,
       @Since(3) StatementKeys.@Nullable Image statementKeys,
       @Since(value = 3, hint = true) boolean founding,
-      @Since(5) @Nullable List<SpentKeys.Image> spentKeys) {
+      @Since(5) @Nullable List<SpentKeys.Image> spentKeys,
+      @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
+      @Since(5) @Nullable List<RecordedChange> history) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null);
+            List.of(), List.of(), null, false, null, null, null);
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -64,6 +67,8 @@ public final class ClusterState {
   private final Regions regions = new Regions(catalogCharges);
   private final StatementKeys statementKeys;
   private final SpentKeys spentKeys;
+  private final LockTable sessionLocks;
+  private final ChangeHistory history;
   private final Sites sites = new Sites();
   private long nodeChanges;
   private long index;
@@ -78,6 +83,8 @@ public final class ClusterState {
     founding = image.founding();
     statementKeys = new StatementKeys(image.statementKeys());
     spentKeys = new SpentKeys(image.spentKeys());
+    sessionLocks = new LockTable(image.sessionLocks());
+    history = new ChangeHistory(image.history());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -106,7 +113,9 @@ public final class ClusterState {
         List.copyOf(failovers.values()),
         statementKeys.image(),
         founding,
-        spentKeys.image());
+        spentKeys.image(),
+        sessionLocks.image(),
+        history.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -176,6 +185,14 @@ public final class ClusterState {
 
   public SpentKeys spentKeys() {
     return spentKeys;
+  }
+
+  public LockTable sessionLocks() {
+    return sessionLocks;
+  }
+
+  public ChangeHistory history() {
+    return history;
   }
 
   public Leases leases() {

@@ -43,6 +43,9 @@ final class Transition {
       case Change.StatementTried c -> state.statementKeys().put(c.key(), c.attempt());
       case Change.StatementKeysAged _ -> state.statementKeys().age();
       case Change.KeySpent c -> state.spentKeys().add(c.key());
+      case Change.LocksSet c -> state.sessionLocks().put(c.holding());
+      case Change.ChangeRecorded c -> state.history().add(c.change());
+      case Change.RecordedChangeFailed c -> state.history().noteFailure(c.procedureId(), c.error());
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
       case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));
       case Change.NodeRemoved c -> state.removeNode(c.node());

@@ -11,12 +11,14 @@ import io.tallow.gateway.http.HttpServer;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Deadline;
+import io.tallow.gateway.routing.EarlyTicket;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
+import io.tallow.wire.Author;
 import io.tallow.wire.Token;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +77,12 @@ public final class InfluxQlEndpoint {
             : new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, true);
     return new ChangeDelivery(
             router, Deadline.after(router.loop(), Router.PATIENCE), call.job()::check)
-        .run(change, null, Token.ALL_DATABASES)
+        .run(
+            change,
+            null,
+            Token.ALL_DATABASES,
+            Author.of(call.principal().token().name(), statement.group()),
+            new EarlyTicket(router))
         .thenApply(_ -> done);
   }
 

@@ -11,6 +11,7 @@ import io.tallow.gateway.security.Secrets;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest.Changed;
 import io.tallow.wire.Token;
 import java.util.Comparator;
@@ -60,10 +61,21 @@ public final class TokenEndpoints {
     String secret = Secrets.create();
     return apply(
             new AdminRequest.CreateToken(
-                name, database.equals("*") ? null : database, rightOf(call), Secrets.hash(secret)))
+                name,
+                database.equals("*") ? null : database,
+                rightOf(call),
+                Secrets.hash(secret),
+                authorOf(
+                    call,
+                    "create token %s for %s with the right %s"
+                        .formatted(name, database, call.required("right")))))
         .thenApply(_ ->
             Response.json(200, Map.of("name", name, "token", secret))
                 .with("Cache-Control", "no-store"));
+  }
+
+  private static Author authorOf(HttpCall call, String action) {
+    return Author.of(call.principal().token().name(), action);
   }
 
   private static Token.Right rightOf(HttpCall call) {
@@ -84,7 +96,7 @@ public final class TokenEndpoints {
         .confirmed()
         .thenCompose(catalog -> {
           if (listed(catalog).stream().anyMatch(token -> token.name().equals(name))) {
-            return apply(new AdminRequest.DropToken(name))
+            return apply(new AdminRequest.DropToken(name, authorOf(call, "drop token " + name)))
                 .thenCompose(without -> confirmEverywhere(name, without))
                 .thenApply(_ -> Response.json(200, Map.of()));
           }

@@ -312,8 +312,11 @@ final class Conversation implements Stage, Seniority.Sender {
 
   /** As in PostgreSQL, the statements of one text, or those up to a Sync, commit together. */
   private CompletableFuture<?> commitImplicitBlock() {
-    if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
+    if (transaction.state() != Transaction.State.IDLE) {
       return completedFuture(this);
+    }
+    if (transaction.block().isEmpty()) {
+      return transaction.releaseLocks();
     }
     if (disconnected) {
       throw Session.cancelled();
@@ -321,7 +324,8 @@ final class Conversation implements Stage, Seniority.Sender {
     var commit = new Prepared(new SessionCommand.Commit(false), lastDefinition, List.of(), 0);
     lastDefinition = "";
     return use(new Portal(cursors, session, replies, commit, List.of(), List.of()))
-        .ahead((own, _) -> transaction.commitBlock(own.backend(), null));
+        .ahead((own, _) -> transaction.commitBlock(own.backend(), null))
+        .thenCompose(_ -> transaction.releaseLocks());
   }
 
   private CompletableFuture<?> runAll(List<Statement> statements, String text) {

@@ -12,6 +12,7 @@ import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.syntax.CopyFormat;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import java.util.List;
@@ -216,8 +217,11 @@ final class Portal {
   }
 
   void cancel() {
-    if (session != null && prepared.statement() instanceof Statement.InsertQuery) {
-      // It stops between two writes, and says how far it got.
+    if (session != null
+        && (prepared.statement() instanceof Statement.InsertQuery
+            || prepared.statement() instanceof Statement.Insert
+            || (prepared.statement() instanceof Modification && !prepared.returnsRows()))) {
+      // It stops while it waits for a lock, or between two writes, and says how far it got.
       session.cancel();
     } else {
       stop(Session.cancelled());

@@ -64,7 +64,12 @@ final class Prepared {
 
   boolean returnsRows() {
     return switch (statement) {
-      case Query _, Statement.Explain _, Statement.Show _, SessionCommand.ShowSetting _ -> true;
+      case Query _,
+          Statement.LockingQuery _,
+          Statement.Explain _,
+          Statement.Show _,
+          SessionCommand.ShowSetting _ ->
+          true;
       case SessionCommand.Fetch fetch -> !fetch.move();
       case Modification change -> !change.returning().isEmpty();
       case Statement.Insert _,

@@ -10,6 +10,8 @@ import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.ingest.InsertEncoder;
 import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Door;
+import io.tallow.gateway.routing.EarlyTicket;
+import io.tallow.gateway.routing.LockLease;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnUse;
@@ -25,10 +27,12 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
+import io.tallow.sql.api.LockService;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.wire.Author;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.Collection;
@@ -47,8 +51,21 @@ final class ClusterBackend implements Backend {
   private final Principal principal;
   private @Nullable RunningStatement statement;
   private boolean lasting;
+  private List<String> recordedAs = List.of();
+
+  /** These two belong to the connection, and all its statements share them. */
+  private final LockLease lease;
+
+  private final EarlyTicket ticket;
 
   ClusterBackend(Backends shared, Principal principal) {
+    this(shared, principal, new LockLease(shared.router), new EarlyTicket(shared.router));
+  }
+
+  private ClusterBackend(
+      Backends shared, Principal principal, LockLease lease, EarlyTicket ticket) {
+    this.lease = lease;
+    this.ticket = ticket;
     this.shared = shared;
     this.router = shared.router;
     this.principal = principal;
@@ -190,7 +207,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public Backend fork() {
-    return new ClusterBackend(shared, principal);
+    return new ClusterBackend(shared, principal, lease, ticket);
   }
 
   @Override
@@ -245,7 +262,27 @@ final class ClusterBackend implements Backend {
     }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
     var delivery = new ChangeDelivery(router, statement().patience(), job::check);
-    return job.failOnStop(delivery.run(change, idempotencyKey, principal.token().databaseId()));
+    return job.failOnStop(
+        delivery.run(change, idempotencyKey, principal.token().databaseId(), author(), ticket));
+  }
+
+  @Override
+  public void expectSchemaChange() {
+    ticket.ask();
+  }
+
+  @Override
+  public void recordAs(List<String> statements) {
+    recordedAs = statements;
+  }
+
+  private Author author() {
+    return Author.of(principal.token().name(), recordedAs, lease.holderId());
+  }
+
+  @Override
+  public LockService locks() {
+    return new ClusterLocks(router, lease, principal, this::statement);
   }
 
   @Override
@@ -260,7 +297,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public RowChanges rowChanges() {
-    return new ClusterRowChanges(router, statement(), principal.token().databaseId());
+    return new ClusterRowChanges(router, statement(), principal.token().databaseId(), author());
   }
 
   @Override

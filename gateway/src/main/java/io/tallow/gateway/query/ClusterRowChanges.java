@@ -6,6 +6,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.StaleSchemaException;
+import io.tallow.wire.Author;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param databaseId the only database that the client may reach, or 0
  */
-record ClusterRowChanges(Router router, RunningStatement statement, long databaseId)
+record ClusterRowChanges(Router router, RunningStatement statement, long databaseId, Author author)
     implements RowChanges {
 
   @Override
@@ -26,7 +27,7 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
                 .corrections()
                 .earlier(
                     new Corrections.Client(
-                        statement.job(), database, databaseId, idempotencyKey))));
+                        statement.job(), database, databaseId, idempotencyKey, author))));
   }
 
   @Override
@@ -50,7 +51,7 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
     statement.keepCancellable();
     var client =
         new Corrections.Client(
-            statement.changing(Latencies.Kind.SCHEMA_CHANGE), database, databaseId, key);
+            statement.changing(Latencies.Kind.SCHEMA_CHANGE), database, databaseId, key, author);
     return inTurn(router.corrections().run(client, table, correction, rows))
         .thenApply(reply -> new RowChanges.Count(reply.rows(), reply.wasKnown()));
   }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lays the cluster's reports out as the tables of the {@code system} schema. */
 final class SystemTables {
-  private record Field<R>(String name, ValueType type, Function<R, @Nullable Object> value) {}
+  record Field<R>(String name, ValueType type, Function<R, @Nullable Object> value) {}
 
   private static final List<Field<Node>> NODES =
       List.of(
@@ -169,6 +169,8 @@ final class SystemTables {
       case "procedures" ->
           reports.procedures().thenApply(all -> tabulate(PROCEDURES, all.procedures()));
       case "locks" -> reports.procedures(0).thenApply(all -> tabulate(LOCKS, all.locks()));
+      case "changes" -> new SessionReports(router, principal).changes();
+      case "session_locks" -> new SessionReports(router, principal).locks();
       case "queries" ->
           statements.list(principal).thenApply(all -> tabulate(QUERIES, running(all)));
       case "failovers" ->
@@ -188,7 +190,7 @@ final class SystemTables {
                   "system."
                       + name
                       + " does not exist; there are nodes, regions, tables, procedures, locks,"
-                      + " dropped_tables, failovers, queries, traffic and tenants"));
+                      + " session_locks, changes, dropped_tables, failovers, queries, traffic and tenants"));
     };
   }
 
@@ -241,7 +243,7 @@ final class SystemTables {
         .toList();
   }
 
-  private static <R> SystemTable tabulate(List<Field<R>> fields, List<R> reports) {
+  static <R> SystemTable tabulate(List<Field<R>> fields, List<R> reports) {
     List<List<@Nullable Object>> rows = new ArrayList<>(reports.size());
     for (R report : reports) {
       List<@Nullable Object> row = new ArrayList<>(fields.size());

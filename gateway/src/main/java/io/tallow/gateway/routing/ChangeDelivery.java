@@ -6,6 +6,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.TakeTicket;
@@ -31,17 +32,23 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
    * @param databaseId the only database that the client may reach, or 0
    */
   public CompletableFuture<Catalog> run(
-      SchemaChange change, @Nullable String clientsKey, long databaseId) {
+      SchemaChange change,
+      @Nullable String clientsKey,
+      long databaseId,
+      Author author,
+      EarlyTicket early) {
+    CompletableFuture<CoordinatorRequest.Ticket> taken = early.useFor(change);
     String key = clientsKey == null ? router.randomKey() : clientsKey;
     if (clientsKey == null
         && (change instanceof SchemaChange.Block || change instanceof SchemaChange.StageTable)) {
       return sendUntil(
           Deadline.after(router.loop(), LONGEST_WAIT_FOR_A_BLOCK),
-          ticket -> new ChangeSchema(change, key, databaseId, ticket, false));
+          ticket -> new ChangeSchema(change, key, databaseId, ticket, false, author));
     }
     return router.isVersionOn(5)
         ? sendInTurn(
-            ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null))
+            taken,
+            ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null, author))
         : send(new ChangeSchema(change, key, databaseId));
   }
 
@@ -49,7 +56,7 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
       Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
     requireClient.run();
     return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), requireClient)
-        .sendInTurn(request)
+        .sendInTurn(null, request)
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.UNAVAILABLE && !last.hasPassed()
                 ? router.loop().sleep(PAUSE).thenCompose(_ -> sendUntil(last, request))
@@ -57,13 +64,13 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   }
 
   private CompletableFuture<Catalog> sendInTurn(
+      @Nullable CompletableFuture<CoordinatorRequest.Ticket> taken,
       Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
-    return router
-        .ask(new TakeTicket(), deadline.remaining())
+    return (taken != null ? taken : router.ask(new TakeTicket(), deadline.remaining()))
         .thenCompose(ticket -> send(request.apply(ticket)))
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.OVERTAKEN && !deadline.hasPassed()
-                ? sendInTurn(request)
+                ? sendInTurn(null, request)
                 : failedFuture(failure));
   }
 

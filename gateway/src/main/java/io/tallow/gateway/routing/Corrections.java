@@ -7,6 +7,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
+import io.tallow.wire.Author;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.Corrected;
@@ -34,7 +35,8 @@ public final class Corrections {
    * @param databaseId the only database that the client may reach, or 0
    * @param key the client's idempotency key
    */
-  public record Client(Job job, String database, long databaseId, @Nullable String key) {}
+  public record Client(
+      Job job, String database, long databaseId, @Nullable String key, @Nullable Author author) {}
 
   Corrections(Router router) {
     this.router = router;
@@ -127,7 +129,7 @@ public final class Corrections {
       router
           .ask(
               new CoordinatorRequest.CorrectRows(
-                  client.database(), client.databaseId(), key, order),
+                  client.database(), client.databaseId(), key, order, client.author()),
               Router.PATIENCE)
           .whenComplete((reply, failure) -> {
             if (failure != null) {

@@ -115,6 +115,16 @@ public interface Backend {
     throw new UnsupportedOperationException("this cluster takes no blocks");
   }
 
+  /** Says that a single schema change will be sent as soon as it is bound. */
+  default void expectSchemaChange() {}
+
+  /** Gives the texts under which {@code system.changes} shows what this backend changes next. */
+  default void recordAs(List<String> statements) {}
+
+  default LockService locks() {
+    throw new TallowException(ErrorCode.NOT_SUPPORTED, "locks cannot be taken here");
+  }
+
   default RowChanges rowChanges() {
     throw new TallowException(ErrorCode.NOT_SUPPORTED, "stored rows cannot be changed here");
   }

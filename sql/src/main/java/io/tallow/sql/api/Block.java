@@ -20,7 +20,9 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,9 @@ public final class Block {
 
   /** The tables whose rows were copied after the block had altered them. */
   private final Set<Long> copied = new HashSet<>();
+
+  /** The texts that {@code system.changes} will show, each with the number of changes after it. */
+  private final SequencedMap<String, Integer> statements = new LinkedHashMap<>();
 
   private List<SeenTable> seen = List.of();
   private @Nullable Database database;
@@ -182,6 +187,18 @@ public final class Block {
     return removed.watch(statement, draft());
   }
 
+  public int size() {
+    return entries.size();
+  }
+
+  /** Notes the text of the statement that has made the latest changes. */
+  public void noteStatement(String text) {
+    if (statements.size() < MOST_DEFINITIONS
+        && statements.putIfAbsent(text, entries.size()) == null) {
+      requireNonNull(memory).charge(2L * text.length());
+    }
+  }
+
   /** Notes that a statement stores rows which it reads from these tables. */
   public void noteCopyOf(List<TableSchema> sources) {
     for (TableSchema source : sources) {
@@ -226,6 +243,7 @@ public final class Block {
             ? entries.getFirst().change()
             : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
+    statement.recordAs(List.copyOf(statements.keySet()));
     Runnable release = staged.handOver();
     clear();
     return checked
@@ -271,6 +289,7 @@ public final class Block {
       return false;
     }
     entries.subList(position.changes(), entries.size()).clear();
+    statements.values().removeIf(changes -> changes > position.changes());
     draft = null;
     if (isEmpty()) {
       removed.clear();
@@ -284,6 +303,7 @@ public final class Block {
     staged.handOver().run();
     entries.clear();
     copied.clear();
+    statements.clear();
     removed.clear();
     draft = null;
     if (memory != null) {

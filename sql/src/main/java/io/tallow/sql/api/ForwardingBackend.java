@@ -149,4 +149,19 @@ abstract class ForwardingBackend implements Backend {
   public CompletableFuture<List<Long>> writeCounts(TableSchema table) {
     return cluster.writeCounts(table);
   }
+
+  @Override
+  public void expectSchemaChange() {
+    cluster.expectSchemaChange();
+  }
+
+  @Override
+  public void recordAs(List<String> statements) {
+    cluster.recordAs(statements);
+  }
+
+  @Override
+  public LockService locks() {
+    return cluster.locks();
+  }
 }

@@ -24,6 +24,7 @@ public final class Session {
   private final @Nullable String database;
   private final Transaction transaction;
   private final boolean lasting;
+  private String text = "";
   private boolean readsMicroseconds;
   private long cancellations;
   private boolean seesCarriedRows = true;
@@ -57,7 +58,17 @@ public final class Session {
     own.begin(database, text, settings().statementTimeout());
     Session forked = new Session(own, database, transaction, lasting);
     forked.readsMicroseconds = readsMicroseconds;
+    forked.text = text;
     return forked;
+  }
+
+  /** What the client sent, which may hold other statements too. */
+  public String text() {
+    return text;
+  }
+
+  public void setText(String sent) {
+    text = sent;
   }
 
   /** Whether the client gets times cut to microseconds, as over the PostgreSQL protocol. */

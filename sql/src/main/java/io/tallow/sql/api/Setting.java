@@ -56,7 +56,7 @@ record Setting(String initial, String allowed, Function<String, @Nullable String
           entry("jit", fixed("off", OFF)),
           entry("lc_collate", fixed("C", "c")),
           entry("lc_ctype", fixed("C", "c")),
-          entry("lock_timeout", fixed("0", "0")),
+          entry(Settings.LOCK_TIMEOUT, readBy("0", Settings::timeoutNanos)),
           entry("max_identifier_length", fixed("1024", "1024")),
           entry("max_index_keys", fixed("32", "32")),
           entry("role", fixed("none", "none")),

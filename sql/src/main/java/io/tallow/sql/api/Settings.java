@@ -26,6 +26,7 @@ public final class Settings {
   static final String WEAKER_ISOLATION = "allow_weaker_isolation";
   static final String ZONE = "timezone";
   static final String TIMEOUT = "statement_timeout";
+  static final String LOCK_TIMEOUT = "lock_timeout";
 
   private static final List<String> MODES = List.of(READ_ONLY, ISOLATION, DEFERRABLE);
 
@@ -47,7 +48,7 @@ public final class Settings {
   static long timeoutNanos(String value) {
     long nanos = Interval.parse(value.matches("[\\d. +-]+") ? value + "ms" : value).totalNanos();
     if (nanos < 0) {
-      throw Errors.invalid(TIMEOUT + " cannot be negative");
+      throw Errors.invalid("a time-out cannot be negative");
     }
     return nanos;
   }
@@ -113,6 +114,11 @@ public final class Settings {
         : serverLimit;
   }
 
+  /** How long a statement may wait for a lock, or zero for any time. */
+  Duration lockTimeout() {
+    return Duration.ofNanos(timeoutNanos(get(LOCK_TIMEOUT)));
+  }
+
   boolean isReadOnly() {
     return get(READ_ONLY).equals("on");
   }
@@ -121,6 +127,10 @@ public final class Settings {
   String checked(String name, String value) {
     if (name.equals(USER) && !value.equals(get(USER))) {
       throw Errors.unsupported("becoming another user without connecting with its token");
+    }
+    // A user has one role, of the same name.
+    if (name.equals("role") && value.equals(get(USER))) {
+      return value;
     }
     if (name.endsWith(ISOLATION)
         && value.matches("(?i)repeatable read|serializable")

@@ -53,11 +53,13 @@ public final class Transaction {
       String name,
       Changes changes,
       Block.Position block,
+      int locks,
       Settings.Values settings,
       long bytesSoFar) {}
 
   private final Settings settings = new Settings();
   private final Block block;
+  private final HeldLocks locks;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Changes changes = Changes.NONE;
@@ -72,6 +74,11 @@ public final class Transaction {
 
   Transaction(Backend connection) {
     block = new Block(connection);
+    locks = new HeldLocks(connection);
+  }
+
+  public HeldLocks locks() {
+    return locks;
   }
 
   public Block block() {
@@ -122,6 +129,17 @@ public final class Transaction {
         .commit(statement, idempotencyKey, state == State.IN_BLOCK)
         .whenComplete((_, failure) -> noteChanges(1, failure))
         .thenRun(() -> committing = false);
+  }
+
+  /**
+   * As {@link #commitBlock}, for COMMIT. It fails if locks were lost, even with no change to apply.
+   */
+  public CompletableFuture<?> commitExplicitly(Backend statement) {
+    if (!block.isEmpty() || state != State.IN_BLOCK) {
+      return commitBlock(statement, null);
+    }
+    committing = true;
+    return locks.confirm(statement).thenRun(() -> committing = false);
   }
 
   Settings settings() {
@@ -211,13 +229,22 @@ public final class Transaction {
       end(false, false);
     } else {
       state = State.FAILED;
+      // As in PostgreSQL, so that the other party to a deadlock goes on at once.
+      var _ = locks.rollBackTo(hasSavepoints() ? savepoints.getLast().locks() : 0);
     }
     return lasting;
   }
 
-  /** Drops the changes that wait, since the client has gone. */
+  /** Drops the changes that wait and all locks, since the client has gone. */
   public void abandon() {
     block.clear();
+    var _ = releaseLocks();
+    var _ = locks.unlockAllOfSession();
+  }
+
+  /** Releases the transaction's locks, and completes once others can take them. */
+  public CompletableFuture<?> releaseLocks() {
+    return locks.rollBackTo(0);
   }
 
   public int savepointCount() {
@@ -305,6 +332,7 @@ public final class Transaction {
     settings.endTransaction(keepSettings);
     savepoints.clear();
     block.clear();
+    var _ = releaseLocks();
     defines &= implicitBlock;
     committing = false;
     changes = Changes.NONE;
@@ -327,6 +355,7 @@ public final class Transaction {
             name,
             changes,
             block.position(),
+            locks.countOfTransaction(),
             settings.values(),
             savepointBytes() + bytesOfNextSavepoint()));
   }
@@ -346,6 +375,7 @@ public final class Transaction {
     }
     savepoints.subList(position + 1, savepoints.size()).clear();
     settings.restore(savepoint.settings());
+    var _ = locks.rollBackTo(savepoint.locks());
     state = State.IN_BLOCK;
   }
 

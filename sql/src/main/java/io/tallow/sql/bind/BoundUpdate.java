@@ -9,7 +9,9 @@ import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.From;
@@ -28,14 +30,14 @@ import java.util.Set;
 /**
  * An UPDATE or a DELETE, as the query that finds its rows.
  *
- * @param columns the values of the table's visible columns in that query
+ * @param source the step of that query that reads the table
  * @param assigned the fields that it sets, to the {@code values}
  * @param returning over the rows as they will be
  */
 public record BoundUpdate(
     TableSchema table,
     Node rows,
-    List<Expression> columns,
+    Node.Table source,
     List<Column> assigned,
     List<Expression> values,
     Relation returning) {
@@ -49,7 +51,7 @@ public record BoundUpdate(
       throw Errors.windowing("window functions are not allowed in " + update.command());
     }
     int width = table.visibleColumns().size();
-    List<Expression> columns = found.values().subList(0, width);
+    Node.Table source = sourceOf(found.node(), found.values().getFirst());
     Binder binder = new Binder(context, Relation.oneRow(), "UPDATE");
     List<Expression> values = new ArrayList<>();
     Map<Expression, Expression> changed = new HashMap<>();
@@ -62,14 +64,14 @@ public record BoundUpdate(
               binder,
               isOpen ? written : found.columns().get(width + values.size()).syntax(),
               field));
-      changed.put(columns.get(table.visibleColumns().indexOf(field)), values.getLast());
+      changed.put(source.column(field), values.getLast());
     }
     int first = width + values.size();
     List<Expression> returned =
         found.values().stream().skip(first).map(each -> replace(each, changed)).toList();
     List<String> names = found.names().subList(first, found.names().size());
     return new BoundUpdate(
-        table, found.node(), columns, assigned, values, Relation.of(found.node(), names, returned));
+        table, found.node(), source, assigned, values, Relation.of(found.node(), names, returned));
   }
 
   static List<Column> fieldsOf(TableSchema table, List<Modification.Assignment> assignments) {
@@ -117,7 +119,23 @@ public record BoundUpdate(
         : expression.mapChildren(child -> replace(child, columns));
   }
 
+  /** Finds the step that reads the table of which a value is a column. */
+  static Node.Table sourceOf(Node rows, Expression value) {
+    Expression.Column column = Expressions.columns(List.of(value)).iterator().next();
+    List<Node.Table> found = new ArrayList<>();
+    if (!Nodes.any(
+        rows,
+        node ->
+            node instanceof Node.Table table
+                && table.columns().contains(column)
+                && found.add(table))) {
+      throw Errors.unsupported("locking or changing the rows of anything but a table");
+    }
+    return found.getFirst();
+  }
+
+  /** A column as it is stored, which may be one that users do not see. */
   public Expression valueOf(Column column) {
-    return DeclaredValues.stored(column, columns.get(table.visibleColumns().indexOf(column)));
+    return source.column(column);
   }
 }

@@ -96,6 +96,10 @@ final class CatalogFunctions {
     if (ABOUT_NOTHING.contains(name) || UNKNOWN_COUNTS.contains(name)) {
       return always(Constant.nullOf(ABOUT_NOTHING.contains(name) ? TEXT : BIGINT));
     }
+    if (name.startsWith("pg_advisory_") || name.startsWith("pg_try_advisory_")) {
+      throw Errors.unsupported(
+          name + "() with these arguments, or anywhere but as a column of the outermost SELECT,");
+    }
     if (name.matches("has_(table|(any_)?column|schema|database)_privilege")) {
       return new Privileges(arguments).bind();
     }
@@ -124,8 +128,6 @@ final class CatalogFunctions {
       case "pg_is_in_recovery", "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
           always(Constant.FALSE);
       case "pg_my_temp_schema" -> always(Constant.of(OID, 0));
-      // No session can take such a lock. Pools call this to release them.
-      case "pg_advisory_unlock_all" -> always(Constant.of(""));
       case "pg_client_encoding", "getdatabaseencoding" -> always(Constant.of("UTF8"));
       case "pg_encoding_to_char" ->
           inSql("CASE WHEN a = 6 THEN 'UTF8' ELSE '' END", arguments.expect(1, 1).get(0, BIGINT));

@@ -52,6 +52,10 @@ public final class SchemaChanges {
     // What is refused in any catalog is refused without the coordinators.
     var _ = changes.bind(definition);
     Backend backend = session.backend();
+    if (session.transaction().state() == Transaction.State.IDLE
+        && session.transaction().block().isEmpty()) {
+      backend.expectSchemaChange();
+    }
     return backend
         .refreshCatalog()
         .thenApply(_ -> changes.bind(definition))
@@ -81,6 +85,7 @@ public final class SchemaChanges {
     // It may depend on the statements that were sent before it, as an UNDROP does on a DROP.
     return transaction
         .commitBlock(backend, null)
+        .thenRun(() -> backend.recordAs(List.of(session.text())))
         .thenCompose(_ -> backend.changeSchema(change, idempotencyKey))
         .whenComplete((_, failure) -> transaction.noteChanges(1, failure));
   }

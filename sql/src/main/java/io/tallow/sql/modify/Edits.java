@@ -26,6 +26,7 @@ import io.tallow.sql.run.Draining;
 import io.tallow.sql.run.Execution;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,23 @@ final class Edits {
             .map(id -> new Constant(ValueType.TEXT, null, key.tags().get(id)))
             .toList();
     return new Correction.Edit(tags, key.time(), before, after);
+  }
+
+  static List<RowKey> keysOf(Correction.Listed listed, boolean withNewRows) {
+    List<RowKey> keys = new ArrayList<>();
+    for (Correction.Edit edit : listed.edits()) {
+      if (edit.before() == null && !withNewRows) {
+        continue;
+      }
+      Map<Integer, String> tags = new HashMap<>();
+      for (int i = 0; i < edit.tags().size(); i++) {
+        if (edit.tags().get(i).hasValue()) {
+          tags.put(listed.tagIds().get(i), edit.tags().get(i).asText());
+        }
+      }
+      keys.add(new RowKey(tags, edit.time()));
+    }
+    return keys;
   }
 
   private static List<Integer> tagIdsOf(TableSchema table) {

@@ -18,6 +18,7 @@ import io.tallow.sql.bind.Context;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,15 @@ public record Modifications(SqlLimits limits) {
                         ? completedFuture(countOnly(statement, rows.getAsLong()))
                         : SubqueryValues.putInto(statement, context, limits)
                             .thenCompose(plain -> attempt(context, plain, key))));
+  }
+
+  public CompletableFuture<Result> lock(Context context, Statement.LockingQuery query) {
+    Session session = context.session();
+    return Edits.untilSerialized(
+        session,
+        () ->
+            Replanning.run(
+                session, tables -> LockedReads.bind(context.again(), limits, tables, query)::run));
   }
 
   /** It comes first, since a repeat might by now find other rows, or no table. */
@@ -73,10 +83,20 @@ public record Modifications(SqlLimits limits) {
           return () ->
               effect
                   .get()
+                  .thenCompose(found -> locked(session, found))
                   .thenCompose(found ->
                       carryOut(session, found, key)
                           .thenApply(count -> resultOf(statement, found, count)));
         });
+  }
+
+  private static CompletableFuture<Effect> locked(Session session, Effect effect) {
+    var locks = new RowLocks(session, effect.table());
+    return locks.apply() && effect.correction() instanceof Correction.Listed listed
+        ? locks
+            .requireForChange(Edits.keysOf(listed, session.carries(effect.table())))
+            .thenApply(_ -> effect)
+        : completedFuture(effect);
   }
 
   static CompletableFuture<RowChanges.Count> carryOut(

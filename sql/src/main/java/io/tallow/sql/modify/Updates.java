@@ -18,6 +18,7 @@ import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.rewrite.Staging;
@@ -62,14 +63,31 @@ record Updates(
       if (update.assignments().isEmpty()
           && update.where() == null
           && context.session().transaction().block().isEmpty()) {
-        return emptying();
+        return lockRows().thenCompose(_ -> emptying());
       }
       Correction rule = asRule();
       if (rule != null) {
-        return completedFuture(Effect.withoutReturning(bound.table(), rule, 0));
+        return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), rule, 0));
       }
     }
     return listed();
+  }
+
+  /** Locks the rows of a statement that will not list them. */
+  private CompletableFuture<?> lockRows() {
+    var locks = new RowLocks(context.session(), bound.table());
+    if (!locks.apply()) {
+      return completedFuture(this);
+    }
+    List<Column> key = bound.table().rowKey();
+    Plan someKeys =
+        planOf(
+            new Projection(
+                Node.Top.limit(bound.rows(), RowLocks.MOST_ROWS + 1),
+                key.stream().map(bound::valueOf).toList()));
+    return Edits.rowsOf(context.session(), someKeys, tables.named())
+        .thenCompose(rows ->
+            locks.requireForChange(rows.stream().map(row -> RowKey.of(key, row::get)).toList()));
   }
 
   private CompletableFuture<Effect> emptying() {

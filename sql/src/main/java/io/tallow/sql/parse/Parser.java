@@ -101,8 +101,8 @@ public final class Parser {
           case "with" ->
               UpdateParser.followsWith(tokens)
                   ? new UpdateParser(tokens, queryParser(tokens)).parse()
-                  : query(tokens);
-          case "select", "values", "table", "(" -> query(tokens);
+                  : queryParser(tokens).statement();
+          case "select", "values", "table", "(" -> queryParser(tokens).statement();
 
           case "insert" -> new InsertParser(tokens).parse();
           case "copy" -> new CopyParser(tokens).parse();

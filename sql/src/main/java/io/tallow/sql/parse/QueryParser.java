@@ -6,6 +6,7 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.Window;
@@ -38,6 +39,7 @@ final class QueryParser {
   private final List<String> queriesInSight = new ArrayList<>();
   private int parts;
   private int depth;
+  private boolean mayLock;
 
   QueryParser(Tokens tokens) {
     this.tokens = tokens;
@@ -68,6 +70,28 @@ final class QueryParser {
     return after.is(")") || after.kind() == Token.Kind.END || after.isWordIn(AFTER_A_BODY);
   }
 
+  /** A query that is a whole statement, and so may lock its rows. */
+  Statement statement() {
+    mayLock = true;
+    Query query = query();
+    if (!tokens.accept("for")) {
+      return query;
+    }
+    boolean exclusive = !tokens.accept("share") && !tokens.accept("key", "share");
+    if (exclusive) {
+      tokens.accept("no", "key");
+      tokens.expect("update");
+    }
+    // There is only one table to name.
+    if (tokens.accept("of")) {
+      tokens.tableName();
+    }
+    if (tokens.accept("skip", "locked")) {
+      throw Errors.unsupported("SKIP LOCKED");
+    }
+    return new Statement.LockingQuery(query, exclusive, !tokens.accept("nowait"));
+  }
+
   Query subquery() {
     tokens.expect("(");
     Query query = query();
@@ -88,8 +112,8 @@ final class QueryParser {
     if (withTies && orderBy.isEmpty()) {
       throw Errors.syntax("WITH TIES cannot be specified without ORDER BY clause");
     }
-    if (tokens.accept("for")) {
-      throw Errors.unsupported("FOR " + tokens.peek(0).inCapitals());
+    if (!(mayLock && depth == 1) && tokens.accept("for")) {
+      throw Errors.unsupported("FOR " + tokens.peek(0).inCapitals() + " inside another statement");
     }
     depth--;
     queriesInSight.subList(outerQueries, queriesInSight.size()).clear();

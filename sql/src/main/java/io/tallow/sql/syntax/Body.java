@@ -23,6 +23,9 @@ public sealed interface Body permits Query, Body.Select, Body.Values, Body.SetOp
       @Nullable Syntax having,
       Map<String, Window.Spelled> windows)
       implements Body {
+    public Select withItems(List<Item> others) {
+      return new Select(distinct, distinctOn, others, from, where, groupingSets, having, windows);
+    }
 
     /** {@code SELECT value FROM from}. */
     public static Select of(Syntax value, @Nullable From from) {

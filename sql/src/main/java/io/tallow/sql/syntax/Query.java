@@ -41,6 +41,10 @@ public record Query(
     return Query.of(new Body.Values(List.of())).writtenAs(new Written(text, null));
   }
 
+  public Query withBody(Body other) {
+    return new Query(with, other, orderBy, limit, withTies, offset);
+  }
+
   public Query writtenAs(Written text) {
     return new Query(with, body, orderBy, limit, withTies, offset, text);
   }

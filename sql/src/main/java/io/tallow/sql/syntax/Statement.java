@@ -14,6 +14,7 @@ public sealed interface Statement
         Statement.CopyIn,
         Statement.CopyOut,
         Statement.Explain,
+        Statement.LockingQuery,
         Statement.Show {
   record Insert(Into into, List<List<Syntax>> rows) implements Statement {
     public TableName table() {
@@ -41,6 +42,9 @@ public sealed interface Statement
   record CopyIn(Into into, CopyFormat format) implements Statement {}
 
   record CopyOut(Query query, CopyFormat format) implements Statement {}
+
+  /** A query with FOR UPDATE or FOR SHARE. It does not wait under NOWAIT. */
+  record LockingQuery(Query query, boolean exclusive, boolean waits) implements Statement {}
 
   record Explain(Query query, boolean analyze) implements Statement {}
 

@@ -1,0 +1,202 @@
+package io.tallow.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.client.Pause;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Advisory locks and row locks, between two connections to different gateways. */
+class LocksTest {
+  private static SqlCluster cluster;
+  private String database;
+  private Connection first;
+  private Connection second;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new SqlCluster(2);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    database = cluster.newDatabase();
+    first = Jdbc.connect(cluster.postgresAddresses().getFirst(), database, "tallow");
+    second = Jdbc.connect(cluster.postgresAddresses().getLast(), database, "tallow");
+    Jdbc.execute(
+        first,
+        "CREATE TABLE assets (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO assets VALUES ('a', 0), ('b', 0)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    first.close();
+    second.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT pg_advisory_lock(7) | SELECT pg_advisory_unlock(7)",
+        "SELECT pg_advisory_lock(7), pg_try_advisory_lock(7), pg_advisory_unlock(7) | SELECT pg_advisory_unlock_all()",
+        "BEGIN; SELECT pg_advisory_lock_shared(7); ROLLBACK | DISCARD ALL",
+        "BEGIN; SELECT pg_advisory_xact_lock(7) | COMMIT",
+        "BEGIN; SAVEPOINT a; SELECT pg_try_advisory_xact_lock(7) | ROLLBACK TO a"
+      })
+  void anAdvisoryLockHoldsUntilItIsReleased(String take, String release) throws SQLException {
+    Jdbc.execute(first, take);
+    gives(
+        second,
+        "SELECT pg_try_advisory_lock(7), pg_advisory_unlock(7), pg_try_advisory_lock(0, 7)",
+        "[[false, false, true]]");
+    Jdbc.execute(first, release);
+    gives(second, "SELECT pg_try_advisory_lock(7)", "[[true]]");
+  }
+
+  @Test
+  void aLockCanBeSharedAndBelongsToOneDatabase() throws Exception {
+    Jdbc.execute(first, "SELECT pg_advisory_lock_shared(7)");
+    gives(
+        second,
+        "SELECT pg_try_advisory_lock_shared(7), pg_try_advisory_lock(7)",
+        "[[true, false]]");
+    try (Connection elsewhere = cluster.connect(cluster.newDatabase())) {
+      gives(elsewhere, "SELECT pg_try_advisory_lock(7)", "[[true]]");
+    }
+  }
+
+  @Test
+  void aLockEndsWithItsConnection() throws Exception {
+    Jdbc.execute(first, "SELECT pg_advisory_lock(7)");
+    Future<?> waiting = waitInSecond("SELECT pg_advisory_lock(7)");
+    first.abort(Runnable::run);
+    waiting.get();
+    gives(
+        second,
+        "SELECT name, granted FROM system.session_locks WHERE database = current_database()",
+        "[[advisory 7, true]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pg_advisory_lock(7)", "UPDATE assets SET n = 9"})
+  void aWaitThatIsGivenUpTakesNothing(String statement) throws Exception {
+    Jdbc.execute(first, "BEGIN; SELECT pg_advisory_xact_lock(7); SELECT * FROM assets FOR UPDATE");
+    Future<?> waiting = waitInSecond(statement);
+    second.unwrap(PGConnection.class).cancelQuery();
+    assertThatThrownBy(waiting::get).hasMessageContaining("user request");
+    Jdbc.execute(second, "SET lock_timeout = 50");
+    fails(second, statement, "55P03");
+    Jdbc.execute(first, "ROLLBACK");
+
+    gives(first, "SELECT pg_try_advisory_lock(7)", "[[true]]");
+    gives(first, "SELECT n FROM assets FOR UPDATE NOWAIT", "[[0], [0]]");
+  }
+
+  @Test
+  void aDeadlockFailsOneOfTheTwo() throws Exception {
+    Jdbc.execute(first, "BEGIN; UPDATE assets SET n = 1 WHERE k = 'a'");
+    Jdbc.execute(second, "BEGIN; UPDATE assets SET n = 2 WHERE k = 'b'");
+    Future<?> waiting = waitInSecond("UPDATE assets SET n = 2 WHERE k = 'a'; COMMIT");
+    fails(first, "DELETE FROM assets WHERE k = 'b'", "40P01");
+    waiting.get();
+    Jdbc.execute(first, "ROLLBACK");
+    gives(first, "SELECT n FROM assets", "[[2], [2]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT n FROM assets a WHERE k = 'a' FOR UPDATE OF a | UPDATE assets SET n = n + 10 WHERE k = 'a'",
+        "SELECT n FROM assets ORDER BY k LIMIT 1 FOR SHARE | INSERT INTO assets VALUES ('a') ON CONFLICT (k) DO UPDATE SET n = assets.n + 10",
+        "UPDATE assets SET n = 0 WHERE k = 'a' | BEGIN; UPDATE assets SET n = n + 10 WHERE k = 'a'; COMMIT"
+      })
+  void aChangeWaitsForALockedRowAndThenReadsItAgain(String lock, String change) throws Exception {
+    Jdbc.execute(first, "BEGIN; " + lock);
+    Jdbc.execute(second, "UPDATE assets SET n = 5 WHERE k = 'b'");
+    fails(second, "SELECT * FROM assets FOR UPDATE NOWAIT", "55P03");
+    Future<?> waiting = waitInSecond(change);
+    Jdbc.execute(first, "UPDATE assets SET n = n + 1 WHERE k = 'a'; COMMIT");
+    waiting.get();
+    gives(first, "SELECT n FROM assets ORDER BY k", "[[11], [5]]");
+  }
+
+  @Test
+  void anInsertDoesNotWaitButTheHolderCannotCommit() throws SQLException {
+    Jdbc.execute(first, "BEGIN; SELECT n FROM assets WHERE k = 'a' FOR UPDATE");
+    Jdbc.execute(second, "INSERT INTO assets VALUES ('a', 7)");
+    fails(first, "UPDATE assets SET n = 1 WHERE k = 'a'; COMMIT", "40001");
+    gives(second, "SELECT n FROM assets WHERE k = 'a' FOR UPDATE", "[[7]]");
+  }
+
+  @Test
+  void manyRowsAreLockedAsTheirTable() throws SQLException {
+    Jdbc.execute(first, "INSERT INTO assets SELECT 'k' || g, 1 FROM generate_series(1, 1500) g");
+    Jdbc.execute(first, "BEGIN; UPDATE assets SET n = 2 WHERE n = 1");
+    fails(second, "SELECT * FROM assets WHERE k = 'k1500' FOR UPDATE NOWAIT", "55P03");
+    Jdbc.execute(first, "COMMIT");
+    gives(second, "SELECT n FROM assets WHERE k = 'k1500' FOR UPDATE NOWAIT", "[[2]]");
+  }
+
+  @Test
+  void whatCannotBeLockedIsRefused() throws SQLException {
+    Jdbc.execute(first, "CREATE TABLE t (time TIMESTAMP PRIMARY KEY)");
+    for (String statement :
+        List.of(
+            "SELECT * FROM t FOR UPDATE",
+            "SELECT * FROM assets, t FOR UPDATE",
+            "SELECT * FROM (SELECT * FROM assets FOR UPDATE) a",
+            "SELECT 1 WHERE pg_try_advisory_lock(1)")) {
+      fails(first, statement, "0A000");
+    }
+  }
+
+  private Future<?> waitInSecond(String statement) throws Exception {
+    var task =
+        new FutureTask<>(() -> {
+          Jdbc.execute(second, statement);
+          return statement;
+        });
+    Thread.startVirtualThread(task);
+    String waiters =
+        "SELECT 1 FROM system.session_locks WHERE database = current_database() AND NOT granted";
+    Pause.until(
+        "the statement to wait",
+        Duration.ofSeconds(20),
+        () -> cluster.http().execute(database, waiters).size() > 0);
+    return task;
+  }
+
+  private static void gives(Connection connection, String query, String rows) throws SQLException {
+    assertThat(Jdbc.query(connection, query)).as(query).hasToString(rows);
+  }
+
+  private static void fails(Connection connection, String statement, String state) {
+    assertThatThrownBy(() -> Jdbc.execute(connection, statement))
+        .as(statement)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(state));
+  }
+}

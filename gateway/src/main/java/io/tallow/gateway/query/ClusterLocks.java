@@ -1,0 +1,63 @@
+package io.tallow.gateway.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.LockLease;
+import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.SessionLock;
+import io.tallow.model.TallowException;
+import io.tallow.sql.api.LockService;
+import io.tallow.wire.LockHolder;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A connection's locks, as one of its statements works on them. */
+record ClusterLocks(
+    Router router, LockLease lease, Principal principal, Supplier<RunningStatement> statement)
+    implements LockService {
+  @Override
+  public CompletableFuture<Boolean> take(List<SessionLock> locks, Duration wait) {
+    RunningStatement waiting = statement.get();
+    // Its place at the door may be needed by the very statement that would release the locks.
+    waiting.admission().leave();
+    CompletableFuture<?> known =
+        router.isVersionOn(SessionLock.SINCE) ? completedFuture(this) : router.mirror().confirmed();
+    return waiting
+        .resume(waiting.job().failOnStop(known.thenCompose(_ -> ask(waiting, locks, wait))))
+        .thenApply(outcome -> {
+          waiting.renewPatience();
+          return isHeld(outcome);
+        });
+  }
+
+  private CompletableFuture<LockHolder.Outcome> ask(
+      RunningStatement waiting, List<SessionLock> locks, Duration wait) {
+    waiting.job().check();
+    if (!router.isVersionOn(SessionLock.SINCE)) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED, "locks need cluster version 5; see tallow cluster version");
+    }
+    return lease.set(principal.token().name(), locks, wait);
+  }
+
+  private boolean isHeld(LockHolder.Outcome outcome) {
+    return switch (outcome) {
+      case HELD -> {
+        lease.noteHeld();
+        yield true;
+      }
+      case WAITING -> false;
+      case DEADLOCK -> throw new TallowException(ErrorCode.DEADLOCK, "deadlock detected");
+      case LOST -> throw SessionLock.lost();
+    };
+  }
+
+  @Override
+  public CompletableFuture<?> keepOnly(List<SessionLock> locks) {
+    return lease.keepOnly(locks);
+  }
+}

@@ -36,7 +36,6 @@ public final class ColumnarEngine implements Engine {
 
   private final Resources resources;
   private final Scanner scanner;
-  private final MemoryBudget scanMemory;
   private final AtomicLong regionsOpened = new AtomicLong();
 
   /**
@@ -52,6 +51,7 @@ public final class ColumnarEngine implements Engine {
       PageCache cache,
       PagePool pages,
       MemoryBudget rewriteMemory,
+      MemoryBudget scanMemory,
       MemtableMemory memtables,
       LongSupplier nanoClock,
       int objectBytes) {
@@ -68,6 +68,8 @@ public final class ColumnarEngine implements Engine {
               "a storage node's memory for flushes and compactions",
               limits.rewrites(),
               ErrorCode.LIMIT_EXCEEDED),
+          new MemoryBudget(
+              "a storage node's memory for queries", limits.scans(), ErrorCode.LIMIT_EXCEEDED),
           new MemtableMemory(limits, caches),
           nanoClock,
           objectBytes);
@@ -99,9 +101,6 @@ public final class ColumnarEngine implements Engine {
     this.resources = resources;
     EngineMemory limits = resources.limits();
     scanner = new Scanner(parallelism, resources.caches(), limits.summaries(), limits.lastValues());
-    scanMemory =
-        new MemoryBudget(
-            "a storage node's memory for queries", limits.scans(), ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Override
@@ -151,12 +150,12 @@ public final class ColumnarEngine implements Engine {
 
   @Override
   public MemoryBudget scanMemory() {
-    return scanMemory;
+    return resources.scanMemory();
   }
 
   @Override
   public int[] fieldsOf(ScanPlan plan) {
-    return Scanner.fieldsOf(plan);
+    return plan.table().rollup() == null ? Scanner.fieldsOf(plan) : new int[0];
   }
 
   @Override
@@ -166,7 +165,7 @@ public final class ColumnarEngine implements Engine {
 
   @Override
   public CompletableFuture<ScanResult> scan(ScanPlan plan, List<RegionStore.Snapshot> snapshots) {
-    Reservation memory = scanMemory.open("");
+    Reservation memory = scanMemory().open("");
     return scan(plan, snapshots, resources.workers(), memory)
         .whenComplete((_, _) -> memory.close());
   }

@@ -11,7 +11,7 @@ import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.Section;
 import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
-import io.tallow.engine.scan.AskedMinutes;
+import io.tallow.engine.object.StoredRollup;
 import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -48,7 +48,7 @@ final class ColumnarRegion implements RegionStore {
   private final ColumnarEngine.Resources resources;
   private final Scanner scanner;
   private long number;
-  private long preparations;
+  private boolean isPreparing;
   private final KeyRange range;
   private final RegionObjects folder;
   private final Versions versions;
@@ -56,6 +56,7 @@ final class ColumnarRegion implements RegionStore {
   private final MemtableMemory.Share memory;
   private final MemtableReaders readers;
   private final MinuteKeeper minutes;
+  private final RollupKeeper rollups;
   private final DigestCheck digestCheck;
   private Memtable active;
   private FlushHistory flushes = FlushHistory.EMPTY;
@@ -85,11 +86,15 @@ final class ColumnarRegion implements RegionStore {
     memory = resources.memtables().new Share();
     readers = new MemtableReaders(resources.memtables());
     minutes = new MinuteKeeper(resources, scanner, folder);
+    rollups = new RollupKeeper(resources, scanner, range, folder);
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
     Predicate<Extent> isOwn = extent -> range.overlaps(extent.keys());
-    Manifest own = contents.keeping(isOwn);
+    Manifest own =
+        contents
+            .keeping(isOwn)
+            .withEachRollup(each -> each.withBuckets(each.buckets().keeping(isOwn)));
     listsObjectsGivenUp =
         contents.allObjects().stream().map(StoredObject::extent).filter(isOwn).count()
             > own.allObjects().size();
@@ -133,11 +138,16 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public Snapshot pin() {
     Versions.Version version = versions.pin();
+    List<Memtable> memtables = unflushed();
+    return new Pin(version, readers.open(memtables), viewWith(memtables));
+  }
+
+  private List<Memtable> unflushed() {
     List<Memtable> memtables = new ArrayList<>(frozen);
     if (!active.isEmpty()) {
       memtables.add(active);
     }
-    return new Pin(version, readers.open(memtables), viewWith(memtables));
+    return memtables;
   }
 
   @Override
@@ -220,7 +230,14 @@ final class ColumnarRegion implements RegionStore {
     int end = contents.runs().size();
     RewritePlan plan =
         new RewritePlan(
-            RewritePlan.Kind.FLUSH, range, contents, end, end, viewsOf(frozen), schema, nowNanos);
+            RewritePlan.Kind.FLUSH,
+            range,
+            contents,
+            end,
+            end,
+            viewsOf(frozen),
+            RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
+            nowNanos);
     return new Replacement(plan, withMinutes ? viewWith(frozen) : null);
   }
 
@@ -236,7 +253,14 @@ final class ColumnarRegion implements RegionStore {
             contents.runsThrough(inPreparation),
             staged == null ? 0 : contents.runsThrough(staged.read()));
     RewritePlan plan =
-        new CompactionPolicy(range, contents, schema, nowNanos, mostRuns, held).plan(full);
+        new CompactionPolicy(
+                range,
+                contents,
+                RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
+                nowNanos,
+                mostRuns,
+                held)
+            .plan(full);
     if (active.isEmpty() && active.knownSeries() > 0) {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
@@ -245,10 +269,46 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
+  public @Nullable Rewrite rollUp(
+      TableSchema schema, long nowNanos, long sealableBefore, boolean full) {
+    Manifest contents = readable();
+    // A correction changes the rows that were live when it began, however long it takes.
+    long sealable =
+        isPreparing || contents.corrections().staged() != null ? Long.MIN_VALUE : sealableBefore;
+    for (Memtable memtable : unflushed()) {
+      sealable = Math.min(sealable, memtable.view().extent().minTime());
+    }
+    var step = rollups.nextStep(contents, schema, nowNanos, sealable, full);
+    return step == null
+        ? null
+        : new Revision() {
+          @Override
+          CompletableFuture<Manifest> contents() {
+            return step.get();
+          }
+        };
+  }
+
+  @Override
+  public boolean hasOtherRollups(TableSchema schema) {
+    return RollupKeeper.differ(schema, versions.current().manifest);
+  }
+
+  @Override
+  public long sealedBefore() {
+    long before = Long.MIN_VALUE;
+    for (StoredRollup rollup : versions.current().manifest.rollups()) {
+      before = Math.max(before, rollup.sealedBefore());
+    }
+    return before;
+  }
+
+  @Override
   public Rewrite relist(TableSchema schema, long nowNanos) {
+    TableSchema kept = RollupKeeper.sparingUnsealed(schema, readable(), nowNanos);
     return new Replacement(
         new RewritePlan(
-            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), schema, nowNanos),
+            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos),
         null);
   }
 
@@ -257,14 +317,11 @@ final class ColumnarRegion implements RegionStore {
     Snapshot pinned = pinObjects();
     Manifest contents = readable();
     inPreparation = Corrections.namesOf(contents.objects().stream());
-    // Summaries may count unflushed rows, so this view gets a number that no other has.
-    preparations++;
-    long ownNumber = (-preparations << Integer.SIZE) | Integer.toUnsignedLong((int) number);
-    var stamp = new RegionView.Stamp(ownNumber, 0, 0, FlushHistory.EMPTY, new AskedMinutes());
+    isPreparing = true;
     return new Preparer(
         resources,
         scanner,
-        new RegionView(range, stamp, contents, List.of()),
+        new RegionView(range, RegionView.Stamp.NONE, contents, List.of()),
         request,
         new Preparer.Host() {
           @Override
@@ -295,6 +352,7 @@ final class ColumnarRegion implements RegionStore {
           @Override
           public void release() {
             inPreparation = Set.of();
+            isPreparing = false;
             pinned.close();
           }
         });
@@ -318,6 +376,7 @@ final class ColumnarRegion implements RegionStore {
         super.install();
         if (takesEffect) {
           forgetSummaries();
+          rollups.retryFailed();
         }
       }
     };
@@ -390,6 +449,7 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void close() {
     closed = true;
+    rollups.stop();
     if (rewriter != null) {
       rewriter.stop();
     }
@@ -519,7 +579,11 @@ final class ColumnarRegion implements RegionStore {
       return first
           .thenCompose(_ -> work.run(plan))
           .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
-          .thenApply(output -> plan.manifestWith(output, storedMinutes));
+          .thenApplyAsync(
+              output ->
+                  RollupKeeper.afterFlush(
+                      plan.manifestWith(output, storedMinutes), range, plan.memtables()),
+              plan.manifest().rollups().isEmpty() ? Runnable::run : resources.workers());
     }
 
     /** Runs that overlap must fit in memory together, so the next try takes fewer. */

@@ -1,9 +1,11 @@
 package io.tallow.engine;
 
 import io.tallow.engine.correction.Editor;
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
@@ -17,11 +19,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a correction's scans of one view, each on its own account, until it is stopped. */
-final class CorrectionReader implements Editor.Reader {
+/** Runs a correction's scans of one region, each on its own account, until it is stopped. */
+final class CorrectionReader {
   private final ColumnarEngine.Resources resources;
   private final Scanner scanner;
-  private final RegionView view;
+  private final KeyRange range;
   private final Executor turns;
   private final Supplier<Reservation> accounts;
   private volatile @Nullable Reservation current;
@@ -30,18 +32,28 @@ final class CorrectionReader implements Editor.Reader {
   CorrectionReader(
       ColumnarEngine.Resources resources,
       Scanner scanner,
-      RegionView view,
+      KeyRange range,
       Executor turns,
       Supplier<Reservation> accounts) {
     this.resources = resources;
     this.scanner = scanner;
-    this.view = view;
+    this.range = range;
     this.turns = turns;
     this.accounts = accounts;
   }
 
-  @Override
-  public <T> CompletableFuture<T> read(ScanPlan plan, Function<ScanResult.Page, T> use) {
+  Editor.Reader of(Manifest manifest) {
+    var view = new RegionView(range, RegionView.Stamp.NONE, manifest, List.of());
+    return new Editor.Reader() {
+      @Override
+      public <T> CompletableFuture<T> read(ScanPlan plan, Function<ScanResult.Page, T> use) {
+        return scan(view, plan, use);
+      }
+    };
+  }
+
+  private <T> CompletableFuture<T> scan(
+      RegionView view, ScanPlan plan, Function<ScanResult.Page, T> use) {
     Reservation memory = accounts.get();
     current = memory;
     if (isStopped) {

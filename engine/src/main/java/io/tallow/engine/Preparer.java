@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.correction.Editor;
+import io.tallow.engine.correction.Erasure;
 import io.tallow.engine.correction.NewRows;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Corrections;
@@ -45,6 +46,7 @@ final class Preparer implements RegionStore.Preparation {
 
   // These pass between threads only by way of futures.
   private Editor.@Nullable Survey survey;
+  private Erasure erasure = Erasure.NOTHING;
   private NewRows piece;
   private boolean isComplete;
   private boolean hasStaged;
@@ -67,9 +69,10 @@ final class Preparer implements RegionStore.Preparation {
             .scanOf(table)
             .notBefore(table.oldestLiveTime(request.nowNanos()))
             .withoutSeriesOfLostTags(table);
-    keys = scan.keyRanges(view.range());
-    reader = new CorrectionReader(resources, scanner, view, request.turns(), request.accounts());
-    editor = Editor.of(request.correction(), scan, table, view.range(), reader);
+    keys = request.correction().where().scanOf(table).keyRanges(view.range());
+    reader =
+        new CorrectionReader(resources, scanner, view.range(), request.turns(), request.accounts());
+    editor = Editor.of(request.correction(), scan, table, view.range(), reader.of(manifest));
     memory = request.accounts().get();
     piece = newPiece();
   }
@@ -82,11 +85,19 @@ final class Preparer implements RegionStore.Preparation {
   public CompletableFuture<?> advance() {
     memory.release(memory.held());
     return completedFuture(this)
-        .thenComposeAsync(
-            _ -> survey == null ? editor.survey() : completedFuture(survey), request.turns())
+        .thenComposeAsync(_ -> survey == null ? survey() : completedFuture(survey), request.turns())
         .thenCompose(found -> {
           survey = found;
           return fillPiece();
+        });
+  }
+
+  private CompletableFuture<Editor.Survey> survey() {
+    return Erasure.of(
+            request.correction(), request.table(), manifest, request.nowNanos(), reader::of)
+        .thenCompose(found -> {
+          erasure = found;
+          return editor.survey();
         });
   }
 
@@ -104,7 +115,7 @@ final class Preparer implements RegionStore.Preparation {
   @Override
   public RegionStore.@Nullable Rewrite stage() {
     // An earlier owner may have staged a part of this very correction, which must not stay.
-    if (rows() == 0 && manifest.corrections().staged() == null) {
+    if (rows() == 0 && erasure.isEmpty() && manifest.corrections().staged() == null) {
       return null;
     }
     boolean isFirst = !hasStaged;
@@ -116,14 +127,20 @@ final class Preparer implements RegionStore.Preparation {
         (current, objects) -> {
           Corrections.Staged earlier =
               isFirst ? withoutRows() : requireNonNull(current.corrections().staged());
-          return current.staging(
-              earlier.withRows(Stream.concat(earlier.rows().stream(), objects.stream()).toList()));
+          return current
+              .staging(
+                  earlier.withRows(
+                      Stream.concat(earlier.rows().stream(), objects.stream()).toList()))
+              .withEachRollup(each ->
+                  each.staging(erasure.buckets().getOrDefault(each.contents().id(), List.of())));
         });
   }
 
   private Corrections.Staged withoutRows() {
     List<Corrections.Applied> masks = new ArrayList<>();
-    for (Mask mask : requireNonNull(survey).masks()) {
+    List<Mask> all = new ArrayList<>(requireNonNull(survey).masks());
+    erasure.rows().forEach(cover -> all.add(new Mask(cover, List.of())));
+    for (Mask mask : all) {
       Stream<StoredObject> reached =
           manifest.objects().stream()
               .filter(object ->

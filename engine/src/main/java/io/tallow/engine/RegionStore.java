@@ -133,6 +133,20 @@ public interface RegionStore {
   /** Starts a compaction or an expiry, if one is worth it or {@code full} asks for one. */
   @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full);
 
+  /**
+   * Starts the next step in the upkeep of the table's rollups, if one is due.
+   *
+   * @param sealableBefore the caller will apply no more rows from before this time
+   * @param full whether even the buckets that may get more rows are due
+   */
+  @Nullable Rewrite rollUp(TableSchema schema, long nowNanos, long sealableBefore, boolean full);
+
+  /** Tells whether the table has got or lost a rollup since the installed manifest. */
+  boolean hasOtherRollups(TableSchema schema);
+
+  /** Returns a time before which no row may be applied, since a rollup would not count it. */
+  long sealedBefore();
+
   /** Returns the installed manifest, the objects that it lists and those that snapshots hold. */
   List<ObjectName> liveObjects();
 

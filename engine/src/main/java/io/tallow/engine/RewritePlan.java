@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A flush, a compaction, a new digest, or the new rows of a correction.
+ * A flush, a compaction, a new digest, or the new rows of a correction or a rollup.
  *
  * @param manifest the region's when the rewrite begins
  * @param start the first of the runs that it reads

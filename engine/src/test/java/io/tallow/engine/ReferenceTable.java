@@ -231,6 +231,9 @@ final class ReferenceTable {
     if (operation == Operation.IS_NULL) {
       return arguments.getFirst() == null ? 1L : 0L;
     }
+    if (operation == Operation.CASE) {
+      return arguments.get(Objects.equals(arguments.getFirst(), 1L) ? 1 : 2);
+    }
     if (arguments.contains(null)) {
       return null;
     }

@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.Correction;
@@ -31,6 +32,7 @@ class RegionModelTest {
   private ReferenceTable corrected;
 
   private boolean corrects;
+  private RollupModel rollups;
 
   private final List<Expression.Column> columns = new ArrayList<>(Turbines.ALL);
   private Random random;
@@ -67,6 +69,14 @@ class RegionModelTest {
     run(seed, seed % 6 == 5 ? 50_000 : 0);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void keepsRollupsExactAfterTheirRowsExpire(int seed) {
+    corrects = true;
+    rollups = new RollupModel(new Random(seed * 104_729L));
+    run(seed, seed % 12 == 5 ? 50_000 : 0);
+  }
+
   private void run(int seed, long sieveBytes) {
     random = new Random(seed * 7919L);
     // Few long series cross chunks; many short ones cross stripes.
@@ -75,6 +85,7 @@ class RegionModelTest {
     // A quarter of a second makes series fast enough for minute summaries.
     tick = seed % 3 == 1 ? 1 : seed % 4 == 0 ? 250_000_000 : 50_000_000;
     regular = seed % 16 >= 8;
+    mostRowsPerBatch /= rollups == null ? 1 : 4;
     try (ExecutorService workers = Executors.newFixedThreadPool(2)) {
       // Tiny objects also make tiny tiles and slices, and a racing clock ends every turn early.
       AtomicLong clock = new AtomicLong();
@@ -91,11 +102,35 @@ class RegionModelTest {
         } else {
           change();
         }
-        check();
+        if (rollups == null) {
+          check();
+        } else if (step >= 4) {
+          keepRollups(step);
+          checkRollups();
+        }
       }
       assertThat(region.engine.scanMemory().held()).isZero();
       assertThat(region.engine.rewriteMemory().held()).isZero();
     }
+  }
+
+  private void keepRollups(int step) {
+    if (step == 4 || random.nextInt(20) == 0) {
+      rollups.create(tick, schema().oldestLiveTime(now));
+    }
+    if (step == 20 && ttl == 0) {
+      ttl = now / 4 + 1;
+    }
+    int steps = random.nextBoolean() ? 0 : random.nextInt(12);
+    while (steps > 0 && region.rollUp(schema(), now, random.nextBoolean())) {
+      steps--;
+    }
+  }
+
+  private void checkRollups() {
+    RandomPlans plans = new RandomPlans(random);
+    check(rollups.overRollup(plans.next(columns, now, tick)).liveAt(schema(), now));
+    check(rollups.rawGroups(plans.next(columns, now, tick), tick).liveAt(schema(), now));
   }
 
   private void change() {
@@ -126,6 +161,9 @@ class RegionModelTest {
     RandomPlans plans = new RandomPlans(random);
     ScanPlan rows = plans.next(columns, now, tick);
     List<Correction.Assignment> assignments = plans.assignments();
+    if (rollups != null) {
+      rows = RollupModel.inWholeBuckets(rows, tick, schema().oldestLiveTime(now));
+    }
     corrected = reference.copy();
     long count = corrected.correct(rows.notBefore(schema().oldestLiveTime(now)), assignments);
     Correction correction = new Correction.ByRule(Correction.Where.of(rows), assignments);
@@ -141,6 +179,8 @@ class RegionModelTest {
                   .toList());
       count = listed.edits().size();
       correction = listed;
+    } else if (rollups != null && assignments.isEmpty() && rows.rowFilter() == null) {
+      corrected.correct(rows, assignments);
     }
     assertThat(region.prepare(1, correction, schema(), now, this::writeAndCompact))
         .isEqualTo(count);
@@ -184,7 +224,8 @@ class RegionModelTest {
   }
 
   private TableSchema schema() {
-    return Turbines.schema(columns, ttl);
+    TableSchema table = Turbines.schema(columns, ttl);
+    return rollups == null ? table : rollups.addedTo(table);
   }
 
   private void abandonFlush() {
@@ -218,6 +259,9 @@ class RegionModelTest {
     int sparseness = random.nextInt(4);
     for (int i = random.nextInt(mostRowsPerBatch); i >= 0; i--) {
       Object[] row = randomRow(sparseness);
+      if ((Long) row[Turbines.TIME.id()] < region.store.sealedBefore()) {
+        continue;
+      }
       rows.add(row);
       if (range.contains(Turbines.encode(row).key(Turbines.FARM.id()))) {
         reference.write(row);
@@ -269,7 +313,9 @@ class RegionModelTest {
   }
 
   private void check(ScanPlan plan) {
-    List<List<Object>> expected = reference.query(plan);
+    Rollup.Contents rollup = plan.table().rollup();
+    List<List<Object>> expected =
+        (rollup == null ? reference : RollupModel.bucketsOf(rollup, reference)).query(plan);
     List<List<Object>> actual = region.query(plan);
     if (plan.output() instanceof ScanPlan.Groups groups && groups.firstBuckets() != null) {
       assertThat(counted(firstBuckets(groups, actual)))

@@ -106,6 +106,14 @@ final class TestRegion {
     return compaction != null;
   }
 
+  boolean rollUp(TableSchema schema, long now, boolean full) {
+    RegionStore.Rewrite step = store.rollUp(schema, now, schema.oldestLiveTime(now), full);
+    if (step != null) {
+      run(step, () -> {});
+    }
+    return step != null;
+  }
+
   void run(RegionStore.Rewrite rewrite, Runnable meanwhile) {
     CompletableFuture<ObjectName> written = rewrite.write();
     meanwhile.run();

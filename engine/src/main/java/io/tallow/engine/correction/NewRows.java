@@ -10,8 +10,10 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.ScanResult;
+import java.util.List;
 
-/** Collects corrected rows in a memtable that no scan reads, until they are stored as objects. */
+/** Collects computed rows in a memtable of their own. */
 public final class NewRows {
   private static final int MOST_TEXT_BYTES = 64 << 10;
   private static final int BATCH_BYTES = 64 << 10;
@@ -50,6 +52,20 @@ public final class NewRows {
     batch.append(row, time);
     if (batch.size() >= BATCH_BYTES) {
       endBatch();
+    }
+  }
+
+  /** Adds rows whose columns are the tags, the time and then some fields. */
+  public void addAll(ScanResult.Page page, List<Integer> tagIds, int[] fieldIds) {
+    List<Vector> columns = page.columns();
+    var series = SeriesCursor.overFirstColumns(tagIds, page);
+    long[] times = ((Vector.Longs) columns.get(tagIds.size())).values();
+    for (int row = 0; row < page.size(); row++) {
+      series.moveTo(row);
+      for (int field = 0; field < fieldIds.length; field++) {
+        addField(series.row, fieldIds[field], columns.get(tagIds.size() + 1 + field), row);
+      }
+      add(series.row, times[row]);
     }
   }
 

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RuleEditor implements Editor {
   private static final int MOST_STRETCHES = 16 << 10;
-  private static final int MOST_COVER_BYTES = 512 << 10;
+  static final int MOST_COVER_BYTES = 512 << 10;
 
   /** A cover of single rows pays only while it is much smaller than they are. */
   private static final int MOST_SINGLE_ROWS = 1024;
@@ -127,9 +127,7 @@ final class RuleEditor implements Editor {
 
   private Cover.Builder stretchesOf(ScanResult.Page spans, int keyCount) {
     List<Integer> tagIds = matching.table().tagIds();
-    var series =
-        new SeriesCursor(
-            tagIds, Rows.of(spans.size(), id -> spans.columns().get(tagIds.indexOf(id))));
+    var series = SeriesCursor.overFirstColumns(tagIds, spans);
     var stretches = new Cover.Builder();
     for (int row = 0; row < spans.size(); row++) {
       series.moveTo(row);

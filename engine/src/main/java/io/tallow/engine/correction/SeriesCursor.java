@@ -3,6 +3,7 @@ package io.tallow.engine.correction;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.ScanResult;
 import java.util.List;
 import java.util.Objects;
 
@@ -17,6 +18,12 @@ final class SeriesCursor {
   SeriesCursor(List<Integer> tagIds, Rows page) {
     this.tagIds = tagIds;
     tags = tagIds.stream().map(id -> (Vector.Texts) page.column(id)).toArray(Vector.Texts[]::new);
+  }
+
+  /** For a page that begins with the tags. */
+  static SeriesCursor overFirstColumns(List<Integer> tagIds, ScanResult.Page page) {
+    return new SeriesCursor(
+        tagIds, Rows.of(page.size(), id -> page.columns().get(tagIds.indexOf(id))));
   }
 
   /** Starts a row without fields, and returns whether it is of another series than the last. */

@@ -1,6 +1,7 @@
 package io.tallow.engine.object;
 
 import io.tallow.engine.series.Mask;
+import io.tallow.engine.series.TimeSet;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
@@ -38,6 +39,12 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
       long id, long tableId, Set<ObjectName> read, List<Applied> masks, List<StoredObject> rows) {
     public Staged withRows(List<StoredObject> others) {
       return new Staged(id, tableId, read, masks, others);
+    }
+
+    /** Returns at least the times at which it changes rows. */
+    TimeSet times() {
+      return TimeSet.unionOf(masks.stream().flatMap(each -> each.mask.cover().times()))
+          .plus(Manifest.timesOf(rows));
     }
   }
 

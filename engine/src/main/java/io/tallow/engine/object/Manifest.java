@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Extent;
+import io.tallow.engine.series.Mask;
+import io.tallow.engine.series.TimeSet;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
@@ -12,12 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a region has stored: runs, of which later ones win over earlier ones, a digest, {@link
- * StoredMinutes} and {@link Section}s.
+ * StoredMinutes}, {@link StoredRollup}s and {@link Section}s.
  *
  * <p>The digest repeats the last row of each series in the oldest runs, and each field's last value
  * there. A scan for last values reads it in their place, and so finds a series that fell silent
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Manifest {
   public static final Manifest EMPTY =
-      new Manifest(List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE);
+      new Manifest(
+          List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE, List.of());
 
   private static final int VERSION_WITH_DIGEST = 2;
   private static final int VERSION_WITH_MINUTES = 3;
@@ -38,6 +42,7 @@ public final class Manifest {
   private final StoredMinutes minutes;
   private final Sections sections;
   private final Corrections corrections;
+  private final List<StoredRollup> rollups;
   private final long maxTime;
 
   private Manifest(
@@ -46,7 +51,9 @@ public final class Manifest {
       int digestedRuns,
       StoredMinutes minutes,
       Sections sections,
-      Corrections corrections) {
+      Corrections corrections,
+      List<StoredRollup> rollups) {
+    this.rollups = rollups;
     this.sections = sections;
     this.minutes = minutes.objects().isEmpty() ? StoredMinutes.NONE : minutes;
     this.runs = runs;
@@ -78,9 +85,23 @@ public final class Manifest {
   }
 
   public List<StoredObject> allObjects() {
-    return Stream.of(minutes.objects(), digest, objects, corrections.stagedRows())
+    return Stream.concat(
+            Stream.of(minutes.objects(), digest, objects, corrections.stagedRows()),
+            rollups.stream().map(each -> each.buckets().allObjects()))
         .flatMap(List::stream)
         .toList();
+  }
+
+  public List<StoredRollup> rollups() {
+    return rollups;
+  }
+
+  public Manifest withRollups(List<StoredRollup> others) {
+    return new Manifest(runs, digest, digestedRuns, minutes, sections, corrections, others);
+  }
+
+  public Manifest withEachRollup(UnaryOperator<StoredRollup> change) {
+    return rollups.isEmpty() ? this : withRollups(rollups.stream().map(change).toList());
   }
 
   public StoredMinutes minutes() {
@@ -88,7 +109,7 @@ public final class Manifest {
   }
 
   public Manifest withMinutes(StoredMinutes others) {
-    return new Manifest(runs, digest, digestedRuns, others, sections, corrections);
+    return new Manifest(runs, digest, digestedRuns, others, sections, corrections, rollups);
   }
 
   /** Returns a section's contents, which are empty if it has none. */
@@ -98,7 +119,13 @@ public final class Manifest {
 
   public Manifest withSection(Section section, byte[] contents) {
     return new Manifest(
-        runs, digest, digestedRuns, minutes, sections.with(section, contents), corrections);
+        runs,
+        digest,
+        digestedRuns,
+        minutes,
+        sections.with(section, contents),
+        corrections,
+        rollups);
   }
 
   public Corrections corrections() {
@@ -107,12 +134,14 @@ public final class Manifest {
 
   public Manifest staging(Corrections.@Nullable Staged staged) {
     return new Manifest(
-        runs,
-        digest,
-        digestedRuns,
-        minutes,
-        sections,
-        new Corrections(corrections.masks(), staged));
+            runs,
+            digest,
+            digestedRuns,
+            minutes,
+            sections,
+            new Corrections(corrections.masks(), staged),
+            rollups)
+        .withEachRollup(each -> each.staging(List.of()));
   }
 
   /** Returns the number of runs up to the last that has one of some objects. */
@@ -159,8 +188,29 @@ public final class Manifest {
             keepsDigest ? digestedRuns : 0,
             minutes.within(Long.MIN_VALUE, earliest),
             sections,
-            new Corrections(masks, null))
-        .keeping(_ -> true);
+            new Corrections(masks, null),
+            rollups)
+        .keeping(_ -> true)
+        .withEachRollup(each -> each.corrected(staged.times(), nowNanos));
+  }
+
+  /** Returns it without some rows. No correction may be staged. */
+  Manifest hiding(List<Cover> covers, long nowNanos) {
+    List<Corrections.Applied> masks = new ArrayList<>();
+    for (Cover cover : covers) {
+      Set<ObjectName> reached =
+          Corrections.namesOf(objects.stream().filter(each -> cover.overlapsInTime(each.extent())));
+      masks.add(new Corrections.Applied(new Mask(cover, List.of()), reached, nowNanos));
+    }
+    return staging(
+            new Corrections.Staged(0, 0, Corrections.namesOf(objects.stream()), masks, List.of()))
+        .corrected(nowNanos);
+  }
+
+  static TimeSet timesOf(List<StoredObject> objects) {
+    return TimeSet.unionOf(
+        objects.stream()
+            .map(each -> new TimeSet.Range(each.extent().minTime(), each.extent().maxTime())));
   }
 
   private static boolean isAllHidden(StoredObject object, Corrections by) {
@@ -213,11 +263,12 @@ public final class Manifest {
         isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start),
         minutes,
         sections,
-        corrections);
+        corrections,
+        rollups);
   }
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
-    return new Manifest(runs, lastValues, ofRuns, minutes, sections, corrections);
+    return new Manifest(runs, lastValues, ofRuns, minutes, sections, corrections, rollups);
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */
@@ -244,8 +295,8 @@ public final class Manifest {
         sections,
         staged == null
             ? corrections
-            : new Corrections(
-                corrections.masks(), staged.withRows(keeping(staged.rows(), wanted))));
+            : new Corrections(corrections.masks(), staged.withRows(keeping(staged.rows(), wanted))),
+        rollups);
   }
 
   private static List<StoredObject> keeping(List<StoredObject> objects, Predicate<Extent> wanted) {
@@ -253,7 +304,10 @@ public final class Manifest {
   }
 
   public byte[] encode() {
-    Sections all = sections.with(Section.CORRECTIONS, corrections.encode());
+    Sections all =
+        sections
+            .with(Section.CORRECTIONS, corrections.encode())
+            .with(Section.ROLLUPS, StoredRollup.encode(rollups));
     int version = all.isEmpty() ? versionWithoutSections() : VERSION_WITH_SECTIONS;
     ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
@@ -312,7 +366,8 @@ public final class Manifest {
       runs.add(new Run(read(source, folder, cache), firstFlush, lastFlush));
     }
     if (bytes[0] < VERSION_WITH_DIGEST) {
-      return new Manifest(runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE);
+      return new Manifest(
+          runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE, List.of());
     }
     List<StoredObject> digest = read(source, folder, cache);
     int digestedRuns = source.getCount();
@@ -325,8 +380,9 @@ public final class Manifest {
         digest,
         digestedRuns,
         minutes,
-        sections.with(Section.CORRECTIONS, new byte[0]),
-        Corrections.decode(sections.get(Section.CORRECTIONS), folder, cache));
+        sections.with(Section.CORRECTIONS, new byte[0]).with(Section.ROLLUPS, new byte[0]),
+        Corrections.decode(sections.get(Section.CORRECTIONS), folder, cache),
+        StoredRollup.decode(name, sections.get(Section.ROLLUPS), folder, cache));
   }
 
   private static StoredMinutes readMinutes(

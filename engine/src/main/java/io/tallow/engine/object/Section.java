@@ -13,7 +13,10 @@ public enum Section {
   /** The ids of the batches that the latest flushes covered. */
   RECENT_BATCHES(1),
   /** See {@link Corrections}. The engine keeps this one itself. */
-  CORRECTIONS(2);
+  CORRECTIONS(2),
+
+  /** See {@link StoredRollup}. The engine keeps this one itself. */
+  ROLLUPS(3);
 
   final int tag;
 

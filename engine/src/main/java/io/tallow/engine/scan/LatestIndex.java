@@ -184,6 +184,7 @@ final class LatestIndex {
         new int[0],
         rows,
         rows.heapBytes(),
-        rows.size() >= FEWEST_SERIES || series.statistics().blocks() >= FEWEST_BLOCKS);
+        slice.view().stamp().isLasting()
+            && (rows.size() >= FEWEST_SERIES || series.statistics().blocks() >= FEWEST_BLOCKS));
   }
 }

@@ -6,12 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Caches;
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +93,18 @@ final class MinuteSummaries {
     return name.toString();
   }
 
+  /**
+   * Tells whether a plan spans about as many of the newest stored minutes as summaries can hold.
+   */
+  static boolean suit(ScanPlan plan, Manifest manifest) {
+    return (double) manifest.maxTime() - plan.minTime() <= (double) MOST_MINUTES * MINUTE;
+  }
+
   /** Returns the part of a selection that is worth summarizing, if any. */
   static @Nullable Span spanOf(RegionView view, List<Tile.Indexed> objects, Selection selection) {
+    if (!view.stamp().isLasting()) {
+      return null;
+    }
     List<Extent> extents = new ArrayList<>();
     objects.forEach(object -> extents.add(object.object().extent()));
     for (MemtableView memtable : view.memtables()) {

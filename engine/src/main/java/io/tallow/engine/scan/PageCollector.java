@@ -119,18 +119,22 @@ final class PageCollector extends SeriesCollector {
   private void addRange(Piece piece, List<Resume> unfinished) {
     Selection next = piece.selection();
     Resume previous = unfinished.isEmpty() ? null : unfinished.getLast();
-    Resume start = columns.plan.resume();
     if (previous != null
         && piece.view().range().contains(previous.keys().last())
         && previous.minTime() == next.minTime()
         && previous.maxTime() == next.maxTime()) {
       KeyRange longer = new KeyRange(previous.keys().first(), next.keys().last());
       unfinished.set(unfinished.size() - 1, previous.over(longer, next.minTime(), next.maxTime()));
-    } else if (start != null && start.keys().first() == next.keys().first()) {
-      unfinished.add(start.over(next.keys(), next.minTime(), next.maxTime()));
     } else {
-      unfinished.add(
-          new Resume(next.keys(), next.minTime(), next.maxTime(), BEFORE_ALL_TAGS, Long.MIN_VALUE));
+      unfinished.add(startOf(columns.plan, next.keys(), next.minTime(), next.maxTime()));
     }
+  }
+
+  /** Returns where to begin a part of a plan's keys and times of which this page has no row. */
+  static Resume startOf(ScanPlan plan, KeyRange keys, long minTime, long maxTime) {
+    Resume start = plan.resume();
+    return start != null && start.keys().first() == keys.first()
+        ? start.over(keys, minTime, maxTime)
+        : new Resume(keys, minTime, maxTime, BEFORE_ALL_TAGS, Long.MIN_VALUE);
   }
 }

@@ -5,7 +5,9 @@ import io.tallow.engine.object.Manifest;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.KeyRange;
+import io.tallow.model.scan.ScanPlan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The places that hold a region's rows at one moment, oldest first. Any thread may read it. */
 public record RegionView(
@@ -19,8 +21,22 @@ public record RegionView(
    */
   public record Stamp(
       long region, long version, long position, FlushHistory flushes, AskedMinutes asked) {
-    /** For a view that no scan reads. */
+    /** For a view that is used once, so that nothing is kept of its scans. */
     public static final Stamp NONE = new Stamp(-1, -1, -1, FlushHistory.EMPTY, new AskedMinutes());
+
+    boolean isLasting() {
+      return position >= 0;
+    }
+  }
+
+  /**
+   * Returns the range from the first to the last of its keys that a plan wants, if it wants any.
+   */
+  @Nullable KeyRange keysOf(ScanPlan plan) {
+    List<KeyRange> wanted = plan.keyRanges(range);
+    return wanted.isEmpty()
+        ? null
+        : new KeyRange(wanted.getFirst().first(), wanted.getLast().last());
   }
 
   /** Returns the position after which all rows are in its memtables, and none in its objects. */

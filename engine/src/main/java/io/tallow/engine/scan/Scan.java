@@ -42,6 +42,7 @@ final class Scan {
   private @Nullable SeriesAhead setAside;
   private @Nullable WholeSeriesScan wholeSeries;
   private List<KeyRange> ranges;
+  private boolean hasWholeSeries = true;
 
   /** Whether the tag filters alone would let other series through. */
   private boolean hasOwnKeys;
@@ -89,6 +90,28 @@ final class Scan {
   Scan feeding(@Nullable WholeSeriesScan later) {
     wholeSeries = later;
     return this;
+  }
+
+  /** Tells it that other scans read other times of the same series. */
+  Scan overPartsOfSeries() {
+    hasWholeSeries = false;
+    return this;
+  }
+
+  /** Whether a rollup might save it work. Last values and recent minutes have quicker ways. */
+  boolean mayUseRollups(List<RegionView> views) {
+    if (wholeSeries != null
+        || !(plan.output() instanceof ScanPlan.Groups)
+        || columns.needsOnlyLast()) {
+      return false;
+    }
+    for (RegionView view : views) {
+      if (!view.manifest().rollups().isEmpty()
+          && !(columns.canUseMinutes() && MinuteSummaries.suit(plan, view.manifest()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The keys must be ascending, and among the plan's. */
@@ -280,7 +303,9 @@ final class Scan {
 
   /** Last values are few, and a scan for them may read a series twice, so they wait for its end. */
   private @Nullable Collector ofWholeSeries() {
-    if (wholeSeries == null || !(collector(1) instanceof SeriesCollector collector)) {
+    if (wholeSeries == null
+        || !hasWholeSeries
+        || !(collector(1) instanceof SeriesCollector collector)) {
       return null;
     }
     collector.handOnTo(wholeSeries.newReducer());

@@ -50,10 +50,10 @@ final class ScanColumns {
   }
 
   private static FieldKind kindOf(ValueType type) {
-    return switch (type) {
-      case DOUBLE -> FieldKind.DOUBLE;
-      case TEXT -> FieldKind.TEXT;
-      default -> FieldKind.INTEGER;
+    return switch (type.storage()) {
+      case DOUBLES -> FieldKind.DOUBLE;
+      case TEXTS -> FieldKind.TEXT;
+      case LONGS -> FieldKind.INTEGER;
     };
   }
 

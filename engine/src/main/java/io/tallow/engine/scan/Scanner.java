@@ -91,7 +91,14 @@ public final class Scanner {
       ScanPlan plan, List<RegionView> views, Allotment allotment, @Nullable WholeSeriesScan later) {
     Function<ScanPlan, Scan> scans =
         each -> new Scan(each, allotment, parallelism, summaries, latest).feeding(later);
+    if (plan.table().rollup() != null) {
+      return new RollupScan(plan, this, allotment, scans).run(views);
+    }
     Scan scan = scans.apply(plan);
+    RollupShortcut shortcut = scan.mayUseRollups(views) ? RollupShortcut.of(plan, views) : null;
+    if (shortcut != null) {
+      return shortcut.run(views, allotment, scans);
+    }
     return scan.usesLastValues() && SeriesAhead.areLikely(plan, views)
         ? new SeriesAhead(plan).run(views, allotment.memory(), scans)
         : scan.run(views);

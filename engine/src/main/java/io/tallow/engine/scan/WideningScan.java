@@ -2,9 +2,12 @@ package io.tallow.engine.scan;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.object.StoredRollup;
 import io.tallow.engine.series.Extent;
+import io.tallow.model.Rollup;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
@@ -48,6 +51,17 @@ final class WideningScan {
     for (RegionView view : views) {
       view.manifest().objects().forEach(object -> scan.include(object.extent()));
       view.memtables().forEach(memtable -> scan.include(memtable.extent()));
+    }
+    Rollup.Contents rollup = plan.table().rollup();
+    if (rollup != null) {
+      // A bucket starts before its rows, and may outlive them.
+      scan.first = Math.max(plan.minTime(), RollupQuery.of(rollup).bucketStart(scan.first));
+      for (RegionView view : views) {
+        StoredRollup.in(view.manifest(), rollup)
+            .buckets()
+            .objects()
+            .forEach(object -> scan.include(object.extent()));
+      }
     }
     double nanos = Math.max(FIRST_NANOS, scan.bucket == null ? 0 : (double) scan.bucket.width());
     return scan.within(nanos, allotment.memory(), scanner);

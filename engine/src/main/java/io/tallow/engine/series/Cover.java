@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A set of rows that is told by tags and time alone. It is either a range of time in all series
@@ -77,6 +79,16 @@ public final class Cover {
 
   public long minTime() {
     return minTime;
+  }
+
+  /** Returns the stretches of all series. */
+  public Stream<TimeSet.Range> times() {
+    return listed.isEmpty()
+        ? Stream.of(new TimeSet.Range(minTime, maxTime))
+        : listed.values().stream()
+            .flatMap(ends ->
+                IntStream.range(0, ends.length / 2)
+                    .mapToObj(i -> new TimeSet.Range(ends[2 * i], ends[2 * i + 1])));
   }
 
   /** Returns the first and the last time of each of a series' stretches, ascending. */

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
@@ -105,7 +106,12 @@ final class TimeWeightedPlanner {
   private Layout weighted() {
     List<Expression> values = new ArrayList<>(group.keys().keySet());
     group.reductions().values().forEach(each -> values.add(valueOf((Reduction.TimeWeighted) each)));
-    Weighing weighing = range.weighing(first.now(), TimeGrain.of(group.keys().values(), time));
+    Expression.Bucket grain = TimeGrain.of(group.keys().values(), time);
+    if (grain != null && grain.width() == 1) {
+      throw Errors.unsupported(
+          "a time-weighted aggregate that is grouped by its time, other than with time_bucket, date_bin, date_trunc, extract or a date,");
+    }
+    Weighing weighing = range.weighing(first.now(), grain);
     Expression hasRow =
         weighing.bucket() == null || first.fillsGaps()
             ? null

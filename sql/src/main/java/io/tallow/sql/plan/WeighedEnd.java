@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.syntax.Errors;
 import java.util.HashMap;

@@ -22,6 +22,7 @@ public final class Region {
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
   private final Deque<Change> writesInLog = new ArrayDeque<>(0);
   private final RecentBatches recentBatches;
+  private final SealedTimes sealedTimes = new SealedTimes(this);
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -68,6 +69,10 @@ public final class Region {
 
   public RecentBatches recentBatches() {
     return recentBatches;
+  }
+
+  public SealedTimes sealedTimes() {
+    return sealedTimes;
   }
 
   public RegionStore store() {

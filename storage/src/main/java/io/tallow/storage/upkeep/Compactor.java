@@ -48,7 +48,9 @@ final class Compactor {
   /** Has a region looked at soon. Returns true if it was not known yet. */
   boolean wake(Region region) {
     Look planned = looks.get(region);
-    if (planned == null || planned.restNanos > shortestRest()) {
+    if (region.store().hasOtherRollups(region.schema())) {
+      plan(region, 0);
+    } else if (planned == null || planned.restNanos > shortestRest()) {
       plan(region, shortestRest());
     }
     return planned == null;

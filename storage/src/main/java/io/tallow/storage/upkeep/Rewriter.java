@@ -101,19 +101,40 @@ public final class Rewriter {
     });
   }
 
+  /** Rollups come first, since expired rows stay until their buckets are sealed. */
   CompletableFuture<Boolean> compactFully() {
-    return inTurn(() -> {
-      RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), true);
-      return compaction == null ? CompletableFuture.completedFuture(true) : run(compaction, null);
-    });
+    boolean[] hadStep = {false};
+    return runInTurn(
+            () -> {
+              RegionStore.Rewrite step = rollUp(true);
+              hadStep[0] = step != null;
+              return step;
+            })
+        .thenCompose(committed -> {
+          if (!committed) {
+            return CompletableFuture.completedFuture(false);
+          }
+          return hadStep[0]
+              ? compactFully()
+              : runInTurn(() -> region.store().compact(keptSchema(), expiryClock(), true));
+        });
+  }
+
+  private RegionStore.@Nullable Rewrite rollUp(boolean full) {
+    TableSchema schema = keptSchema();
+    long now = expiryClock();
+    return region
+        .store()
+        .rollUp(schema, now, region.sealedTimes().closeBefore(schema.oldestLiveTime(now)), full);
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
     return inTurn(() -> {
       RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), false);
-      return compaction == null
+      RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
+      return due == null
           ? CompletableFuture.completedFuture(true)
-          : ifPermitted(false, () -> run(compaction, null));
+          : ifPermitted(false, () -> run(due, null));
     });
   }
 
@@ -130,10 +151,14 @@ public final class Rewriter {
 
   /** Returns the schema with a TTL that spares the rows which are hidden but may come back. */
   private TableSchema keptSchema() {
+    return region.schema().withEachExpiry(this::kept);
+  }
+
+  private TableSchema kept(TableSchema table) {
     Duration window = Duration.ofNanos(region.spec().undropWindowNanos());
     boolean isInherited = region.spec().epoch() > 1;
     long settled = services.clock().settledNanos(window, isInherited);
-    TableSchema kept = region.schema().keptAt(settled, window);
+    TableSchema kept = table.keptAt(settled, window);
     long lag =
         Math.clamp(services.clock().wallNanos() - settled, 0, Long.MAX_VALUE - kept.ttlNanos());
     return kept.ttlNanos() == 0

@@ -217,7 +217,8 @@ public final class Writes {
         return dictated;
       }
       boolean isTaken = ofVersion == Outcome.DONE;
-      if (isTaken && !housekeeper.hasRoomFor(region)) {
+      if (isTaken
+          && !(housekeeper.hasRoomFor(region) && region.sealedTimes().admits(batch.rows()))) {
         return Outcome.BUSY;
       }
       long notAfter = Objects.requireNonNullElse(request.notAfter(), now);

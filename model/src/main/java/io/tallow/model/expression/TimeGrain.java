@@ -1,11 +1,6 @@
-package io.tallow.sql.plan;
+package io.tallow.model.expression;
 
-import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.Timestamps;
-import io.tallow.model.expression.ValueType;
-import io.tallow.sql.syntax.Errors;
 import java.time.Instant;
 import java.time.zone.ZoneRules;
 import java.util.Collection;
@@ -15,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds buckets of one width within which no key of a group changes. For days or months in Paris
- * those are hours. Time-weighted aggregates are cut at such buckets, and then added up by the keys.
+ * those are hours. Time-weighted aggregates and rollups are cut at such buckets, and then added up
+ * by the keys.
  */
-final class TimeGrain {
+public final class TimeGrain {
   /** By then every zone was a whole number of minutes from Greenwich. */
   private static final Instant MODERN_ZONES = Instant.parse("1973-01-01T00:00:00Z");
 
@@ -30,8 +26,10 @@ final class TimeGrain {
     this.time = time;
   }
 
-  /** Returns null if no key depends on the time. */
-  static Expression.@Nullable Bucket of(Collection<Expression> keys, Expression time) {
+  /**
+   * Returns null if no key depends on the time, and a width of 1 if a key may change at any time.
+   */
+  public static Expression.@Nullable Bucket of(Collection<Expression> keys, Expression time) {
     TimeGrain grain = new TimeGrain(time);
     keys.forEach(grain::add);
     Expression any = new Expression.Column(0, ValueType.TIMESTAMP);
@@ -44,8 +42,8 @@ final class TimeGrain {
 
   private void add(Expression key) {
     if (key.equals(time)) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate that is grouped by its time, other than with time_bucket, date_bin, date_trunc, extract or a date,");
+      width = 1;
+      hasOthers = true;
     }
     Long offset = key.children().isEmpty() ? null : offsetOf(key.children().getFirst());
     long step = offset == null ? 0 : stepOf(key);
@@ -121,7 +119,7 @@ final class TimeGrain {
   }
 
   /** Whether a value is the time itself, or the start of a bucket that the time lies in. */
-  static boolean isStartOfBucket(Expression value, Expression time) {
+  public static boolean isStartOfBucket(Expression value, Expression time) {
     return isStartOfBucket(value, time, null);
   }
 

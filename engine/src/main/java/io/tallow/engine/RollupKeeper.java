@@ -1,0 +1,304 @@
+package io.tallow.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.RegionObjects;
+import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.object.StoredRollup;
+import io.tallow.engine.scan.Allotment;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.Scanner;
+import io.tallow.engine.scan.StaleBuckets;
+import io.tallow.engine.series.Selection;
+import io.tallow.engine.series.TagMatcher;
+import io.tallow.engine.series.TimeSet;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.Rollup;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.RollupQuery;
+import io.tallow.model.scan.ScanPlan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a region's {@linkplain StoredRollup rollups} up to date, one bounded step at a time. A step
+ * stores some stale buckets or compacts stored ones, and then seals what it can. Raw rows are
+ * deleted only where every rollup is sealed.
+ */
+final class RollupKeeper {
+  /** A bucket waits so long after its end for late rows, or its own width if that is less. */
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final long RETRY_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private static final int MOST_RUNS = 24;
+
+  /** A step that only seals must be worth its commit. */
+  private static final int SEALS_PER_TTL = 16;
+
+  private final ColumnarEngine.Resources resources;
+  private final Scanner scanner;
+  private final KeyRange range;
+  private final RegionObjects folder;
+
+  /** By rollup, the buckets whose aggregates fail, as on an overflow. They stay stale. */
+  private final Map<Integer, TimeSet> failing = new ConcurrentHashMap<>();
+
+  private long retryAt = Long.MIN_VALUE;
+  private volatile @Nullable RunRewriter rewriter;
+  private volatile @Nullable Reservation reading;
+  private volatile boolean isStopped;
+
+  RollupKeeper(
+      ColumnarEngine.Resources resources, Scanner scanner, KeyRange range, RegionObjects folder) {
+    this.resources = resources;
+    this.scanner = scanner;
+    this.range = range;
+    this.folder = folder;
+  }
+
+  /** Returns the schema by which rewrites delete raw rows. It spares those of unsealed buckets. */
+  static TableSchema sparingUnsealed(TableSchema schema, Manifest manifest, long nowNanos) {
+    TableSchema spared = schema;
+    for (Rollup rollup : schema.allRollups()) {
+      spared =
+          sparing(spared, StoredRollup.in(manifest, rollup.contents()).sealedBefore(), nowNanos);
+    }
+    return spared;
+  }
+
+  private static TableSchema sparing(TableSchema schema, long from, long nowNanos) {
+    if (from >= schema.oldestLiveTime(nowNanos)) {
+      return schema;
+    }
+    boolean isEndless = schema.ttlNanos() == 0 || (from < nowNanos && nowNanos - from < 0);
+    return schema.withExpiry(
+        isEndless ? 0 : Math.max(schema.ttlNanos(), nowNanos - from),
+        Math.min(schema.expiredBefore(), from));
+  }
+
+  /** Returns a manifest in which the buckets of newly flushed rows are stale. */
+  static Manifest afterFlush(Manifest manifest, KeyRange range, List<MemtableView> flushed) {
+    var all = new Selection(range, Long.MIN_VALUE, Long.MAX_VALUE, new int[0], TagMatcher.ANY);
+    return manifest.withEachRollup(each -> StaleBuckets.afterWrites(each, flushed, all));
+  }
+
+  static boolean differ(TableSchema schema, Manifest manifest) {
+    return !manifest.rollups().stream()
+        .map(StoredRollup::contents)
+        .toList()
+        .equals(schema.allRollups().stream().map(Rollup::contents).toList());
+  }
+
+  /**
+   * Returns the next step, which gives the manifest after it, or null if none is due.
+   *
+   * @param sealableBefore no earlier row can be written or corrected any more
+   * @param full whether even the newest buckets are due
+   */
+  @Nullable Supplier<CompletableFuture<Manifest>> nextStep(
+      Manifest manifest, TableSchema schema, long nowNanos, long sealableBefore, boolean full) {
+    if (nowNanos >= retryAt) {
+      retryFailed();
+      retryAt = nowNanos + RETRY_NANOS;
+    }
+    long sealable = Math.min(sealableBefore, schema.oldestLiveTime(nowNanos));
+    List<StoredRollup> all = new ArrayList<>();
+    for (Rollup rollup : schema.allRollups()) {
+      all.add(
+          StoredRollup.in(manifest, rollup.contents())
+              .expiredBefore(RollupQuery.oldestLiveTime(schema, rollup, nowNanos)));
+    }
+    Supplier<Manifest> outcome =
+        () -> manifest.withRollups(all).withEachRollup(each -> each.sealedUpTo(sealable));
+    for (int i = 0; i < all.size(); i++) {
+      int position = i;
+      StoredRollup stored = all.get(i);
+      TableSchema table =
+          sparing(
+              RollupQuery.tableOf(schema, schema.allRollups().get(i)), stored.keptFrom(), nowNanos);
+      var work = new Work(manifest, schema, stored, table, nowNanos).next(full);
+      if (work != null) {
+        return () ->
+            work.get()
+                .thenApply(changed -> {
+                  all.set(position, changed);
+                  return outcome.get();
+                });
+      }
+    }
+    boolean isDue =
+        differ(schema, manifest)
+            || all.stream()
+                .anyMatch(each -> {
+                  long next = each.sealedUpTo(sealable).sealedBefore();
+                  return next > manifest.minTime()
+                      && (double) next - each.sealedBefore()
+                          > (full ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
+                });
+    return isDue ? () -> completedFuture(outcome.get()) : null;
+  }
+
+  /** A correction may have removed the cause. */
+  void retryFailed() {
+    failing.clear();
+  }
+
+  void stop() {
+    isStopped = true;
+    Stream.ofNullable(rewriter).forEach(RunRewriter::stop);
+    Stream.ofNullable(reading)
+        .forEach(memory ->
+            memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the region was closed")));
+  }
+
+  /** The upkeep of one rollup. */
+  private final class Work {
+    private final Manifest manifest;
+    private final TableSchema schema;
+    private final StoredRollup stored;
+    private final TableSchema table;
+    private final long nowNanos;
+
+    Work(
+        Manifest manifest,
+        TableSchema schema,
+        StoredRollup stored,
+        TableSchema table,
+        long nowNanos) {
+      this.manifest = manifest;
+      this.schema = schema;
+      this.stored = stored;
+      this.table = table;
+      this.nowNanos = nowNanos;
+    }
+
+    @Nullable Supplier<CompletableFuture<StoredRollup>> next(boolean full) {
+      long settled = nowNanos - Math.min(LONGEST_WAIT_NANOS, stored.query().bucket().width());
+      TimeSet due =
+          stored
+              .stale()
+              .within(
+                  Long.MIN_VALUE, full ? Long.MAX_VALUE : stored.query().bucketStart(settled) - 1)
+              .minus(failing.getOrDefault(stored.contents().id(), TimeSet.NONE));
+      if (!due.isEmpty()) {
+        var rows = new RegionView(range, RegionView.Stamp.NONE, manifest, List.of());
+        return () -> refresh(new StaleBuckets(rows, stored, range, due));
+      }
+      RewritePlan plan =
+          new CompactionPolicy(range, stored.buckets(), table, nowNanos, MOST_RUNS, 0).plan(false);
+      return plan == null
+          ? null
+          : () ->
+              write(plan)
+                  .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects, null)));
+    }
+
+    private CompletableFuture<StoredRollup> refresh(StaleBuckets due) {
+      Reservation memory = resources.scanMemory().open("");
+      reading = memory;
+      if (isStopped) {
+        stop();
+      }
+      Allotment allotment = resources.allot(resources.workers(), memory);
+      return completedFuture(due)
+          .thenComposeAsync(_ -> refreshOldest(due, allotment), resources.workers())
+          .whenComplete((_, _) -> memory.close());
+    }
+
+    /** The oldest come first, since their rows are the next to expire. */
+    private CompletableFuture<StoredRollup> refreshOldest(StaleBuckets due, Allotment allotment) {
+      if (!due.isOneBucket() && !due.fitsIn(mostRows(allotment))) {
+        return refreshOldest(due.halves().getFirst(), allotment);
+      }
+      return store(due, allotment)
+          .thenApply(objects -> stored.refreshed(due.times(), objects, nowNanos))
+          .exceptionallyCompose(failure -> {
+            TallowException error = TallowException.of(failure);
+            if (error.code().httpStatus() >= 500) {
+              return failedFuture(failure);
+            }
+            allotment.memory().release(allotment.memory().held());
+            return due.isOneBucket()
+                ? failedFuture(giveUp(due.times(), error))
+                : refresh(due.halves().getFirst());
+          });
+    }
+
+    private TallowException giveUp(TimeSet bucket, TallowException cause) {
+      failing.merge(stored.contents().id(), bucket, TimeSet::plus);
+      return new TallowException(
+          cause.code(),
+          "materialized view \"%s\" cannot compute its bucket at %s, so rows from then on are not deleted when they expire: %s"
+              .formatted(
+                  table.allRollups().getFirst().name(),
+                  Instant.EPOCH.plusNanos(bucket.first()),
+                  cause.getMessage()));
+    }
+
+    private long mostRows(Allotment allotment) {
+      return StaleBuckets.mostRows(stored.query().aggregates().size(), allotment);
+    }
+
+    private CompletableFuture<List<StoredObject>> store(StaleBuckets piece, Allotment allotment) {
+      if (!piece.fitsIn(mostRows(allotment))) {
+        List<StaleBuckets> halves = piece.halves();
+        return store(halves.getFirst(), allotment)
+            .thenCompose(first ->
+                store(halves.getLast(), allotment)
+                    .thenApply(second -> Stream.concat(first.stream(), second.stream()).toList()));
+      }
+      ScanPlan allSeries =
+          ScanPlan.of(
+                  schema,
+                  Long.MIN_VALUE,
+                  Long.MAX_VALUE,
+                  List.of(),
+                  null,
+                  null,
+                  ScanPlan.RawRows.inOnePage(List.of()))
+              .withoutSeriesOfLostTags(schema);
+      int firstId = stored.contents().id();
+      int[] columnIds =
+          IntStream.range(firstId, firstId + stored.query().aggregates().size()).toArray();
+      return piece
+          .compute(allSeries, columnIds, scanner, allotment)
+          .thenCompose(rows ->
+              write(
+                  new RewritePlan(
+                      RewritePlan.Kind.CORRECTION,
+                      range,
+                      Manifest.EMPTY,
+                      0,
+                      0,
+                      List.of(rows),
+                      table,
+                      nowNanos)))
+          .whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
+    }
+
+    private CompletableFuture<List<StoredObject>> write(RewritePlan plan) {
+      RunRewriter work = RunRewriter.of(resources, folder, plan);
+      rewriter = work;
+      if (isStopped) {
+        stop();
+      }
+      return work.run(plan);
+    }
+  }
+}

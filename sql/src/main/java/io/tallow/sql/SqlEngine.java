@@ -14,6 +14,7 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
+import io.tallow.sql.bind.OlderViews;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.ViewBinder;
 import io.tallow.sql.catalog.BoundView;
@@ -271,7 +272,10 @@ public final class SqlEngine {
               .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
-      case Statement.Show show -> new Listings(session).show(show).thenApply(Result::of);
+      case Statement.Show show ->
+          new Listings(session, (tables, view) -> new OlderViews(session, tables).restated(view))
+              .show(show)
+              .thenApply(Result::of);
       case Definition definition ->
           recorded(session, () -> define(session, definition, idempotencyKey));
       case SessionCommand.Commit commit

@@ -250,7 +250,7 @@ final class MemoryBackend implements Backend {
 
   @Override
   public Collection<TableSchema> tables(Database database) {
-    return List.of(mirrored);
+    return mirroredView == null ? List.of(mirrored) : List.of(mirrored, mirroredView);
   }
 
   @Override

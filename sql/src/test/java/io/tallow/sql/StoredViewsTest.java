@@ -1,6 +1,7 @@
 package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view keeps the meaning that it had in the release which stored it. */
 class StoredViewsTest {
@@ -84,13 +84,40 @@ class StoredViewsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the text is shown as it was stored",
-      withExceptions = AssertionError.class)
   void theTextOfAnOlderViewGivesItsRows() {
     List<String> rows = rowsOf(older("SELECT DISTINCT (energy & 3) / 2 FROM fleet", 4));
 
     String shown = client.run("SHOW CREATE VIEW v").getFirst();
     assertThat(client.run(shown.substring(shown.indexOf("SELECT")))).isEqualTo(rows);
+  }
+
+  private List<String> rowsOfItsText() {
+    String shown = client.run("SHOW CREATE VIEW v").getFirst();
+    String query = shown.substring(shown.indexOf("SELECT"));
+    assertThat(client.run("SELECT definition FROM pg_views WHERE viewname = 'v'"))
+        .containsExactly(query);
+    assertThat(
+            client.run(
+                "SELECT view_definition FROM information_schema.views WHERE table_name = 'v'"))
+        .containsExactly(query);
+    assertThat(client.run("SELECT pg_get_viewdef('v')")).containsExactly(query);
+    return client.run(query);
+  }
+
+  @Test
+  void theTextOfAnOlderViewNamesTheColumnsThatItReads() {
+    String sorted = "SELECT turbine AS \"Farm\" FROM fleet ORDER BY farm LIMIT 1";
+    for (View view :
+        List.of(older(WITH_POWER, 3), older(WITH_POWER), older(sorted, 2), older(sorted, 1, 2))) {
+      assertThat(rowsOf(view)).isEqualTo(rowsOfItsText());
+    }
+  }
+
+  @Test
+  void aTextThatCannotBeRestatedDoesNotRun() {
+    assertThat(rowsOf(older("SELECT DISTINCT (energy & 3) / (1 + 1) FROM fleet", 4)))
+        .containsExactly("1");
+
+    assertThatThrownBy(this::rowsOfItsText).hasMessageContaining("function rewrite_this_view()");
   }
 }

@@ -93,6 +93,13 @@ public final class Evaluator {
       case ACOS -> mapDoubles(call, rows, Math::acos);
       case ATAN -> mapDoubles(call, rows, Math::atan);
       case ATAN2 -> Arithmetic.combineDoubles(new Operands(call, rows), Math::atan2);
+      case SIND -> mapDoubles(call, rows, Degrees::sin);
+      case COSD -> mapDoubles(call, rows, Degrees::cos);
+      case TAND -> Degrees.withPoles(call, rows, Degrees::tan);
+      case COTD -> Degrees.withPoles(call, rows, Degrees::cot);
+      case ASIND -> mapDoubles(call, rows, Degrees::asin);
+      case ACOSD -> mapDoubles(call, rows, Degrees::acos);
+      case RANDOM -> RandomNumbers.seededBy(new Operands(call, rows));
       case SINH -> mapDoubles(call, rows, Math::sinh);
       case COSH -> mapDoubles(call, rows, Math::cosh);
       case TANH -> mapDoubles(call, rows, Math::tanh);

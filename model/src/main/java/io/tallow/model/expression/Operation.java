@@ -76,6 +76,21 @@ public enum Operation {
   ACOS(COLUMNS),
   ATAN(COLUMNS),
   ATAN2(COLUMNS),
+  @Since(5)
+  SIND(COLUMNS),
+  @Since(5)
+  COSD(COLUMNS),
+  @Since(5)
+  TAND(COLUMNS),
+  @Since(5)
+  COTD(COLUMNS),
+  @Since(5)
+  ASIND(COLUMNS),
+  @Since(5)
+  ACOSD(COLUMNS),
+  /** A number from 0 up to 1 that is a hash of its operands, which may be null. */
+  @Since(5)
+  RANDOM(COLUMNS),
   SINH(COLUMNS),
   COSH(COLUMNS),
   TANH(COLUMNS),

@@ -129,7 +129,7 @@ public final class Timestamps {
     }
   }
 
-  static LocalDateTime inUtc(long time) {
+  public static LocalDateTime inUtc(long time) {
     return in(time, ZoneOffset.UTC);
   }
 
@@ -138,7 +138,7 @@ public final class Timestamps {
   }
 
   /** Like PostgreSQL, takes the later instant when clocks go back and a reading repeats. */
-  static long of(LocalDateTime local, ZoneId zone) {
+  public static long of(LocalDateTime local, ZoneId zone) {
     try {
       return Instant.EPOCH
           .until(local.atZone(zone).withLaterOffsetAtOverlap().toInstant())

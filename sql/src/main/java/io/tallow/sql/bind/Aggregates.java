@@ -84,7 +84,32 @@ final class Aggregates {
     return arguments.expect(1, 1);
   }
 
+  /** A value that is equal for equal rows, and is never null. */
+  private Expression asKey(Syntax.Row row) {
+    List<Expression> texts = new ArrayList<>();
+    for (Syntax each : row.values()) {
+      Expression value = arguments.binder().bind(each);
+      ValueType type = value.type();
+      if (type.isArray() || type == ValueType.INTERVAL) {
+        throw Errors.unsupported("counting rows that hold an array or an interval");
+      }
+      // 1.0 equals 1.00, and -0 equals 0, though their texts differ.
+      Expression plain =
+          switch (type) {
+            case NUMERIC -> Calls.call(Operation.TRIM_SCALE, type, value);
+            case DOUBLE, REAL ->
+                Calls.call(Operation.ADD, DOUBLE, widened(value), Constant.of(0.0));
+            default -> value;
+          };
+      texts.add(arguments.binder().convert(plain, ValueType.TEXT));
+    }
+    return Calls.call(Operation.ARRAY, ValueType.TEXT_ARRAY, texts);
+  }
+
   private Expression count() {
+    if (one().call().argument(0) instanceof Syntax.Row row) {
+      return plain(Function.COUNT, asKey(row));
+    }
     if (!(one().call().argument(0) instanceof Syntax.Star)) {
       return plain(Function.COUNT, arguments.get(0));
     }

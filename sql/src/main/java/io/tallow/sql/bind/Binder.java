@@ -72,7 +72,7 @@ final class Binder {
         switch (syntax) {
           case Syntax.ColumnName name -> place.scope().resolve(name).value();
           case Syntax.Bound known -> known.value();
-          case Syntax.Numeral numeral -> Literals.number(numeral.digits());
+          case Syntax.Numeral numeral -> number(numeral);
           case Syntax.Untyped _, Syntax.Parameter _ -> Literals.bind(this, syntax, null);
           case Syntax.Cast cast -> Casts.bind(this, cast);
           case Syntax.Operator operator -> new Operators(this).bind(operator);
@@ -172,7 +172,16 @@ final class Binder {
   /** Values that meet in one operation, with the types that they have there. */
   List<Expression> operands(List<Expression> values) {
     ViewBinder view = context.view();
-    return view == null || view.typesAsDeclared ? values : Types.withUnsignedConstants(values);
+    return view == null || view.typesAsDeclared ? values : view.withUnsignedConstants(values);
+  }
+
+  private Expression number(Syntax.Numeral numeral) {
+    Expression value = Literals.number(numeral.digits());
+    ViewBinder view = context.view();
+    if (view != null && !view.typesAsDeclared) {
+      view.numerals.put(value, numeral);
+    }
+    return value;
   }
 
   boolean isUntyped(Syntax syntax) {

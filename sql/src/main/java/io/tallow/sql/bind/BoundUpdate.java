@@ -47,6 +47,9 @@ public record BoundUpdate(
     TableSchema table = tables.stored(update.table(), Backend.Access.ADMIN);
     List<Column> assigned = fieldsOf(table, update.assignments());
     Relation found = QueryBinder.bind(context, tables, ids, queryOf(update));
+    if (context.draws() > 0) {
+      throw Errors.unsupported("random() in " + update.command());
+    }
     if (found.node() instanceof Node.Window) {
       throw Errors.windowing("window functions are not allowed in " + update.command());
     }

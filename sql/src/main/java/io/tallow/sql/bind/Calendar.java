@@ -84,7 +84,7 @@ final class Calendar {
         || List.of("minute", "hour", "day", "week").contains(unit)) {
       Interval width = Interval.parse("1 " + unit);
       if (width.days() == 0 || zone instanceof ZoneOffset || time.type() != TIMESTAMP) {
-        return bucket(width, time, zone, DEFAULT_ORIGIN);
+        return bucket(width, time, zone, defaultOrigin(width));
       }
       start = Calls.bucket(local, width.totalNanos(), DEFAULT_ORIGIN);
     } else {
@@ -106,8 +106,9 @@ final class Calendar {
     if (width.months() != 0) {
       LocalDate first = LocalDate.ofEpochDay(Math.floorDiv(origin, Timestamps.DAY));
       long month = (first.getYear() - 1970) * 12L + first.getMonthValue() - 1;
-      return inZone(
-          Operation.FIRST_AT_LOCAL, TIMESTAMP, monthBucket(local, width.months(), month), zone);
+      long intoMonth = origin - first.withDayOfMonth(1).toEpochDay() * Timestamps.DAY;
+      Expression start = monthBucket(shifted(local, -intoMonth), width.months(), month);
+      return inZone(Operation.FIRST_AT_LOCAL, TIMESTAMP, shifted(start, intoMonth), zone);
     }
     long nanos = width.totalNanos();
     if (zone instanceof ZoneOffset offset) {
@@ -121,6 +122,15 @@ final class Calendar {
     // An hour that repeats when the clocks go back must stay two buckets, so keep the offset.
     Expression intoBucket = Calls.call(Operation.SUBTRACT, BIGINT, local, localStart);
     return Calls.call(Operation.SUBTRACT, TIMESTAMP, time, intoBucket);
+  }
+
+  /** Buckets count from Monday 2000-01-03, and those of months from the first of that January. */
+  static long defaultOrigin(Interval width) {
+    return width.months() == 0 ? DEFAULT_ORIGIN : DEFAULT_ORIGIN - 2 * Timestamps.DAY;
+  }
+
+  private static Expression shifted(Expression time, long nanos) {
+    return nanos == 0 ? time : Calls.call(Operation.ADD, time.type(), time, Calls.integer(nanos));
   }
 
   /** A field as a numeric. */

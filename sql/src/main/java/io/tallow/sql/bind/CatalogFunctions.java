@@ -55,13 +55,7 @@ final class CatalogFunctions {
 
   /** Counts that the catalog does not know. */
   private static final Set<String> UNKNOWN_COUNTS =
-      Set.of(
-          "pg_relation_size",
-          "pg_table_size",
-          "pg_indexes_size",
-          "pg_total_relation_size",
-          "pg_database_size",
-          "pg_stat_get_numscans");
+      Set.of("pg_indexes_size", "pg_stat_get_numscans");
 
   /** More than any key has columns. */
   private static final int KEY_POSITIONS = 8192;

@@ -3,6 +3,7 @@ package io.tallow.sql.bind;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  * that step is added, a column stands for its result.
  */
 final class Clause {
+  private static final Syntax.Call RANDOM = Syntax.Call.of("random", List.of());
+
   private final Scope scope;
   private final Subqueries subqueries;
   private final @Nullable Windows windows;
   private final @Nullable SetFunctions setFunctions;
+  private @Nullable RandomCalls randomCalls;
 
   /** One that allows subqueries, but no windows or functions that give rows. */
   Clause(Scope scope) {
@@ -25,6 +29,11 @@ final class Clause {
     this.subqueries = new Subqueries(scope);
     this.windows = windows;
     this.setFunctions = setFunctions;
+  }
+
+  Clause drawingFrom(RandomCalls calls) {
+    randomCalls = calls;
+    return this;
   }
 
   Scope scope() {
@@ -52,6 +61,9 @@ final class Clause {
     if (call.name().equals("grouping") && !call.hasAggregateClause()) {
       return binder.grouping().setOf(call.arguments().stream().map(binder::bind).toList());
     }
+    if (call.equals(RANDOM)) {
+      return random(place);
+    }
     if (Windows.needsWindow(call.name())) {
       throw Errors.windowing("window function " + call.name() + " requires an OVER clause");
     }
@@ -62,5 +74,15 @@ final class Clause {
       throw Errors.unsupported(call.name() + "() in " + place);
     }
     return setFunctions.value(binder, call);
+  }
+
+  private Expression random(String place) {
+    if (randomCalls != null) {
+      return randomCalls.draw();
+    }
+    if (!place.equals("VALUES")) {
+      throw Errors.unsupported("random() in " + place);
+    }
+    return new RandomCalls(scope).draw();
   }
 }

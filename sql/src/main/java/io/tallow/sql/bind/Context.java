@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ public final class Context {
   private final Map<Integer, ValueType> openParameters = new HashMap<>();
   private long work;
   private int steps;
+  private int draws;
+  private @Nullable SplittableRandom seeds;
   private boolean settling;
   private @Nullable Conditions conditions;
   private final List<Lookup> lookups = new ArrayList<>(0);
@@ -162,6 +165,30 @@ public final class Context {
    */
   public boolean sendsNewSteps() {
     return session.backend().isVersionOn(5) && session.waitingRows() == null;
+  }
+
+  void requireVersionFive(String feature) {
+    if (!session.backend().isVersionOn(5)) {
+      throw Errors.unsupported(feature + " before cluster version 5");
+    }
+  }
+
+  /** The seed of one call of {@code random()}. */
+  long nextSeed() {
+    requireVersionFive("random()");
+    if (conditions != null) {
+      conditions.forbidReuse();
+    }
+    if (seeds == null) {
+      seeds = new SplittableRandom(now ^ Long.reverse(session.backend().nanoTime()));
+    }
+    draws++;
+    return seeds.nextLong();
+  }
+
+  /** How many calls of {@code random()} have been bound. */
+  int draws() {
+    return draws;
   }
 
   boolean describing() {

@@ -62,6 +62,9 @@ final class FromBinder {
     if (with != null && (!qualified || (view != null && !view.knows(name)))) {
       return with.use();
     }
+    if (view == null && OlderViews.areShownBy(name)) {
+      OlderViews.restateAll(scope.context(), requireNonNull(scope.tables()));
+    }
     return view != null
         ? view.source(scope, name)
         : rowsOf(

@@ -78,6 +78,13 @@ final class Functions {
       case "current_user", "current_role", "session_user" ->
           withoutArguments(setting("session_authorization"));
       case "current_setting" -> currentSetting();
+      case "pg_relation_size", "pg_table_size", "pg_total_relation_size" ->
+          new SizeFunctions(arguments).ofTable();
+      case "pg_get_viewdef" -> {
+        OlderViews.restateAll(binder.context(), binder.tables());
+        yield new CatalogFunctions(arguments).bind();
+      }
+      case "pg_database_size" -> new SizeFunctions(arguments).ofDatabase();
       default -> {
         if (Overloads.exists(name)) {
           yield Overloads.bind(binder, name, call.arguments());

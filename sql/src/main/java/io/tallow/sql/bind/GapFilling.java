@@ -13,6 +13,7 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.syntax.Errors;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The buckets that one query fills, and the values that it fills them with. */
 final class GapFilling {
+  private final Scope scope;
   private final ColumnIds ids;
   private final Map<Node.Filled, Column> filled = new LinkedHashMap<>();
   private Grouping.@Nullable GapFill buckets;
@@ -33,6 +35,7 @@ final class GapFilling {
   private List<Expression> bounds = List.of();
 
   GapFilling(Scope scope) {
+    this.scope = scope;
     this.ids = scope.ids();
     this.open = scope.context().conditions();
   }
@@ -73,9 +76,31 @@ final class GapFilling {
       range = buckets.stated();
       return within(rows, time);
     }
-    bounds = conditions;
-    range = rangeOf(Conditions.unmarked(conditions), time);
-    return rows;
+    List<Expression> known = Conditions.unmarked(conditions);
+    range = rangeOf(known, time);
+    if (isBounded(range)) {
+      bounds = conditions;
+      return rows;
+    }
+    if (open != null) {
+      open.forbidReuse();
+    }
+    known = new ArrayList<>(new EarlySubqueries(scope).putInto(known, rows));
+    addJoinConditions(scope.relation().node(), time, known);
+    range = bounded(rangeOf(known, time));
+    return within(rows, time);
+  }
+
+  /** Adds what ON demands of every row that has a time. */
+  private static void addJoinConditions(Node from, Expression time, List<Expression> conditions) {
+    if (from instanceof Node.Join join) {
+      boolean isRight = Expressions.reads(time, Nodes.of(join.right()));
+      if (join.kind() == Node.Kind.INNER
+          || (join.kind() == Node.Kind.LEFT && isRight && time instanceof Column)) {
+        conditions.addAll(join.conditions());
+      }
+      addJoinConditions(isRight ? join.right() : join.left(), time, conditions);
+    }
   }
 
   private static TimeRange rangeOf(List<Expression> conditions, Expression time) {
@@ -84,7 +109,15 @@ final class GapFilling {
       TimeRange stated = TimeRange.statedBy(condition, time);
       range = stated == null ? range : range.intersect(stated);
     }
-    if (range.first() == Long.MIN_VALUE || range.last() == Long.MAX_VALUE) {
+    return range;
+  }
+
+  private static boolean isBounded(TimeRange range) {
+    return range.first() != Long.MIN_VALUE && range.last() != Long.MAX_VALUE;
+  }
+
+  private static TimeRange bounded(TimeRange range) {
+    if (!isBounded(range)) {
       throw Errors.invalid(
           "time_bucket_gapfill() needs a start and a finish, in WHERE or as its last arguments");
     }
@@ -145,7 +178,7 @@ final class GapFilling {
     if (open != null && !bounds.isEmpty()) {
       List<Expression> marked = bounds;
       Expression time = buckets.time();
-      open.noteRange(bucket, filling -> rangeOf(filling.apply(marked), time));
+      open.noteRange(bucket, filling -> bounded(rangeOf(filling.apply(marked), time)));
     }
     Map<Column, Node.Filled> values = new LinkedHashMap<>();
     filled.forEach((each, column) ->

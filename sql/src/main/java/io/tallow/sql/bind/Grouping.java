@@ -5,6 +5,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -48,11 +49,13 @@ final class Grouping {
   private final Map<Reduction, Column> reductions = new LinkedHashMap<>();
   private final Map<List<Expression>, Column> setCalls = new LinkedHashMap<>();
   private final GapFilling gaps;
+  private final RandomCalls randomCalls;
 
   /** What stands for a column above the groups, where that is not the column itself. */
   private final Map<Column, Expression> replacements = new HashMap<>();
 
-  Grouping(Scope scope) {
+  Grouping(Scope scope, RandomCalls randomCalls) {
+    this.randomCalls = randomCalls;
     this.scope = scope;
     this.gaps = new GapFilling(scope);
   }
@@ -106,6 +109,43 @@ final class Grouping {
       set.add(keys.computeIfAbsent(value, _ -> scope.ids().next(value.type())));
     }
     sets.add(set);
+  }
+
+  /** Groups by the expression's columns too, where a table's whole key decides their values. */
+  void addDependentKeys(Expression expression) {
+    if (keys.containsKey(expression) || randomCalls.isCallForRows(expression)) {
+      return;
+    }
+    Node rows = scope.relation().node();
+    if (expression instanceof Column column
+        && Nodes.provides(rows, column)
+        && (wasChecked()
+            || Nodes.any(
+                rows,
+                node ->
+                    node instanceof Node.Table table
+                        && Nodes.provides(table, column)
+                        && hasKeyOf(table)))) {
+      Column key = scope.ids().next(column.type());
+      keys.put(column, key);
+      sets.forEach(set -> set.add(key));
+    }
+    expression.children().forEach(this::addDependentKeys);
+  }
+
+  /** A view passed this test when it was made, and must go on working if its table gains a tag. */
+  private boolean wasChecked() {
+    ViewBinder view = scope.context().view();
+    return view != null && view.isStored() && view.typesAsDeclared;
+  }
+
+  private boolean hasKeyOf(Node.Table table) {
+    ViewBinder view = scope.context().view();
+    return (view == null || view.typesAsDeclared)
+        && !sets.isEmpty()
+        && table.schema().key().stream()
+            .map(column -> keys.get(DeclaredValues.shown(column, table.column(column))))
+            .allMatch(key -> key != null && sets.stream().allMatch(set -> set.contains(key)));
   }
 
   boolean hasKey(Expression value) {
@@ -177,6 +217,12 @@ final class Grouping {
     Column key = expression instanceof Constant ? null : keys.get(expression);
     if (key != null) {
       return key;
+    }
+    if (randomCalls.isCallForRows(expression)) {
+      return Calls.call(
+          Operation.RANDOM,
+          ValueType.DOUBLE,
+          Expressions.concat(expression.children().subList(0, 1), keys.values()));
     }
     if (!(expression instanceof Column column)) {
       return expression.mapChildren(this::over);

@@ -14,6 +14,7 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import java.util.List;
+import java.util.Locale;
 
 /** The functions on numbers. */
 final class NumberSignatures {
@@ -59,7 +60,35 @@ final class NumberSignatures {
     for (ValueType type : List.of(DOUBLE, REAL, NUMERIC, BIGINT, UNSIGNED, INTEGER, SMALLINT)) {
       all.define("abs @", Operation.ABS, type, type);
     }
+    defineInDegrees(all);
     defineExact(all);
+  }
+
+  private static void defineInDegrees(Overloads all) {
+    for (Operation operation :
+        List.of(
+            Operation.SIND,
+            Operation.COSD,
+            Operation.TAND,
+            Operation.COTD,
+            Operation.ASIND,
+            Operation.ACOSD)) {
+      String name = operation.name().toLowerCase(Locale.ROOT);
+      all.define(
+          name,
+          (values, context) -> {
+            context.requireVersionFive(name + "()");
+            return Calls.call(operation, DOUBLE, values);
+          },
+          DOUBLE);
+    }
+    all.define("atand", inDegrees(Operation.ATAN), DOUBLE);
+    all.define("atan2d", inDegrees(Operation.ATAN2), DOUBLE, DOUBLE);
+  }
+
+  private static Overloads.Builder inDegrees(Operation inRadians) {
+    return (values, _) ->
+        Calls.call(Operation.DEGREES, DOUBLE, Calls.call(inRadians, DOUBLE, values));
   }
 
   private static void defineExact(Overloads all) {

@@ -4,6 +4,8 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
@@ -40,6 +42,7 @@ public final class QueryBinder {
     if (query.with().stream().anyMatch(Query.With::isNamedEarlier) && !outer.isInStoredView()) {
       throw Errors.unsupported("a query of WITH RECURSIVE that names a later one");
     }
+    int earlierDraws = outer.context().draws();
     Scope scope = outer;
     List<WithQuery> named = new ArrayList<>();
     for (Query.With with : query.with()) {
@@ -50,7 +53,15 @@ public final class QueryBinder {
     for (WithQuery with : named.reversed()) {
       rows = rows.over(with.around(rows.node()));
     }
+    if (outer.context().draws() > earlierDraws && isCorrelated(rows, outer.inner(rows))) {
+      throw Errors.unsupported("random() in a subquery that reads an outer query's columns");
+    }
     return rows;
+  }
+
+  private static boolean isCorrelated(Relation rows, Scope inside) {
+    return Nodes.referenced(rows.node()).stream().anyMatch(inside::isOuter)
+        || Expressions.columns(rows.values()).stream().anyMatch(inside::isOuter);
   }
 
   private static SelectBinder selectBinder(Scope scope, Body.Select select) {

@@ -83,9 +83,13 @@ record Scope(
       return found;
     }
     ViewBinder view = context.view();
-    return context.caseRule().takesOuterColumn(name, found.name(), view == null ? null : view.query)
-        ? outer.find(new Name(name.text(), true))
-        : found;
+    if (!context
+        .caseRule()
+        .takesOuterColumn(name, found.name(), view == null ? null : view.query)) {
+      return found;
+    }
+    context.noteResolved(name, name.text());
+    return outer.find(new Name(name.text(), true));
   }
 
   boolean isInStoredView() {

@@ -31,6 +31,7 @@ final class SelectBinder {
   private final Grouping grouping;
   private final Windows windows;
   private final SetFunctions setFunctions;
+  private final RandomCalls randomCalls;
   private final Clause clause;
   private final Binder binder;
   private Node node;
@@ -42,10 +43,11 @@ final class SelectBinder {
   SelectBinder(Scope scope, Body.Select written) {
     this.scope = scope;
     this.written = written;
-    this.grouping = new Grouping(scope);
+    this.randomCalls = new RandomCalls(scope);
+    this.grouping = new Grouping(scope, randomCalls);
     this.windows = new Windows(scope, written.windows());
     this.setFunctions = new SetFunctions(scope.ids());
-    this.clause = new Clause(scope, windows, setFunctions);
+    this.clause = new Clause(scope, windows, setFunctions).drawingFrom(randomCalls);
     this.binder = new Binder(clause, grouping, "SELECT");
     this.node = scope.relation().node();
   }
@@ -60,7 +62,7 @@ final class SelectBinder {
   private void bindWhere() {
     scope.context().countStep();
     if (written.where() != null) {
-      Clause where = new Clause(scope);
+      Clause where = new Clause(scope).drawingFrom(randomCalls);
       List<Expression> conditions = Conditions.bind(where, written.where());
       node = Nodes.where(where.subqueries().attach(node, conditions), conditions);
     }
@@ -93,7 +95,16 @@ final class SelectBinder {
       throw Errors.syntax("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
 
+    if (randomCalls.isUsed() && setFunctions.isUsed()) {
+      throw Errors.unsupported("random() beside a function that gives rows (move that to FROM)");
+    }
+    node = randomCalls.addTo(node);
     if (grouping.isUsed() || having != null) {
+      select.values().forEach(grouping::addDependentKeys);
+      order.forEach(key -> grouping.addDependentKeys(key.key()));
+      if (having != null) {
+        grouping.addDependentKeys(having);
+      }
       group(having);
     }
     node = windows.addTo(node, this::prepared, over);

@@ -15,6 +15,7 @@ import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -33,6 +34,11 @@ final class SetFunctions {
   /** No table is a partition, so it gives no rows. */
   private static final String ANCESTORS = "pg_partition_ancestors";
 
+  /** Each with the function that gives the same parts as an array. */
+  private static final Map<String, String> SPLITS =
+      Map.of(
+          "regexp_split_to_table", "regexp_split_to_array", "string_to_table", "string_to_array");
+
   private final ColumnIds ids;
   private final List<Expression> arrays = new ArrayList<>();
   private @Nullable Series series;
@@ -48,6 +54,7 @@ final class SetFunctions {
         || function.equals("unnest")
         || function.equals(EXPAND)
         || function.equals(ANCESTORS)
+        || SPLITS.containsKey(function)
         || function.equals("generate_subscripts");
   }
 
@@ -72,6 +79,11 @@ final class SetFunctions {
         throw several();
       }
       return List.of(valueColumn(asked.start().type()));
+    }
+    String split = SPLITS.get(call.name());
+    if (split != null) {
+      return values(
+          binder, Syntax.Call.of("unnest", List.of(Syntax.Call.of(split, call.arguments()))));
     }
     if (call.name().equals(ANCESTORS)) {
       var _ = binder.bind(arguments.expect(1, 1).call().argument(0));
@@ -125,6 +137,10 @@ final class SetFunctions {
   private Column valueColumn(ValueType type) {
     value = value == null ? ids.next(type) : value;
     return value;
+  }
+
+  boolean isUsed() {
+    return value != null;
   }
 
   boolean defines(Column column) {

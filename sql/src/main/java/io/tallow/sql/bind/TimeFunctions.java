@@ -8,6 +8,7 @@ import static io.tallow.model.expression.ValueType.TEXT;
 import static io.tallow.model.expression.ValueType.TIME;
 import static io.tallow.model.expression.ValueType.TIMESTAMP;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
@@ -22,6 +23,8 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import java.time.Duration;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the functions on times that take a constant width, field or zone. */
 final class TimeFunctions {
+  private static final int SHORTEST_MONTH = 28;
+
   private final Arguments arguments;
   private final Binder binder;
   private final Context context;
@@ -172,20 +177,47 @@ final class TimeFunctions {
       Expression value = time(1, LOCAL_TIMESTAMP, DATE);
       // The origin of dates may have a clock too.
       context.leaveOpen(parameter.index(), value.type() == TIMESTAMP ? TEXT : LOCAL_TIMESTAMP);
-      return bucket(width, value, ZoneOffset.UTC, Calendar.DEFAULT_ORIGIN);
+      return bucket(width, value, ZoneOffset.UTC, Calendar.defaultOrigin(width));
     }
     boolean zoned = count == 4 || (count == 3 && isZone(2));
     ZoneId zone = zoned ? zone(2) : ZoneOffset.UTC;
     Expression value = zoned ? time(1) : time(1, LOCAL_TIMESTAMP, DATE);
-    long origin = Calendar.DEFAULT_ORIGIN;
+    long origin = Calendar.defaultOrigin(width);
     if (count == (zoned ? 4 : 3)) {
       if (width.months() != 0) {
-        throw Errors.unsupported("an origin or an offset for buckets of months");
+        return shiftedMonths(width, value, zone, count - 1);
       }
       origin =
           origin(count - 1, value.type() == DATE ? LOCAL_TIMESTAMP : value.type(), zone, width);
     }
     return bucket(width, value, zone, origin);
+  }
+
+  private Expression shiftedMonths(Interval width, Expression value, ZoneId zone, int index) {
+    LocalDateTime origin;
+    if (arguments.get(index).type() == INTERVAL) {
+      Interval offset = interval(index);
+      Duration intoMonth = offset.time().plusDays(offset.days());
+      if (intoMonth.isNegative() || intoMonth.toDays() >= SHORTEST_MONTH) {
+        throw notInEveryMonth();
+      }
+      origin =
+          LocalDateTime.of(2000, 1, 1, 0, 0)
+              .plusMonths(offset.months() % width.months())
+              .plus(intoMonth);
+    } else {
+      origin =
+          Timestamps.inUtc(
+              origin(index, value.type() == DATE ? LOCAL_TIMESTAMP : value.type(), zone, width));
+    }
+    if (origin.getDayOfMonth() > SHORTEST_MONTH) {
+      throw notInEveryMonth();
+    }
+    return bucket(width, value, zone, Timestamps.of(origin, ZoneOffset.UTC));
+  }
+
+  private static TallowException notInEveryMonth() {
+    return Errors.invalid("buckets of months must begin within the first 28 days of a month");
   }
 
   private static Expression bucket(Interval width, Expression value, ZoneId zone, long origin) {
@@ -198,7 +230,7 @@ final class TimeFunctions {
       if (interval(index).months() != 0) {
         throw Errors.unsupported("an offset of months");
       }
-      return Calendar.DEFAULT_ORIGIN % width.totalNanos()
+      return Calendar.defaultOrigin(width) % width.totalNanos()
           + interval(index).totalNanos() % width.totalNanos();
     }
     // Another use may have made an instant of the parameter, whose clock is then the session's.
@@ -207,7 +239,8 @@ final class TimeFunctions {
             && arguments.call().argument(index) instanceof Syntax.Parameter
             && arguments.get(index).type() == TIMESTAMP;
     Constant given =
-        arguments.constant(index, Constant.of(instant ? TIMESTAMP : type, Calendar.DEFAULT_ORIGIN));
+        arguments.constant(
+            index, Constant.of(instant ? TIMESTAMP : type, Calendar.defaultOrigin(width)));
     return Evaluator.fold(Calendar.toLocal(given, instant ? context.zone() : zone)).asLong();
   }
 
@@ -223,7 +256,7 @@ final class TimeFunctions {
     Interval width = width();
     ZoneId zone = count % 2 == 1 ? zone(2) : ZoneOffset.UTC;
     UnaryOperator<Expression> bucket =
-        time -> Calendar.bucket(width, time, zone, Calendar.DEFAULT_ORIGIN);
+        time -> Calendar.bucket(width, time, zone, Calendar.defaultOrigin(width));
     TimeRange stated =
         count < 4
             ? null

@@ -9,10 +9,8 @@ import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
-import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Tables;
-import io.tallow.sql.parse.Parser;
 import io.tallow.sql.parse.ResolvedQuery;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
@@ -20,6 +18,7 @@ import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -30,6 +29,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Finds the tables in a view's query: by their names when it is made, and as they were then ever
@@ -37,7 +38,6 @@ import java.util.Set;
  */
 public abstract sealed class ViewBinder {
   private static final int DEEPEST = 16;
-  private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
 
   /** How many views lie around this one. */
   final int depth;
@@ -53,11 +53,17 @@ public abstract sealed class ViewBinder {
   /** The columns that the query names. */
   final Set<Expression> named = new HashSet<>();
 
+  /** How each constant was written, in a view from before cluster version 5. */
+  final IdentityHashMap<Expression, Syntax.Numeral> numerals = new IdentityHashMap<>();
+
+  final ResolvedQuery resolved;
+
   private ViewBinder(
-      int depth, ZoneId zone, Query query, CaseRule caseRule, boolean typesAsDeclared) {
+      int depth, ZoneId zone, ResolvedQuery resolved, CaseRule caseRule, boolean typesAsDeclared) {
     this.depth = depth;
     this.zone = zone;
-    this.query = query;
+    this.resolved = resolved;
+    this.query = resolved.query();
     this.caseRule = caseRule;
     this.typesAsDeclared = typesAsDeclared;
   }
@@ -93,7 +99,20 @@ public abstract sealed class ViewBinder {
   }
 
   /** See {@link Context#noteResolved}. */
-  void noteResolved(Name written, String exact) {}
+  final void noteResolved(Name written, String exact) {
+    resolved.resolve(written, exact);
+  }
+
+  final List<Expression> withUnsignedConstants(List<Expression> values) {
+    List<Expression> typed = Types.withUnsignedConstants(values);
+    for (int i = 0; i < values.size(); i++) {
+      Syntax.Numeral numeral = numerals.get(values.get(i));
+      if (numeral != null && typed.get(i).type() != values.get(i).type()) {
+        resolved.makeUnsigned(numeral);
+      }
+    }
+    return typed;
+  }
 
   public static BoundView define(Context context, Tables tables, Definition.CreateView create) {
     Defining defining =
@@ -132,20 +151,26 @@ public abstract sealed class ViewBinder {
       throw Errors.pastLimit("views can be built on each other " + DEEPEST + " deep");
     }
     View view = viewed.view();
-    Relation rows = bindStored(scope, viewed, depth);
+    Relation rows = bindStored(scope, viewed, depth, _ -> {});
     return Relation.of(
         rows.node(), view.outputs().stream().map(View.Output::name).toList(), rows.values());
   }
 
-  private static Relation bindStored(Scope scope, Tables.Viewed viewed, int depth) {
-    Query query = (Query) PARSER.parse(viewed.view().query()).getFirst();
+  /** {@code onReading} gets the text of each attempt. The last one is the view's meaning. */
+  static Relation bindStored(
+      Scope scope, Tables.Viewed viewed, int depth, Consumer<ResolvedQuery> onReading) {
+    Function<CaseRule, Using> under =
+        rule -> {
+          var query = new ResolvedQuery(viewed.view().query());
+          onReading.accept(query);
+          return new Using(depth, viewed, query, rule);
+        };
     Tables tables = requireNonNull(scope.tables());
     if (viewed.view().typesAsDeclared()) {
-      return new Using(depth, viewed, query, CaseRule.CURRENT)
-          .bind(scope.context(), tables, scope.ids());
+      return under.apply(CaseRule.CURRENT).bind(scope.context(), tables, scope.ids());
     }
     for (CaseRule rule : CaseRule.OF_OLDER_VIEWS) {
-      Using reading = new Using(depth, viewed, query, rule);
+      Using reading = under.apply(rule);
       try {
         Relation rows = reading.bind(scope.context(), tables, scope.ids());
         if (!reading.neededCaseRule || reading.usesRecordedColumns()) {
@@ -157,8 +182,7 @@ public abstract sealed class ViewBinder {
         }
       }
     }
-    return new Using(depth, viewed, query, CaseRule.OF_0_4)
-        .bind(scope.context(), tables, scope.ids());
+    return under.apply(CaseRule.OF_0_4).bind(scope.context(), tables, scope.ids());
   }
 
   final Relation bind(Context context, Tables tables, ColumnIds ids) {
@@ -170,11 +194,9 @@ public abstract sealed class ViewBinder {
 
     private final long databaseId;
     private final Map<String, Read> reads = new LinkedHashMap<>();
-    private final ResolvedQuery resolved;
 
     Defining(long databaseId, ZoneId zone, ResolvedQuery resolved, boolean typesAsDeclared) {
-      super(0, zone, resolved.query(), CaseRule.CURRENT, typesAsDeclared);
-      this.resolved = resolved;
+      super(0, zone, resolved, CaseRule.CURRENT, typesAsDeclared);
       this.databaseId = databaseId;
     }
 
@@ -196,11 +218,6 @@ public abstract sealed class ViewBinder {
         read.steps().add((Node.Table) rows.node());
       }
       return rows;
-    }
-
-    @Override
-    void noteResolved(Name written, String exact) {
-      resolved.resolve(written, exact);
     }
 
     @Override
@@ -235,7 +252,7 @@ public abstract sealed class ViewBinder {
     /** The values that each stored column has, one for each place that names its table. */
     private final IdentityHashMap<View.Input, List<Expression>> inputs = new IdentityHashMap<>();
 
-    Using(int depth, Tables.Viewed viewed, Query query, CaseRule caseRule) {
+    Using(int depth, Tables.Viewed viewed, ResolvedQuery query, CaseRule caseRule) {
       super(
           depth, ZoneId.of(viewed.view().zone()), query, caseRule, viewed.view().typesAsDeclared());
       this.viewed = viewed;
@@ -243,7 +260,7 @@ public abstract sealed class ViewBinder {
 
     @Override
     ViewBinder again() {
-      return new Using(depth, viewed, query, super.caseRule);
+      return new Using(depth, viewed, resolved, super.caseRule);
     }
 
     boolean usesRecordedColumns() {

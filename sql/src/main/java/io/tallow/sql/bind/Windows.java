@@ -128,7 +128,7 @@ final class Windows {
     if (call.distinct() || !call.orderBy().isEmpty() || call.withinGroup() != null) {
       throw Errors.unsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function");
     }
-    Grouping own = new Grouping(scope);
+    Grouping own = new Grouping(scope, new RandomCalls(scope));
     Expression value = new Binder(new Clause(scope), own, "a window function").bind(call);
     if (own.reductions().isEmpty()) {
       throw Errors.windowing(call.name() + "() is neither a window function nor an aggregate");

@@ -42,7 +42,11 @@ final class WithQuery {
     }
     rows = bind(Query.of(union.left()));
     shared = true;
+    int earlierDraws = scope.context().draws();
     recursion = new Node.Recursion(step(union.right()), !union.all());
+    if (scope.context().draws() > earlierDraws) {
+      throw Errors.unsupported("random() in the step of a recursive query");
+    }
   }
 
   private Relation bind(Query query) {

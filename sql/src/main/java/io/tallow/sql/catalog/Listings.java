@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -32,7 +32,11 @@ public final class Listings {
   private final Backend backend;
   private final Catalog catalog;
 
-  public Listings(Session session) {
+  private final BiFunction<Tables, TableSchema, View> restated;
+
+  /** {@code restated} gives a view in the form in which it is shown. */
+  public Listings(Session session, BiFunction<Tables, TableSchema, View> restated) {
+    this.restated = restated;
     this.session = session;
     this.backend = session.backend();
     this.catalog = new Catalog(session);
@@ -48,11 +52,12 @@ public final class Listings {
             return sortedNames(
                 "table_name", backend.tables(database).stream().map(TableSchema::name));
           });
-      case Statement.ShowColumns columns -> ofTable(columns.table(), Listings::columns);
+      case Statement.ShowColumns columns -> ofTable(columns.table(), (_, table) -> columns(table));
       case Statement.ShowCreateTable create ->
           ofTable(
               create.table(),
-              table -> SystemTable.ofText("create_table", List.of(definition(table))));
+              (tables, table) ->
+                  SystemTable.ofText("create_table", List.of(definition(tables, table))));
     };
   }
 
@@ -62,14 +67,16 @@ public final class Listings {
   }
 
   private CompletableFuture<SystemTable> ofTable(
-      TableName name, Function<TableSchema, SystemTable> listing) {
+      TableName name, BiFunction<Tables, TableSchema, SystemTable> listing) {
 
     return Replanning.run(
         session,
         tables -> {
           Tables.Listed system = tables.listed(name);
           SystemTable rows =
-              system != null ? columnsOfSystemTable(system) : listing.apply(tables.described(name));
+              system != null
+                  ? columnsOfSystemTable(system)
+                  : listing.apply(tables, tables.described(name));
           return () -> tables.confirm(rows);
         });
   }
@@ -111,7 +118,7 @@ public final class Listings {
     return new SystemTable(columns, rows.toList());
   }
 
-  private String definition(TableSchema table) {
+  private String definition(Tables tables, TableSchema table) {
     View view = table.view();
     if (view != null) {
       Database home =
@@ -127,7 +134,8 @@ public final class Listings {
           .formatted(
               Keywords.quote(table.name()),
               columns,
-              ViewText.of(view, home.name(), name -> backend.table(home, name)));
+              ViewText.of(
+                  restated.apply(tables, table), home.name(), name -> backend.table(home, name)));
     }
     StringJoiner parts = new StringJoiner(",\n  ", " (\n  ", "\n)");
     for (Column column : table.visibleColumns()) {

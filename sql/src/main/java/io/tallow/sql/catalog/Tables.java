@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.expression.Expression.Constant;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
@@ -25,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that one attempt at a statement has named, in the gateway's copy of the catalog. */
@@ -60,7 +63,10 @@ public final class Tables {
   private final Catalog catalog;
   private final Map<TableName, Listed> listed = new HashMap<>();
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
+  private final Map<Integer, Constant> values = new HashMap<>();
+  private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
   private boolean refreshed;
+  private boolean hasRestatedViews;
   private int viewUses;
   private @Nullable Snapshot snapshot;
   private @Nullable CatalogRows catalogRows;
@@ -249,7 +255,35 @@ public final class Tables {
   /** Forgets the tables named so far. */
   public void startBinding() {
     named.clear();
+    named.putAll(readForValues);
+    forgetViewUses();
+  }
+
+  public void forgetViewUses() {
     viewUses = 0;
+  }
+
+  /**
+   * Gives a value that must be read from the tables named so far. Binding begins again once it is
+   * known, and then fails as stale if any of those has changed.
+   *
+   * @param id names the value each time that the statement is bound
+   */
+  public Constant awaitValue(int id, Supplier<CompletableFuture<Constant>> read) {
+    Constant known = values.get(id);
+    if (known == null) {
+      readForValues.putAll(named);
+      throw new Pending(read.get().thenAccept(value -> values.put(id, value)));
+    }
+    return known;
+  }
+
+  /** Has the snapshot show each view as the function gives it. */
+  public void restateViews(Function<TableSchema, View> restated) {
+    if (!hasRestatedViews) {
+      snapshot = snapshot().withViews(restated);
+      hasRestatedViews = true;
+    }
   }
 
   private Pending refresh(CompletableFuture<?> refreshing) {

@@ -2,12 +2,14 @@ package io.tallow.sql.pgcatalog;
 
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.model.View;
 import io.tallow.sql.api.Backend;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What one client may see of the catalog, at one moment. Any thread may read it. */
@@ -34,6 +36,23 @@ public record Snapshot(List<String> databases, List<PgRelation.Table> tables) {
                 .filter(table -> !table.name().endsWith("()"))
                 .map(PgRelation::of))
         .toList();
+  }
+
+  public Snapshot withViews(Function<TableSchema, View> change) {
+    List<PgRelation.Table> changed = new ArrayList<>();
+    for (PgRelation.Table table : tables) {
+      TableSchema old = table.schema();
+      View view = old.isView() ? change.apply(old) : null;
+      changed.add(
+          view == null || view.equals(old.view())
+              ? table
+              : new PgRelation.Table(
+                  table.database(),
+                  TableSchema.ofView(old.id(), old.databaseId(), old.name(), old.version(), view),
+                  table.regions(),
+                  table.others()));
+    }
+    return new Snapshot(databases, changed);
   }
 
   public List<PgRelation.Table> keyed() {

@@ -4,6 +4,7 @@ import io.tallow.wire.fair.FairQueue.Turn;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ public final class SharedLoop {
   private long aheadNanos;
   private long lastEnd;
   private boolean running;
+  private boolean mayHaveWaiters;
   private boolean resting;
 
   public SharedLoop(Loop loop) {
@@ -35,7 +37,7 @@ public final class SharedLoop {
 
   /** Whether other requests wait for a turn. */
   public boolean isInDemand() {
-    return queue.hasWaiters();
+    return mayHaveWaiters && queue.hasWaiters();
   }
 
   private boolean isFree() {
@@ -44,22 +46,32 @@ public final class SharedLoop {
 
   /** Every task is run, also once the request is stopped: it should then check, and end. */
   public Executor of(Job job) {
-    return task -> {
-      queue.add(job, turn -> run(turn, task));
-      if (isFree()) {
-        creditOtherWork(0);
-        dispatch();
-      }
-    };
+    return task -> execute(job, task);
+  }
+
+  /** The same for one task. It joins the queue only if it has to wait. */
+  public void execute(Job job, Runnable task) {
+    if (isFree() && !mayHaveWaiters) {
+      creditOtherWork(0);
+      run(job, null, task);
+    } else {
+      mayHaveWaiters = true;
+      queue.add(job, turn -> run(job, turn, task));
+    }
+    dispatch();
   }
 
   private void dispatch() {
-    for (Turn turn; isFree() && (turn = queue.poll()) != null; ) {
-      turn.use.accept(turn);
+    while (mayHaveWaiters && isFree()) {
+      Turn turn = queue.poll();
+      mayHaveWaiters = turn != null;
+      if (turn != null) {
+        turn.use.accept(turn);
+      }
     }
   }
 
-  private void run(Turn turn, Runnable task) {
+  private void run(Job job, @Nullable Turn turn, Runnable task) {
     long start = loop.nanoTime();
     running = true;
     try {
@@ -67,11 +79,12 @@ public final class SharedLoop {
     } finally {
       running = false;
       lastEnd = loop.nanoTime();
-      turn.job.use(lastEnd - start);
-      turn.end(lastEnd - start);
+      job.use(lastEnd - start);
+      if (turn != null) {
+        turn.end(lastEnd - start);
+      }
       if (lastEnd - start > STALL_NANOS) {
-        LOG.warn(
-            "request {} held up the node for {} ms", turn.job.id(), (lastEnd - start) / 1_000_000);
+        LOG.warn("request {} held up the node for {} ms", job.id(), (lastEnd - start) / 1_000_000);
       }
       aheadNanos += lastEnd - start;
       if (aheadNanos > SLICE_NANOS) {

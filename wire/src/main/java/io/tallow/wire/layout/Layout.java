@@ -27,10 +27,7 @@ public abstract class Layout {
           if (type.isRecord()) {
             return new RecordLayout(type);
           }
-          if (type.isEnum()) {
-            return Choices.ofEnum(type);
-          }
-          return type.isSealed() ? Choices.ofSealed(type) : ValueLayouts.of(type);
+          return type.isEnum() || type.isSealed() ? new Choices(type) : ValueLayouts.of(type);
         }
       };
 
@@ -48,7 +45,12 @@ public abstract class Layout {
   }
 
   public final Sink encode(Object value) {
-    var out = new Sink();
+    return encode(value, 0);
+  }
+
+  /** The same behind a header, for the caller to {@link Sink#fill}. */
+  public final Sink encode(Object value, int headerBytes) {
+    var out = new Sink(headerBytes);
     int mark = out.beginSpan();
     write(out, value);
     out.endSpan(mark);

@@ -14,7 +14,7 @@ public final class Sink {
 
   private byte[] bytes = new byte[192];
   private int size;
-  private final List<byte[]> attachments = new ArrayList<>();
+  private @Nullable List<byte[]> attachments;
   private long attachedBytes;
   private @Nullable IdentityHashMap<Object, Integer> schemas;
 
@@ -23,12 +23,15 @@ public final class Sink {
     void write(byte[] bytes, int offset, int length);
   }
 
-  Sink() {}
+  Sink(int headerBytes) {
+    size = headerBytes;
+  }
 
   /** Gives the body's 4-byte length, the body, and then the large arrays. */
   public void copyTo(Target target) {
     target.write(bytes, 0, size);
-    for (byte[] array : attachments) {
+    for (int i = 0; attachments != null && i < attachments.size(); i++) {
+      byte[] array = attachments.get(i);
       target.write(array, 0, array.length);
     }
   }
@@ -60,6 +63,7 @@ public final class Sink {
     } else {
       number(array.length);
       number(attachedBytes);
+      attachments = attachments == null ? new ArrayList<>(4) : attachments;
       attachments.add(array);
       attachedBytes += array.length;
     }
@@ -80,9 +84,13 @@ public final class Sink {
   }
 
   void endSpan(int mark) {
-    int length = size - mark;
-    for (int i = 1; i <= Integer.BYTES; i++, length >>>= Byte.SIZE) {
-      bytes[mark - i] = (byte) length;
+    fill(mark - Integer.BYTES, Integer.BYTES, size - mark);
+  }
+
+  /** Puts a number into bytes that were left free for it, highest byte first. */
+  public void fill(int start, int length, long number) {
+    for (int i = start + length - 1; i >= start; i--, number >>>= Byte.SIZE) {
+      bytes[i] = (byte) number;
     }
   }
 

@@ -8,8 +8,6 @@ import io.tallow.wire.Request;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Replies;
 import io.tallow.wire.layout.Sink;
-import io.tallow.wire.layout.Source;
-import java.util.Objects;
 
 /**
  * Calls on a connection: a 4-byte length, an 8-byte call id, one byte that is 1 for a failure, and
@@ -27,17 +25,16 @@ final class Frames {
 
   private Frames() {}
 
-  static ByteBuf request(ByteBufAllocator allocator, long callId, Request<?> request) {
-    return encode(allocator, callId, false, REQUESTS, request);
+  static Sink request(long callId, Request<?> request) {
+    return encode(callId, false, REQUESTS, request);
   }
 
   static ByteBuf cancel(ByteBufAllocator allocator, long callId) {
     return seal(allocator.ioBuffer(HEADER_BYTES).writeInt(0).writeLong(callId));
   }
 
-  static ByteBuf reply(
-      ByteBufAllocator allocator, long callId, Class<?> requestType, Object reply) {
-    return encode(allocator, callId, false, Replies.to(requestType), reply);
+  static Sink reply(long callId, Class<?> requestType, Object reply) {
+    return encode(callId, false, Replies.to(requestType), reply);
   }
 
   /** Frames a message that is already encoded, without copying it. */
@@ -48,9 +45,14 @@ final class Frames {
     return seal(allocator.compositeBuffer(2).addComponents(true, header, message));
   }
 
-  static ByteBuf failure(ByteBufAllocator allocator, long callId, TallowException failure) {
-    return encode(
-        allocator, callId, true, FAILURES, new Failure(failure.code(), failure.getMessage()));
+  static Sink failure(long callId, TallowException failure) {
+    return encode(callId, true, FAILURES, new Failure(failure.code(), failure.getMessage()));
+  }
+
+  static ByteBuf toBuffer(ByteBufAllocator allocator, Sink frame) {
+    ByteBuf buffer = allocator.ioBuffer((int) frame.totalBytes());
+    frame.copyTo(buffer::writeBytes);
+    return buffer;
   }
 
   /** Fills in the length, for which the frame's first bytes were kept free. */
@@ -58,12 +60,8 @@ final class Frames {
     return frame.setInt(0, frame.readableBytes() - LENGTH_BYTES);
   }
 
-  static long readCallId(ByteBuf frame) {
-    return frame.readLong();
-  }
-
-  static Request<?> readRequest(ByteBuf frame) {
-    return (Request<?>) decode(REQUESTS, frame.skipBytes(1));
+  static Request<?> readRequest(Frame frame) {
+    return (Request<?>) REQUESTS.decode(frame);
   }
 
   /** Returns the reply to a request, or throws the failure that came instead. */
@@ -71,21 +69,20 @@ final class Frames {
     "TypeParameterUnusedInFormals",
     "unchecked"
   }) // The request type determines it.
-  static <R> R readReply(ByteBuf frame, Class<?> requestType) {
-    if (frame.readBoolean()) {
-      Failure failure = (Failure) decode(FAILURES, frame);
+  static <R> R readReply(Frame frame, Class<?> requestType) {
+    if (frame.isFailure()) {
+      Failure failure = (Failure) FAILURES.decode(frame);
       throw new TallowException(failure.code(), failure.message());
     }
-    return (R) decode(Replies.to(requestType), frame);
+    return (R) Replies.to(requestType).decode(frame);
   }
 
-  private static ByteBuf encode(
-      ByteBufAllocator allocator, long callId, boolean failed, Layout layout, Object message) {
-    Sink sink = layout.encode(message);
-    ByteBuf frame = allocator.ioBuffer(checkSize(HEADER_BYTES + sink.totalBytes()));
-    frame.writeInt(0).writeLong(callId).writeBoolean(failed);
-    sink.copyTo(frame::writeBytes);
-    return seal(frame);
+  private static Sink encode(long callId, boolean failed, Layout layout, Object message) {
+    Sink frame = layout.encode(message, HEADER_BYTES);
+    frame.fill(0, LENGTH_BYTES, checkSize(frame.totalBytes()) - LENGTH_BYTES);
+    frame.fill(LENGTH_BYTES, Long.BYTES, callId);
+    frame.fill(HEADER_BYTES - 1, 1, failed ? 1 : 0);
+    return frame;
   }
 
   private static int checkSize(long size) {
@@ -94,24 +91,5 @@ final class Frames {
           ErrorCode.TOO_LARGE, "a message between nodes exceeds " + (MAX_BYTES >> 20) + " MB");
     }
     return (int) size;
-  }
-
-  private static Object decode(Layout layout, ByteBuf frame) {
-    return layout.decode(new Unread(frame));
-  }
-
-  private record Unread(ByteBuf frame) implements Source.Message {
-    @Override
-    public byte[] copy(int offset, int length) {
-      Objects.checkFromIndexSize(offset, length, frame.readableBytes());
-      byte[] bytes = new byte[length];
-      frame.getBytes(frame.readerIndex() + offset, bytes, 0, length);
-      return bytes;
-    }
-
-    @Override
-    public int firstInt() {
-      return frame.getInt(frame.readerIndex());
-    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.tallow.model.version.VersionRange;
 import java.util.Optional;
@@ -17,7 +18,8 @@ import java.util.Optional;
 public record Hello(VersionRange versions, String clusterId, boolean serving) {
   private static final int MAGIC = 0x54414c57; // "TALW"
 
-  static Hello read(ByteBuf frame) {
+  static Hello read(Frame arrived) {
+    ByteBuf frame = Unpooled.wrappedBuffer(arrived.whole());
     if (frame.readInt() != MAGIC) {
       throw new CorruptedFrameException("the other side is not a Tallow node");
     }

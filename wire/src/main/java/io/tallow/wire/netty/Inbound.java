@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -10,9 +9,11 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Request;
 import io.tallow.wire.SharedReply;
+import io.tallow.wire.layout.Sink;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that arrive on one connection from another node. */
@@ -30,13 +31,14 @@ final class Inbound extends Link {
   }
 
   Inbound(Transport transport, NettyNetwork network) {
+    super(network.loop().sockets());
     this.transport = transport;
     this.network = network;
     this.unsent = network.unsentReplies().new Share();
   }
 
   @Override
-  void receive(ChannelHandlerContext context, ByteBuf frame) {
+  void receive(ChannelHandlerContext context, Frame frame) {
     switch (state) {
       case NEW -> greet(context, Hello.read(frame));
       case ACCEPTED -> answer(context, frame);
@@ -65,14 +67,16 @@ final class Inbound extends Link {
     boolean accepted = transport.accepts(peer(context), theirs) && network.isServing();
     state = accepted ? State.ACCEPTED : State.REFUSED;
     var sent = context.writeAndFlush(transport.hello(accepted).toFrame(context.alloc()));
-    if (!accepted) {
+    if (accepted) {
+      useSocket();
+    } else {
       sent.addListener(ChannelFutureListener.CLOSE);
     }
   }
 
-  private void answer(ChannelHandlerContext context, ByteBuf frame) {
-    long callId = Frames.readCallId(frame);
-    if (!frame.isReadable()) {
+  private void answer(ChannelHandlerContext context, Frame frame) {
+    long callId = frame.callId();
+    if (frame.isCancel()) {
       CompletableFuture<?> unwanted = cancellable.get(callId);
       if (unwanted != null) {
         unwanted.cancel(false);
@@ -96,14 +100,19 @@ final class Inbound extends Link {
     if (mayBeDropped) {
       cancellable.put(callId, answer);
     }
-    answer.whenComplete((value, failure) -> {
-      if (mayBeDropped) {
-        cancellable.remove(callId);
-      }
-      if (!answer.isCancelled()) {
-        reply(context, callId, type, mayBeDropped, value, failure);
-      }
-    });
+    answer.whenComplete(
+        new BiConsumer<@Nullable Object, @Nullable Throwable>() {
+          // Not a lambda, which the quick compiler makes through a call into the JVM.
+          @Override
+          public void accept(@Nullable Object value, @Nullable Throwable failure) {
+            if (mayBeDropped) {
+              cancellable.remove(callId);
+            }
+            if (!answer.isCancelled()) {
+              reply(context, callId, type, mayBeDropped, value, failure);
+            }
+          }
+        });
   }
 
   private void reply(
@@ -129,8 +138,10 @@ final class Inbound extends Link {
       return;
     }
     try {
-      ByteBuf frame = Frames.reply(context.alloc(), callId, requestType, value);
-      if (mayBeDropped && frame.readableBytes() > UnsentReplies.FREE_BYTES) {
+      Sink frame = Frames.reply(callId, requestType, value);
+      if (mayBeDropped
+          && frame.totalBytes() > UnsentReplies.FREE_BYTES
+          && !bypassesChannel(frame)) {
         sendIfRoom(context, callId, frame);
       } else {
         send(frame);
@@ -140,13 +151,13 @@ final class Inbound extends Link {
     }
   }
 
-  private void sendIfRoom(ChannelHandlerContext context, long callId, ByteBuf frame) {
+  private void sendIfRoom(ChannelHandlerContext context, long callId, Sink frame) {
     if (unsent.hasRoom()) {
       ChannelPromise sent = context.newPromise();
-      unsent.holdUntil(sent, frame.readableBytes());
-      send(frame, sent);
+      unsent.holdUntil(sent, (int) frame.totalBytes());
+      send(Frames.toBuffer(context.alloc(), frame), sent);
     } else {
-      frame.release();
+
       fail(
           context,
           callId,
@@ -157,7 +168,7 @@ final class Inbound extends Link {
 
   private void fail(ChannelHandlerContext context, long callId, @Nullable Throwable failure) {
     TallowException coded = NettyNetwork.forCaller(failure);
-    send(Frames.failure(context.alloc(), callId, coded));
+    send(Frames.failure(callId, coded));
   }
 
   static String peer(ChannelHandlerContext context) {

@@ -6,26 +6,43 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
+import io.tallow.wire.layout.Sink;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection between nodes. It cuts what arrives into {@link Frames}, and sends the
  * frames of one turn of the loop together.
  */
-abstract class Link extends ChannelInboundHandlerAdapter {
+abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets.Reader {
+  private final PlainSockets sockets;
   private final Runnable flush = this::flush;
   private @Nullable ChannelHandlerContext context;
+  private PlainSockets.@Nullable PlainSocket socket;
   private boolean flushDue;
+
+  /** Frames for the socket. There are none while the channel holds any, which keeps the order. */
+  private final List<Sink> gathered = new ArrayList<>(2);
+
+  private long gatheredBytes;
+  private boolean channelMayHoldBytes;
 
   /**
    * A large frame stays in the pieces that it arrived in, since its arrays are copied out anyway.
    */
   private @Nullable CompositeByteBuf partial;
 
-  /** Takes a frame without its length. The bytes are gone once it returns. */
-  abstract void receive(ChannelHandlerContext context, ByteBuf frame);
+  Link(PlainSockets sockets) {
+    this.sockets = sockets;
+  }
+
+  /** The bytes are gone once it returns. */
+  abstract void receive(ChannelHandlerContext context, Frame frame);
 
   @Override
   public final void handlerAdded(ChannelHandlerContext added) {
@@ -40,36 +57,136 @@ abstract class Link extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Call it once the peer is accepted. The connection's handlers and its loop are then final. */
+  final void useSocket() {
+    socket = sockets.attach(requireNonNull(context).channel(), this);
+    channelMayHoldBytes = true;
+  }
+
+  final void send(Sink frame) {
+    add(frame);
+    flushLater();
+  }
+
+  /** Sends at once, for a peer that should work while this node does. */
+  final void sendNow(Sink frame) {
+    add(frame);
+    sendAdded();
+  }
+
   final void send(ByteBuf frame) {
     send(frame, requireNonNull(context).voidPromise());
   }
 
   /** Completes the promise once the frame's memory is free. */
   final void send(ByteBuf frame, ChannelPromise sent) {
-    ChannelHandlerContext to = requireNonNull(context);
-    if (!to.channel().isActive()) {
-      frame.release();
-      sent.trySuccess();
-      return;
+    addToChannel(frame, sent);
+    flushLater();
+  }
+
+  /** Whether a frame would go straight to the socket, and so not wait in the channel's memory. */
+  final boolean bypassesChannel(Sink frame) {
+    if (socket == null || frame.totalBytes() > PlainSockets.BYTES) {
+      return false;
     }
-    Costs.MESSAGES.increment();
-    to.write(frame, sent);
-    if (!flushDue) {
-      flushDue = true;
-      to.executor().execute(flush);
+    if (gatheredBytes + frame.totalBytes() > PlainSockets.BYTES) {
+      sendGathered();
+    }
+    if (channelMayHoldBytes) {
+      ChannelOutboundBuffer queue = requireNonNull(context).channel().unsafe().outboundBuffer();
+      channelMayHoldBytes = queue == null || queue.totalPendingWriteBytes() > 0;
+    }
+    return !channelMayHoldBytes;
+  }
+
+  private void add(Sink frame) {
+    if (bypassesChannel(frame)) {
+      Costs.MESSAGES.increment();
+      gathered.add(frame);
+      gatheredBytes += frame.totalBytes();
+    } else {
+      ChannelHandlerContext to = requireNonNull(context);
+      addToChannel(Frames.toBuffer(to.alloc(), frame), to.voidPromise());
     }
   }
 
-  /** Sends at once, for a peer that should work while this node does. */
-  final void sendNow(ByteBuf frame) {
-    ChannelHandlerContext to = requireNonNull(context);
+  private void addToChannel(ByteBuf frame, ChannelPromise sent) {
     Costs.MESSAGES.increment();
-    to.writeAndFlush(frame, to.voidPromise());
+    sendGathered();
+    write(frame, sent);
+  }
+
+  private void write(ByteBuf bytes, ChannelPromise sent) {
+    ChannelHandlerContext to = requireNonNull(context);
+    if (to.channel().isActive()) {
+      channelMayHoldBytes = true;
+      to.write(bytes, sent);
+    } else {
+      bytes.release();
+      sent.trySuccess();
+    }
+  }
+
+  /** False once the connection is closed, and while too much waits to be sent. */
+  final boolean isWritable() {
+    return (socket == null || channelMayHoldBytes)
+        ? requireNonNull(context).channel().isWritable()
+        : socket.fd().isOpen();
+  }
+
+  private void flushLater() {
+    if (!flushDue) {
+      flushDue = true;
+      requireNonNull(context).executor().execute(flush);
+    }
   }
 
   private void flush() {
     flushDue = false;
-    requireNonNull(context).flush();
+    sendAdded();
+  }
+
+  private void sendAdded() {
+    sendGathered();
+    if (channelMayHoldBytes) {
+      requireNonNull(context).flush();
+    }
+  }
+
+  private void sendGathered() {
+    if (gatheredBytes == 0) {
+      return;
+    }
+    ByteBuffer rest = requireNonNull(socket).send(gathered);
+    gathered.clear();
+    gatheredBytes = 0;
+    if (rest.hasRemaining()) {
+      ChannelHandlerContext to = requireNonNull(context);
+      write(to.alloc().ioBuffer(rest.remaining()).writeBytes(rest), to.voidPromise());
+    }
+  }
+
+  @Override
+  public final boolean wantsBytes() {
+    return partial == null;
+  }
+
+  @Override
+  public final void take(byte[] bytes, int length) {
+    ChannelHandlerContext from = requireNonNull(context);
+    int next = 0;
+    while (length - next >= Integer.BYTES) {
+      long size = Frame.numberAt(bytes, next, Integer.BYTES);
+      if (size > length - next - Integer.BYTES) {
+        break;
+      }
+      receive(from, new Frame(bytes, next + Integer.BYTES, (int) size));
+      next += Integer.BYTES + (int) size;
+    }
+    if (next < length) {
+      channelRead(
+          from, from.alloc().ioBuffer(length - next).writeBytes(bytes, next, length - next));
+    }
   }
 
   @Override
@@ -84,7 +201,7 @@ abstract class Link extends ChannelInboundHandlerAdapter {
         complete(from, partial, bytes);
       }
       while (bytes.isReadable() && lacking(bytes) <= 0) {
-        receive(from, bytes.readSlice(bytes.readInt()));
+        receive(from, new Frame(bytes.readSlice(bytes.readInt())));
       }
       if (bytes.isReadable()) {
         partial = from.alloc().compositeBuffer(Integer.MAX_VALUE);
@@ -108,7 +225,7 @@ abstract class Link extends ChannelInboundHandlerAdapter {
     }
     partial = null;
     try {
-      receive(from, frame.readSlice(frame.readInt()));
+      receive(from, new Frame(frame.readSlice(frame.readInt())));
     } finally {
       frame.release();
     }

@@ -8,13 +8,15 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CallFailure.Kind;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,8 @@ public final class NettyNetwork implements Network {
 
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
 
+  private static final long IDLE_SEARCH_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Transport transport;
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
@@ -39,8 +43,8 @@ public final class NettyNetwork implements Network {
   private final Address address;
   private final ConnectionSharing sharing = new ConnectionSharing();
 
-  /** The one that was used longest ago comes first. */
-  private final Map<Lane, Outbound> connections = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Lane, Outbound> connections = new HashMap<>();
+  private long lookedForIdleAt = System.nanoTime();
 
   private volatile @Nullable Handler handler;
 
@@ -121,12 +125,67 @@ public final class NettyNetwork implements Network {
       loop.execute(() -> reply.completeExceptionally(new CallFailure(Kind.UNSENT, to)));
       return reply;
     }
-    return connection(new Lane(to, request.bulk())).call(request, timeout);
+    long now = loop.nanoTime();
+    Reply<R> reply = new Reply<>();
+    Destination.Sent sent =
+        connection(new Lane(to, request.bulk()))
+            .call(request, now, Destination.deadline(now, timeout), reply);
+    reply.cancellable = request.cancellable() ? sent : null;
+    return reply;
+  }
+
+  private static final class Reply<R> extends CompletableFuture<R>
+      implements Destination.Receiver<R> {
+    Destination.@Nullable Sent cancellable;
+
+    @Override
+    public void answered(R reply) {
+      complete(reply);
+    }
+
+    @Override
+    public void failed(Throwable failure) {
+      completeExceptionally(failure);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      if (cancellable != null) {
+        cancellable.cancel();
+      }
+      return super.cancel(mayInterruptIfRunning);
+    }
+  }
+
+  @Override
+  public Destination destination(Address to) {
+    Destination inProcess = Network.super.destination(to);
+    return new Destination() {
+      private @Nullable Outbound usual;
+
+      @Override
+      public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
+        boolean bulk = request.bulk();
+        Outbound connection = usual;
+        if (bulk || connection == null || connection.isClosed()) {
+          if (isInProcess(to)) {
+            return inProcess.send(request, now, deadline, receiver);
+          }
+          connection = connection(new Lane(to, bulk));
+          usual = bulk ? usual : connection;
+        }
+        return connection.call(request, now, deadline, receiver);
+      }
+    };
+  }
+
+  private boolean isInProcess(Address node) {
+    return transport.neighbour(node) != null || node.host().equals(Transport.IN_PROCESS);
   }
 
   @Override
   public void connect(Address to) {
-    if (transport.neighbour(to) == null && !to.host().equals(Transport.IN_PROCESS)) {
+    if (!isInProcess(to)) {
       connection(new Lane(to, false));
     }
   }
@@ -134,7 +193,9 @@ public final class NettyNetwork implements Network {
   private Outbound connection(Lane lane) {
     Outbound connection = connections.get(lane);
     if (connection == null) {
-      closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
+      if (loop.nanoTime() - lookedForIdleAt > IDLE_SEARCH_GAP_NANOS) {
+        closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
+      }
       connection =
           new Outbound(transport, loop, timeouts, lane.to(), () -> connections.remove(lane));
       connections.put(lane, connection);
@@ -146,9 +207,11 @@ public final class NettyNetwork implements Network {
 
   /** Without this, a node would in the end be connected to all that it has ever called. */
   void closeIdle(int kept, Duration idleLimit) {
+    lookedForIdleAt = loop.nanoTime();
     connections.values().stream()
+        .sorted(Comparator.comparingLong(Outbound::usedAt))
         .limit(Math.max(0, connections.size() - kept))
-        .takeWhile(connection -> connection.wasLastUsedBefore(idleLimit))
+        .takeWhile(connection -> lookedForIdleAt - connection.usedAt() >= idleLimit.toNanos())
         .toList()
         .forEach(Outbound::closeUnlessCalling);
   }

@@ -1,7 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,7 +11,9 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CallFailure.Kind;
 import io.tallow.wire.Request;
+import io.tallow.wire.layout.Sink;
 import io.tallow.wire.runtime.Chain;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -22,15 +22,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, and the calls in flight on it. Once closed it stays closed. */
 final class Outbound extends Link {
   private static final Duration GREETING_LIMIT = Duration.ofSeconds(10);
-
-  /** No limit, but short enough that deadlines can be subtracted. */
-  private static final long LONGEST_CALL_NANOS = Long.MAX_VALUE / 4;
 
   private final Transport transport;
   private final NettyLoop loop;
@@ -41,7 +37,7 @@ final class Outbound extends Link {
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
 
   /** Frames by call id, held back until the peer is known to belong to this cluster. */
-  private final Map<Long, ByteBuf> unsent = new LinkedHashMap<>();
+  private final Map<Long, Sink> unsent = new LinkedHashMap<>();
 
   private long unsentBytes;
   private long nextCallId;
@@ -49,35 +45,40 @@ final class Outbound extends Link {
   private @Nullable Channel greeted;
   private boolean closed;
 
-  /** One call, and the future of its reply. */
-  private final class Call<R> extends CompletableFuture<R> implements CallTimeouts.Call {
+  /** One call that awaits its reply. */
+  private final class Call<R> implements Destination.Sent, CallTimeouts.Call {
     private final long id;
     private final Class<?> requestType;
     private final boolean cancellable;
     private final long deadline;
+    private final Destination.Receiver<R> receiver;
     private final Chain.Link<?> watch;
 
-    Call(long id, Request<R> request, Duration timeout) {
+    Call(long id, Request<R> request, long deadline, Destination.Receiver<R> receiver) {
       this.id = id;
+      this.deadline = deadline;
+      this.receiver = receiver;
       requestType = request.getClass();
       cancellable = request.cancellable();
-      deadline =
-          loop.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), LONGEST_CALL_NANOS);
       watch = timeouts.watch(this);
     }
 
-    void answer(ByteBuf frame) {
+    void answer(Frame frame) {
       watch.remove();
+      R reply;
       try {
-        complete(Frames.readReply(frame, requestType));
+        reply = Frames.readReply(frame, requestType);
       } catch (RuntimeException failure) {
-        completeExceptionally(TallowException.of(failure));
+        receiver.failed(TallowException.of(failure));
+        return;
       }
+      receiver.answered(reply);
     }
 
     void fail(CallFailure failure) {
-      watch.remove();
-      completeExceptionally(failure);
+      if (watch.remove()) {
+        receiver.failed(failure);
+      }
     }
 
     @Override
@@ -87,31 +88,36 @@ final class Outbound extends Link {
 
     @Override
     public void expire() {
-      if (calls.remove(id) == null) {
-        return;
+      Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
+      if (withdraw()) {
+        receiver.failed(new CallFailure(kind, peer));
       }
-      ByteBuf frame = unsent.remove(id);
-      if (frame != null) {
-        unsentBytes -= frame.readableBytes();
-        frame.release();
-      } else if (cancellable && greeted != null) {
-        send(Frames.cancel(greeted.alloc(), id));
-      }
-      fail(new CallFailure(frame == null ? Kind.TIMED_OUT : Kind.UNSENT, peer));
     }
 
     @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      boolean cancelled = super.cancel(mayInterruptIfRunning);
-      if (cancelled && cancellable) {
-        expire();
+    public void cancel() {
+      withdraw();
+    }
+
+    /** Gives false if the call has ended already. */
+    private boolean withdraw() {
+      if (!watch.remove()) {
+        return false;
       }
-      return cancelled;
+      calls.remove(id);
+      Sink frame = unsent.remove(id);
+      if (frame != null) {
+        unsentBytes -= frame.totalBytes();
+      } else if (cancellable && greeted != null) {
+        send(Frames.cancel(greeted.alloc(), id));
+      }
+      return true;
     }
   }
 
   Outbound(
       Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
+    super(loop.sockets());
     this.timeouts = timeouts;
     this.transport = transport;
     this.loop = loop;
@@ -131,37 +137,42 @@ final class Outbound extends Link {
     return greeting;
   }
 
-  <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
-    if (greeted == null ? unsentBytes > Sockets.MAX_QUEUED_BYTES : !greeted.isWritable()) {
-      return failLater(new CallFailure(Kind.UNSENT, peer));
+  <R> Destination.Sent call(
+      Request<R> request, long now, long deadline, Destination.Receiver<R> receiver) {
+    usedAt = now;
+    if (greeted == null ? unsentBytes > Sockets.MAX_QUEUED_BYTES : !isWritable()) {
+      return failLater(new CallFailure(Kind.UNSENT, peer), receiver);
     }
     long id = nextCallId++;
-    ByteBuf frame;
+    Sink frame;
     try {
-      frame =
-          Frames.request(greeted == null ? ByteBufAllocator.DEFAULT : greeted.alloc(), id, request);
+      frame = Frames.request(id, request);
     } catch (RuntimeException unencodable) {
-      return failLater(TallowException.of(unencodable));
+      return failLater(TallowException.of(unencodable), receiver);
     }
-    Call<R> reply = new Call<>(id, request, timeout);
-    calls.put(id, reply);
+    Call<R> call = new Call<>(id, request, deadline, receiver);
+    calls.put(id, call);
     if (greeted == null) {
       unsent.put(id, frame);
-      unsentBytes += frame.readableBytes();
+      unsentBytes += frame.totalBytes();
     } else if (request.urgent()) {
       sendNow(frame);
     } else {
       send(frame);
     }
-    return reply;
+    return call;
   }
 
   void noteUse() {
     usedAt = loop.nanoTime();
   }
 
-  boolean wasLastUsedBefore(Duration ago) {
-    return loop.nanoTime() - usedAt >= ago.toNanos();
+  long usedAt() {
+    return usedAt;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** It is forgotten at once, so that no new call is lost with it. */
@@ -186,12 +197,12 @@ final class Outbound extends Link {
   }
 
   @Override
-  void receive(ChannelHandlerContext context, ByteBuf frame) {
-    if (!greeting.isDone()) {
+  void receive(ChannelHandlerContext context, Frame frame) {
+    if (greeted == null && !greeting.isDone()) {
       greet(context.channel(), Hello.read(frame));
       return;
     }
-    Call<?> call = calls.remove(Frames.readCallId(frame));
+    Call<?> call = calls.remove(frame.callId());
     if (call != null) {
       call.answer(frame);
     }
@@ -236,6 +247,7 @@ final class Outbound extends Link {
   private void greet(Channel channel, Hello theirs) {
     if (transport.accepts(peer.toString(), theirs) && theirs.serving()) {
       greeted = channel;
+      useSocket();
       unsent.values().forEach(this::send);
       unsent.clear();
     } else {
@@ -250,7 +262,7 @@ final class Outbound extends Link {
     }
     closed = true;
     onClose.run();
-    unsent.values().forEach(ByteBuf::release);
+
     unsent.clear();
     List<Call<?>> failed = List.copyOf(calls.values());
     calls.clear();
@@ -261,9 +273,10 @@ final class Outbound extends Link {
     }
   }
 
-  private <R> CompletableFuture<R> failLater(RuntimeException failure) {
+  private <R> Destination.Sent failLater(
+      RuntimeException failure, Destination.Receiver<R> receiver) {
     CompletableFuture<R> reply = new CompletableFuture<>();
     loop.execute(() -> reply.completeExceptionally(failure));
-    return reply;
+    return Destination.adapt(reply, receiver);
   }
 }

@@ -1,6 +1,5 @@
 package io.tallow.wire.peers;
 
-import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -10,15 +9,13 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Chain;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +31,7 @@ final class Peer {
   /** A peer that takes seconds to answer must still give enough samples. */
   private static final Duration SAMPLE_LIMIT = Duration.ofSeconds(5);
 
+  private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int MOST_SAMPLES_OWED = 10;
   private static final long SILENT_NANOS = Duration.ofMillis(100).toNanos();
   private static final int TICKS_TO_FORGET = 32;
@@ -52,6 +50,7 @@ final class Peer {
   final Punctuality punctuality = new Punctuality();
   private final Loop loop;
   private final Network direct;
+  private final Destination destination;
   private final Chain<Call<?>> calls = new Chain<>();
   private @Nullable Address relay;
   private @Nullable Address offeredRelay;
@@ -72,6 +71,7 @@ final class Peer {
     this.loop = loop;
     this.direct = direct;
     this.address = address;
+    destination = direct.destination(address);
     neededAt = loop.nanoTime();
     heardAt = neededAt - LATELY_NANOS;
   }
@@ -80,7 +80,7 @@ final class Peer {
     neededAt = loop.nanoTime();
     Call<R> call = new Call<>(request, neededAt, timeout);
 
-    call.send(timeout);
+    call.send(neededAt);
     return call;
   }
 
@@ -123,10 +123,11 @@ final class Peer {
   void sampleNow() {
     if (samplesOwed < MOST_SAMPLES_OWED) {
       samplesOwed++;
-      Call<?> call = new Call<>(PING, loop.nanoTime(), SAMPLE_LIMIT);
+      long now = loop.nanoTime();
+      Call<?> call = new Call<>(PING, now, SAMPLE_LIMIT);
 
       call.whenComplete((_, _) -> samplesOwed--);
-      call.send(SAMPLE_LIMIT);
+      call.send(now);
     }
   }
 
@@ -179,7 +180,7 @@ final class Peer {
         .thenRun(() -> {
           longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
           if (Objects.equals(through, relay)) {
-            heard();
+            heard(loop.nanoTime());
           } else if (through == null) {
             turnTo(null);
           } else if (offeredRelay == null && silentTicks > 0) {
@@ -188,8 +189,8 @@ final class Peer {
         });
   }
 
-  private void heard() {
-    heardAt = loop.nanoTime();
+  private void heard(long now) {
+    heardAt = now;
     failing = false;
     silentTicks = 0;
     offeredRelay = null;
@@ -201,7 +202,7 @@ final class Peer {
       relayedSince = now;
     }
     relay = through;
-    heard();
+    heard(now);
     for (Call<?> call : calls.toList()) {
       if (call.isDone()) {
         continue;
@@ -211,7 +212,7 @@ final class Peer {
         call.cancelTries();
         call.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
       } else if (call.endsAt - now > 0) {
-        call.send(Duration.ofNanos(call.endsAt - now));
+        call.sendAgain(now);
       }
     }
   }
@@ -239,27 +240,58 @@ final class Peer {
         || request instanceof PeerRequest.Ping;
   }
 
-  /** Any try may answer a call, but only the latest may fail it. */
-  private final class Call<R> extends CompletableFuture<R> {
+  /**
+   * One call, the future of its reply, and the receiver of its first try. Any try may answer a
+   * call, but only the latest may fail it.
+   */
+  private final class Call<R> extends CompletableFuture<R> implements Destination.Receiver<R> {
     final Request<R> request;
     final Chain.Link<?> waiting;
-    final List<CompletableFuture<R>> underWay = new ArrayList<>(1);
     final long dueAt;
     final long endsAt;
-    int tries;
+    private Destination.@Nullable Sent allTries;
+    private int tries = 1;
 
     Call(Request<R> request, long now, Duration timeout) {
       this.request = request;
       waiting = calls.add(this);
-      dueAt = now + TimeUnit.MILLISECONDS.toNanos(holdMillis(request));
-      endsAt = now + TimeUnit.NANOSECONDS.convert(timeout);
+      dueAt = now + NANOS_PER_MILLI * holdMillis(request);
+      endsAt = Destination.deadline(now, timeout);
     }
 
-    void send(Duration timeout) {
+    void send(long now) {
+      allTries = sendTry(now, this);
+    }
+
+    void sendAgain(long now) {
       int attempt = ++tries;
-      CompletableFuture<R> sent = Peer.this.send(relay, request, timeout);
-      underWay.add(sent);
-      sent.whenComplete((value, failure) -> ended(attempt, value, failure));
+      Destination.Sent earlier = Objects.requireNonNull(allTries);
+      Destination.Sent latest =
+          sendTry(
+              now,
+              new Destination.Receiver<R>() {
+                @Override
+                public void answered(R reply) {
+                  ended(attempt, reply, null);
+                }
+
+                @Override
+                public void failed(Throwable failure) {
+                  ended(attempt, null, failure);
+                }
+              });
+      allTries =
+          () -> {
+            earlier.cancel();
+            latest.cancel();
+          };
+    }
+
+    private Destination.Sent sendTry(long now, Destination.Receiver<R> receiver) {
+      return relay == null
+          ? destination.send(request, now, endsAt, receiver)
+          : Destination.adapt(
+              Peer.this.send(relay, request, Duration.ofNanos(endsAt - now)), receiver);
     }
 
     @Override
@@ -271,16 +303,22 @@ final class Peer {
     }
 
     void cancelTries() {
-      if (request.cancellable()) {
-        underWay.forEach(sent -> sent.cancel(false));
+      if (allTries != null && request.cancellable()) {
+        allTries.cancel();
       }
     }
 
-    void ended(int attempt, @Nullable R value, @Nullable Throwable failure) {
-      Throwable cause = failure == null ? null : TallowException.unwrap(failure);
-      if (cause instanceof CancellationException) {
-        return;
-      }
+    @Override
+    public void answered(R reply) {
+      ended(1, reply, null);
+    }
+
+    @Override
+    public void failed(Throwable failure) {
+      ended(1, null, failure);
+    }
+
+    private void ended(int attempt, @Nullable R value, @Nullable Throwable cause) {
       if (cause instanceof CallFailure unanswered) {
         if (attempt == tries && waiting.remove()) {
           failing = true;
@@ -292,8 +330,9 @@ final class Peer {
         }
         return;
       }
+      long now = loop.nanoTime();
       if (attempt == tries) {
-        heard();
+        heard(now);
       }
       if (!waiting.remove()) {
         return;
@@ -303,7 +342,7 @@ final class Peer {
       }
       if (isTimed(request)) {
         boolean ping = request instanceof PeerRequest.Ping || request instanceof Probe;
-        punctuality.answeredAfter(loop.nanoTime() - dueAt, ping);
+        punctuality.answeredAfter(now - dueAt, ping);
       }
       if (cause == null) {
         complete(Objects.requireNonNull(value));

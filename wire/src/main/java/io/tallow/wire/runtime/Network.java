@@ -26,6 +26,16 @@ public interface Network {
    */
   <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout);
 
+  /** Gives another way to make this network's calls to one address. */
+  default Destination destination(Address to) {
+    return new Destination() {
+      @Override
+      public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
+        return Destination.adapt(call(to, request, Duration.ofNanos(deadline - now)), receiver);
+      }
+    };
+  }
+
   /** Starts answering at this node's address. */
   void serve(Handler handler);
 

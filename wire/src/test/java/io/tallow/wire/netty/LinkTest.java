@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -20,10 +19,10 @@ class LinkTest {
   private final List<byte[]> received = new ArrayList<>();
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
-          new Link() {
+          new Link(null) {
             @Override
-            void receive(ChannelHandlerContext context, ByteBuf frame) {
-              received.add(ByteBufUtil.getBytes(frame));
+            void receive(ChannelHandlerContext context, Frame frame) {
+              received.add(frame.whole());
             }
           });
 

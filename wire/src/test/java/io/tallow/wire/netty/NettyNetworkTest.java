@@ -88,6 +88,40 @@ class NettyNetworkTest {
         .containsExactlyElementsOf(sent);
   }
 
+  /** Frames go straight to the socket until it is full, and then wait in the channel. */
+  @Test
+  void callsKeepTheirOrderWhileTheSocketFillsAndDrains() throws IOException {
+    List<byte[]> arrived = new ArrayList<>();
+    Node server =
+        new Node(transport("one"))
+            .serving(request -> {
+              arrived.add(((Deliver) request).message());
+              return ECHO.handle(request);
+            });
+    var random = new Random(1);
+    List<byte[]> sent = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      var reads = new CompletableFuture<Boolean>();
+      server.loop.execute(reads::join);
+      List<byte[]> messages =
+          IntStream.range(0, 2000)
+              .mapToObj(_ -> new byte[random.nextInt(1 << random.nextInt(17)) * 9 / 10])
+              .toList();
+      messages.forEach(random::nextBytes);
+      sent.addAll(messages);
+      List<CompletableFuture<Delivered>> replies = new ArrayList<>();
+      for (byte[] message : messages) {
+        replies.add(caller.send(server.address, message, LONG));
+        if (replies.size() == 1800) {
+          CompletableFuture.runAsync(() -> reads.complete(true), caller.loop).join();
+        }
+      }
+      assertThat(replies.stream().map(reply -> reply.join().reply()).toArray())
+          .isEqualTo(messages.toArray());
+    }
+    assertThat(arrived.toArray()).isEqualTo(sent.toArray());
+  }
+
   @Test
   void idleConnectionsCloseAndNoCallIsLost() throws IOException {
     var release = new CompletableFuture<Delivered>();

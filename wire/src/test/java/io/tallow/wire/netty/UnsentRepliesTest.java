@@ -51,7 +51,8 @@ class UnsentRepliesTest {
 
     void ask(int bytes) {
       writeInbound(
-          Frames.request(alloc(), calls++, new GetObject(1, new ObjectName(1, 1), 0, bytes)));
+          Frames.toBuffer(
+              alloc(), Frames.request(calls++, new GetObject(1, new ObjectName(1, 1), 0, bytes))));
     }
 
     long unsentBytes() {
@@ -64,8 +65,8 @@ class UnsentRepliesTest {
       flush();
       ByteBuf frame = readOutbound();
       try {
-        Frames.readCallId(frame.skipBytes(Integer.BYTES));
-        return Frames.<byte[]>readReply(frame, GetObject.class).length;
+        Frame reply = new Frame(frame.skipBytes(Integer.BYTES).slice());
+        return Frames.<byte[]>readReply(reply, GetObject.class).length;
       } catch (TallowException refusal) {
         return refusal.code().name();
       } finally {

@@ -49,7 +49,9 @@ class TenantMemoryTest extends GatewayOnPorts {
     }
 
     long kept() {
-      return channel.isOpen() ? replies.length() + (sent.refCnt() > 0 ? sent.capacity() : 0) : 0;
+      // A connection stops reading while it holds a copy of bytes that it could not use yet.
+      boolean holdsRequest = sent.refCnt() > 0 || !channel.config().isAutoRead();
+      return channel.isOpen() ? replies.length() + (holdsRequest ? sent.writerIndex() : 0) : 0;
     }
   }
 

@@ -1,11 +1,9 @@
 package io.tallow.gateway.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.tallow.model.memory.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  * undecoded and are charged, or stay in the socket, where TCP holds the client back.
  */
 public final class Intake extends ChannelInboundHandlerAdapter {
-  private static final int UNPAID_READ_BYTES = 4 << 10;
-  private static final int LARGEST_READ_BYTES = 256 << 10;
-  private static final int READS_IN_A_ROW = 16;
-
   /** So much of the reading ahead needs no room in the budget. */
   private static final int FREE_PART_AHEAD = 16;
 
@@ -46,8 +40,9 @@ public final class Intake extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.reader = reader;
     this.readAheadBytes = readAheadBytes;
-    holding = new Holding(buffers, channel, UNPAID_READ_BYTES + readAheadBytes / FREE_PART_AHEAD);
-    channel.config().setRecvByteBufAllocator(new ReadSizes());
+    holding =
+        new Holding(buffers, channel, ReadSizes.UNPAID_BYTES + readAheadBytes / FREE_PART_AHEAD);
+    channel.config().setRecvByteBufAllocator(new ReadSizes(reader::paidFor));
   }
 
   public void chargeTo(String tenant) {
@@ -101,7 +96,7 @@ public final class Intake extends ChannelInboundHandlerAdapter {
     }
     feeding = false;
     boolean readsAhead =
-        heldBytes < readAheadBytes && holding.tryHold(heldBytes + UNPAID_READ_BYTES);
+        heldBytes < readAheadBytes && holding.tryHold(heldBytes + ReadSizes.UNPAID_BYTES);
     if (!readsAhead) {
       holding.holdOrClose(heldBytes);
     }
@@ -115,28 +110,5 @@ public final class Intake extends ChannelInboundHandlerAdapter {
     }
     heldBytes -= first.capacity();
     return arrived.remove();
-  }
-
-  private final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
-    ReadSizes() {
-      super(READS_IN_A_ROW);
-    }
-
-    @Override
-    @SuppressWarnings("deprecation") // Netty's own interface still returns this type.
-    public Handle newHandle() {
-      return new MaxMessageHandle() {
-        // Without a bound, the loop's allocator gives a larger buffer than was asked for.
-        @Override
-        public ByteBuf allocate(ByteBufAllocator allocator) {
-          return allocator.ioBuffer(guess(), guess());
-        }
-
-        @Override
-        public int guess() {
-          return Math.clamp(reader.paidFor(), UNPAID_READ_BYTES, LARGEST_READ_BYTES);
-        }
-      };
-    }
   }
 }

@@ -16,15 +16,15 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
 
   private static final int STALLED_AFTER_SECONDS = 1;
 
-  private final HeaderMemory.Head head;
+  private final ConnectionMemory.Account account;
   private long finished;
   private int headerBytes;
   private int length;
   private int missing;
   private boolean watching;
 
-  public TlsRecords(HeaderMemory.Head head) {
-    this.head = head;
+  public TlsRecords(ConnectionMemory.Account account) {
+    this.account = account;
   }
 
   @Override
@@ -42,7 +42,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
       if (headerBytes == HEADER_BYTES && missing == 0) {
         headerBytes = 0;
         finished++;
-        head.holdRecordOrClose(0);
+        account.holdRecordOrClose(0);
       }
     }
     watch(context);
@@ -69,7 +69,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   private void look(ChannelHandlerContext context, long finishedBefore) {
     watching = false;
     if (finished == finishedBefore && context.channel().config().isAutoRead()) {
-      head.holdRecordOrClose(length);
+      account.holdRecordOrClose(length);
     } else {
       watch(context);
     }

@@ -1,6 +1,5 @@
 package io.tallow.gateway.http;
 
-import io.netty.buffer.ByteBuf;
 import io.tallow.gateway.lineprotocol.Body;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -83,10 +82,9 @@ public final class BodyBuffer {
     length += count;
   }
 
-  void append(ByteBuf content) {
-    int count = content.readableBytes();
+  void append(byte[] content, int start, int count) {
     reserve(count);
-    content.readBytes(bytes, length, count);
+    System.arraycopy(content, start, bytes, length, count);
     length += count;
   }
 

@@ -1,7 +1,5 @@
 package io.tallow.gateway.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.netty.LoopbackHost;
@@ -19,8 +17,7 @@ public final class BrowserGuard {
     this.localOnly = localOnly;
   }
 
-  void check(HttpHeaders headers) {
-    String host = headers.get(HttpHeaderNames.HOST);
+  void check(RequestHead head, @Nullable String host) {
     if (localOnly && (host == null || !host.equals(lastLocalHost))) {
       if (LoopbackHost.isForeign(host)) {
         throw forbid("without tokens, this server answers only as localhost or 127.0.0.1");
@@ -28,22 +25,22 @@ public final class BrowserGuard {
       lastLocalHost = host;
     }
     // A proxy may change Host, but the browser's own word on the origin still holds.
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String origin = head.header("Origin");
     boolean foreign =
         origin != null
-            && !"same-origin".equals(headers.get("Sec-Fetch-Site"))
+            && !"same-origin".equals(head.header("Sec-Fetch-Site"))
             && !origin.equalsIgnoreCase("http://" + host)
             && !origin.equalsIgnoreCase("https://" + host);
-    if (foreign || isEmbeddedElsewhere(headers)) {
+    if (foreign || isEmbeddedElsewhere(head)) {
       throw forbid("pages from other origins may not use this server");
     }
   }
 
   /** Images and scripts are fetched without an Origin header. Following a link is harmless. */
-  private static boolean isEmbeddedElsewhere(HttpHeaders headers) {
-    String site = headers.get("Sec-Fetch-Site");
+  private static boolean isEmbeddedElsewhere(RequestHead head) {
+    String site = head.header("Sec-Fetch-Site");
     return ("cross-site".equals(site) || "same-site".equals(site))
-        && !"document".equals(headers.get("Sec-Fetch-Dest"));
+        && !"document".equals(head.header("Sec-Fetch-Dest"));
   }
 
   private static TallowException forbid(String message) {

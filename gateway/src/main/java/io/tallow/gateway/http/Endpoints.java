@@ -1,20 +1,22 @@
 package io.tallow.gateway.http;
 
 import io.tallow.model.ErrorCode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** All that a gateway serves over HTTP. */
 public final class Endpoints {
-  private final Map<String, Map<String, Endpoint>> byPath = new TreeMap<>();
+  private final Map<String, Map<String, Endpoint>> byPath = new HashMap<>();
 
   public void add(Endpoint endpoint) {
     byPath.computeIfAbsent(endpoint.path(), _ -> new TreeMap<>()).put(endpoint.method(), endpoint);
   }
 
   public List<Endpoint> all() {
-    return byPath.values().stream().flatMap(methods -> methods.values().stream()).toList();
+    return new TreeMap<>(byPath)
+        .values().stream().flatMap(methods -> methods.values().stream()).toList();
   }
 
   /** Finds the endpoint, or else one that explains why there is none. */

@@ -3,39 +3,40 @@ package io.tallow.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedLoop;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A request, as an endpoint sees it. */
 public final class HttpCall {
-  private final HttpHeaders headers;
-  private final Map<String, List<String>> parameters;
-  private final Principal principal;
+  private final Endpoint endpoint;
+  private final RequestHead head;
+  private final Target target;
   private final long declaredLength;
+  private Principal principal = Principal.ANONYMOUS;
   private @Nullable Job job;
   private @Nullable BodyBuffer body;
-  private @Nullable Executor turns;
+  private @Nullable SharedLoop turns;
   private @Nullable CompletableFuture<?> endOfCharge;
   private boolean ended;
   private Runnable atEnd = () -> {};
 
-  HttpCall(HttpRequest request, Map<String, List<String>> parameters, Principal principal) {
-    this.headers = request.headers();
-    this.declaredLength = HttpUtil.getContentLength(request, 0L);
-    this.parameters = parameters;
-    this.principal = principal;
+  HttpCall(Endpoint endpoint, RequestHead head, Target target, long declaredLength) {
+    this.endpoint = endpoint;
+    this.head = head;
+    this.target = target;
+    this.declaredLength = declaredLength;
+  }
+
+  Endpoint endpoint() {
+    return endpoint;
   }
 
   public Principal principal() {
@@ -43,13 +44,12 @@ public final class HttpCall {
   }
 
   public @Nullable String header(String name) {
-    return headers.get(name);
+    return head.header(name);
   }
 
   /** An empty parameter counts as absent, since some clients send all that they know of. */
   public @Nullable String parameter(String name) {
-    List<String> values = parameters.get(name);
-    return values == null || values.getFirst().isEmpty() ? null : values.getFirst();
+    return target.parameter(name);
   }
 
   public String required(String name) {
@@ -75,8 +75,7 @@ public final class HttpCall {
 
   /** The database that a write or a statement names, by InfluxDB's first or second spelling. */
   public @Nullable String database() {
-    String bucket = parameter("bucket");
-    return bucket == null ? parameter("db") : bucket.replaceFirst("/(autogen|default)?$", "");
+    return target.database;
   }
 
   /** It is closed, with the body's memory, once the endpoint has its answer. */
@@ -128,7 +127,7 @@ public final class HttpCall {
 
   /** Runs work on the loop in the request's turn, so that much of it delays no other tenant. */
   public Executor turns() {
-    return requireNonNull(turns);
+    return requireNonNull(turns).of(job());
   }
 
   void end() {
@@ -136,8 +135,9 @@ public final class HttpCall {
     atEnd.run();
   }
 
-  void receiveInto(Job owner, BodyBuffer buffer, Executor ownTurns) {
-    turns = ownTurns;
+  void admit(Principal client, Job owner, BodyBuffer buffer, SharedLoop loop) {
+    principal = client;
+    turns = loop;
     job = owner;
     body = buffer;
   }

@@ -5,13 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.tallow.gateway.connection.ConnectionLimiter;
-import io.tallow.gateway.connection.HeaderMemory;
+import io.tallow.gateway.connection.ConnectionMemory;
 import io.tallow.gateway.connection.Holding;
 import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.gateway.query.Resources;
@@ -33,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTIONS = 20_000;
   private static final int MAX_SPARE_BYTES = 32 << 20;
-  private static final int MAX_HEAD_BYTES = 16 << 10;
+  private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(5);
 
   /** Time for regular clients to send one more request, and for balancers to check the health. */
   private static final Duration NOTICE = Duration.ofSeconds(2);
@@ -51,9 +49,6 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private static final Duration EARLIEST_REFUSAL = Duration.ofSeconds(1);
   private static final int LONGEST_RETRY_AFTER_SECONDS = 2;
 
-  /** A request that may send its body. */
-  record Admitted(Endpoint endpoint, HttpCall call) {}
-
   private final Loop loop;
   private final SharedLoop turns;
   private final Endpoints endpoints;
@@ -61,14 +56,15 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Authenticator authenticator;
   private final Door door;
   private final MemoryBudget bodies;
-  private final MemoryBudget buffers;
-  private final HeaderMemory heads;
+  private final ConnectionMemory accounts;
   private final SpareArrays spare;
   private final @Nullable SslContext tls;
   private final ConnectionLimiter places = new ConnectionLimiter(MAX_CONNECTIONS);
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Done> drained = new CompletableFuture<>();
+  private byte[] scratch = new byte[0];
   private long requests;
+  private boolean sweeping;
   private BooleanSupplier fit = () -> true;
   private boolean stopping;
   private boolean draining;
@@ -88,16 +84,21 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     this.guard = guard;
     this.authenticator = authenticator;
     this.bodies = resources.bodies();
-    this.buffers = buffers;
-    this.heads = new HeaderMemory(buffers);
+    this.accounts = new ConnectionMemory(buffers);
     this.spare = new SpareArrays(Math.min(bodies.largest() / 8, MAX_SPARE_BYTES));
     this.tls = tls;
   }
 
   @Override
   protected void initChannel(Channel channel) {
-    HeaderMemory.Head head = heads.of(channel);
-    var connection = new HttpConnection(this, channel, places.enter(channel), head, buffers);
+    ConnectionMemory.Account memory = accounts.of(channel);
+    if (tls != null) {
+      // Handshakes go to the workers, since all clients connect at once after a restart.
+      channel
+          .pipeline()
+          .addLast(new TlsRecords(memory), tls.newHandler(channel.alloc(), loop.workers()));
+    }
+    var connection = new HttpConnection(this, channel, places.enter(channel), memory);
     connections.add(connection);
     channel
         .closeFuture()
@@ -105,19 +106,25 @@ public final class HttpServer extends ChannelInitializer<Channel> {
           connections.remove(connection);
           checkDrained();
         });
-    if (tls != null) {
-      // Handshakes go to the workers, since all clients connect at once after a restart.
-      channel
-          .pipeline()
-          .addLast(new TlsRecords(head), tls.newHandler(channel.alloc(), loop.workers()));
+    channel.pipeline().addLast(connection);
+    if (!sweeping) {
+      closeSlowClients();
     }
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setTrailersFactory(new DroppedTrailers())
-            .setMaxChunkSize(1 << 20);
-    channel.pipeline().addLast(connection.intake(), new HttpServerCodec(limits), connection);
+  }
+
+  private void closeSlowClients() {
+    long now = now();
+    List.copyOf(connections).forEach(connection -> connection.closeIfOverdue(now));
+    sweeping = !connections.isEmpty();
+    if (sweeping) {
+      loop.schedule(BETWEEN_SWEEPS, this::closeSlowClients);
+    }
+  }
+
+  /** Gives an array that all connections share for what they have just read. */
+  byte[] scratch(int length) {
+    scratch = length > scratch.length ? new byte[length] : scratch;
+    return scratch;
   }
 
   /**
@@ -157,44 +164,43 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
   }
 
-  CompletableFuture<Admitted> admit(HttpRequest request, HttpConnection from) {
+  CompletableFuture<HttpCall> admit(RequestHead head, long declaredLength, HttpConnection from) {
     try {
-      AbsoluteTarget.makeRelative(request);
-      guard.check(request.headers());
-      var uri = new QueryStringDecoder(request.uri());
-      Endpoint endpoint = endpoints.find(request.method().name(), uri.rawPath());
-      Map<String, List<String>> parameters = parametersOf(uri);
-      CompletableFuture<Principal> principal =
-          endpoint.needsCredentials()
-              ? Deadline.after(loop, Router.PATIENCE)
-                  .bound(
-                      authenticator.authenticate(PresentedToken.in(request.headers(), parameters)),
-                      "no coordinator answered in time")
-              : completedFuture(Principal.ANONYMOUS);
-
-      return principal.thenCompose(
-          who -> admit(endpoint, new HttpCall(request, parameters, who), from));
+      Target target = from.targetOf(head);
+      guard.check(head, target.host == null ? head.header("Host") : target.host);
+      var call =
+          new HttpCall(endpoints.find(head.method(), target.path), head, target, declaredLength);
+      if (!call.endpoint().needsCredentials()) {
+        return admit(call, Principal.ANONYMOUS, from);
+      }
+      var principal = authenticator.authenticate(PresentedToken.in(head, target.parameters));
+      return principal.isDone()
+          ? admit(call, principal.join(), from)
+          : Deadline.after(loop, Router.PATIENCE)
+              .bound(principal, "no coordinator answered in time")
+              .thenCompose(who -> admit(call, who, from));
     } catch (RuntimeException refusal) {
       return failedFuture(refusal);
     }
   }
 
   /** A body is read only once there is memory for it, and TCP holds the client back meanwhile. */
-  private CompletableFuture<Admitted> admit(Endpoint endpoint, HttpCall call, HttpConnection from) {
-    String tenant =
-        endpoint.needsCredentials() ? call.principal().tenant(call.database()) : Holding.STRANGERS;
+  private CompletableFuture<HttpCall> admit(HttpCall call, Principal who, HttpConnection from) {
+    Endpoint endpoint = call.endpoint();
+    String tenant = endpoint.needsCredentials() ? who.tenant(call.database()) : Holding.STRANGERS;
     if (endpoint.needsCredentials()) {
-      from.place().takeFor(call.principal().tenant(null));
+      from.place().takeFor(who.tenant(null));
     }
-    from.chargeTo(tenant);
+    from.memory().chargeTo(tenant);
     Job job = new Job(loop, tenant, ++requests, bodies);
     job.received(call.declaredLength());
     var body = new BodyBuffer(job.memory(), spare, endpoint.maxBodyBytes());
-    call.receiveInto(job, body, turns.of(job));
+    call.admit(who, job, body, turns);
     endpoint.permission().accept(call);
     CompletableFuture<?> room = body.reserveWhenFree(call.declaredLength());
     if (room.isDone()) {
-      return room.thenApply(_ -> new Admitted(endpoint, call));
+      room.join();
+      return completedFuture(call);
     }
     Loop.Timer limit = loop.schedule(Door.LONGEST_WAIT, () -> job.stop(bodies.full()));
     return loop.adopt(room)
@@ -207,7 +213,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         })
         .thenApply(_ -> {
           job.check();
-          return new Admitted(endpoint, call);
+          return call;
         });
   }
 
@@ -237,15 +243,28 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    * Runs the endpoint in the request's turn. The socket is first read to its end, so that a request
    * whose client has already left is not begun.
    */
-  CompletableFuture<Response> answer(Admitted request, HttpConnection from) {
-    if (request.endpoint().kind() != Endpoint.Kind.ADMIN) {
-      return run(request, from);
+  void answer(HttpCall call, HttpConnection from) {
+    if (call.endpoint().kind() != Endpoint.Kind.ADMIN) {
+      loop.execute(() -> runAfterAnyReset(call, from, from::answered));
+      return;
     }
-    Job job = request.call().job();
-    return door.admitAdmin(job)
-        .thenApply(pass -> charged(job, pass))
-        .exceptionallyCompose(refusal -> failedFuture(HttpRefusal.safeToRepeat(refusal, false)))
-        .thenCompose(pass -> run(request, from).whenComplete((_, _) -> pass.leave()));
+    door.admitAdmin(call.job())
+        .thenApply(pass -> charged(call.job(), pass))
+        .whenCompleteAsync(
+            (pass, refusal) -> {
+              if (refusal != null) {
+                from.answered(null, HttpRefusal.safeToRepeat(refusal, false));
+                return;
+              }
+              runAfterAnyReset(
+                  call,
+                  from,
+                  (response, failure) -> {
+                    pass.leave();
+                    from.answered(response, failure);
+                  });
+            },
+            loop);
   }
 
   private static Door.Pass charged(Job job, Door.Pass pass) {
@@ -258,25 +277,24 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     }
   }
 
-  private CompletableFuture<Response> run(Admitted request, HttpConnection from) {
-    Job job = request.call().job();
-    return completedFuture(request.call())
-        .thenComposeAsync(
-            call -> {
-              job.check();
-              return request.endpoint().handler().apply(call);
-            },
-            task -> loop.execute(() -> afterAnyReset(request, from, task)));
-  }
-
-  private void afterAnyReset(Admitted request, HttpConnection from, Runnable task) {
-    Job job = request.call().job();
-    Duration wait = request.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
+  private void runAfterAnyReset(
+      HttpCall call, HttpConnection from, BiConsumer<Response, Throwable> then) {
+    Runnable task = () -> run(call).whenComplete(then);
+    Duration wait = call.endpoint().onlyReads() ? Duration.ZERO : from.probeIfHangUpMayHide();
     if (wait.isZero()) {
-      turns.of(job).execute(task);
+      turns.execute(call.job(), task);
     } else {
       // The wait does not use up the request's patience, or a slow client could never write.
-      var _ = loop.schedule(wait, () -> turns.of(job).execute(task));
+      var _ = loop.schedule(wait, () -> turns.execute(call.job(), task));
+    }
+  }
+
+  private static CompletableFuture<Response> run(HttpCall call) {
+    try {
+      call.job().check();
+      return call.endpoint().handler().apply(call);
+    } catch (RuntimeException | Error failure) {
+      return failedFuture(failure);
     }
   }
 

@@ -2,8 +2,6 @@ package io.tallow.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -14,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class PresentedToken {
   private PresentedToken() {}
 
-  static @Nullable String in(HttpHeaders headers, Map<String, List<String>> parameters) {
-    String header = headers.get(HttpHeaderNames.AUTHORIZATION);
+  static @Nullable String in(RequestHead head, Map<String, List<String>> parameters) {
+    String header = head.header("Authorization");
     if (header == null) {
       List<String> password = parameters.get("p");
       return password == null ? null : password.getFirst();
     }
-    String[] parts = header.strip().split(" +", 2);
-    String value = parts.length == 2 ? parts[1] : "";
+    String[] parts = header.strip().split(" ", 2);
+    String value = parts.length == 2 ? parts[1].stripLeading() : "";
     return switch (parts[0].toLowerCase(Locale.ROOT)) {
       case "bearer" -> value;
       case "token" -> withoutUser(value);

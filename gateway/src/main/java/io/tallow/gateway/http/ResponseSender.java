@@ -1,54 +1,51 @@
 package io.tallow.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.tallow.gateway.connection.Holding;
-import io.tallow.model.memory.MemoryBudget;
+import io.tallow.gateway.connection.ConnectionMemory;
+import io.tallow.wire.netty.PlainSockets;
+import io.tallow.wire.netty.PlainSockets.PlainSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes replies, and charges for what the socket does not take at once. A long one is fetched a
- * piece at a time, as the client takes it.
+ * Writes one connection's replies, and charges for what the socket does not take at once. A long
+ * reply is fetched a piece at a time, as the client takes it.
  */
 final class ResponseSender {
   private static final Duration READ_LIMIT = Duration.ofSeconds(60);
-  private static final int FREE_BYTES = 4 << 10;
+  private static final String BEGINNING = "HTTP/1.1 ";
+  private static final byte[] NOTHING = new byte[0];
+  private static final byte[] LINE_END = {'\r', '\n'};
+  private static final ByteBuffer NO_CONTENT = ByteBuffer.wrap(NOTHING);
 
+  private final HttpConnection connection;
   private final Channel channel;
-  private final Watchdog watchdog;
-  private final Holding holding;
+  private final @Nullable PlainSocket socket;
+  private final ConnectionMemory.Account memory;
   private @Nullable CompletableFuture<?> endOfOtherCharge;
   private long unsentBytes;
+  private int sentEarly;
+  private boolean chunked;
+  private boolean channelMayHoldBytes;
 
-  ResponseSender(Channel channel, Watchdog watchdog, MemoryBudget buffers) {
+  ResponseSender(
+      HttpConnection connection,
+      Channel channel,
+      @Nullable PlainSocket socket,
+      ConnectionMemory.Account memory) {
+    this.connection = connection;
     this.channel = channel;
-    this.watchdog = watchdog;
-    this.holding = new Holding(buffers, channel, FREE_BYTES);
-  }
-
-  void chargeTo(String tenant) {
-    holding.chargeTo(tenant);
-  }
-
-  /** Charges for the next reply ahead of sending it, or throws. */
-  void reserve(Response response) {
-    holding.hold(response.content().remaining());
+    this.socket = socket;
+    this.memory = memory;
   }
 
   /** Says for how long the next reply's maker pays for it, if at all. */
@@ -61,61 +58,109 @@ final class ResponseSender {
 
   private void charge() {
     boolean paid = endOfOtherCharge != null && !endOfOtherCharge.isDone();
-    holding.holdOrClose(paid ? 0 : unsentBytes);
+    memory.holdReplyOrClose(paid ? 0 : unsentBytes);
   }
 
-  /** Without {@code chunked}, a long reply ends with its connection. */
-  void send(Response response, boolean keepAlive, boolean chunked, Runnable done) {
-    var status = HttpResponseStatus.valueOf(response.status());
-    ByteBuf content = Unpooled.wrappedBuffer(response.content());
+  void sendContinue() {
+    sendInterim(BEGINNING + "100 Continue\r\n\r\n");
+  }
+
+  /**
+   * Sends one of the next reply's first bytes ahead of the rest, since all replies begin alike. A
+   * dead client's machine answers with a reset, and a live client sees nothing unusual. Once those
+   * bytes are used up, they become an interim reply, and can be sent again.
+   */
+  void sendEarlyByte(boolean takesInterim) {
+    if (sentEarly < BEGINNING.length()) {
+      sendInterim(String.valueOf(BEGINNING.charAt(sentEarly++)));
+    } else if (takesInterim) {
+      sentEarly = 0;
+      sendInterim("102 Processing\r\n\r\n");
+    }
+  }
+
+  private void sendInterim(String text) {
+    channelMayHoldBytes = true;
+    channel.writeAndFlush(Unpooled.copiedBuffer(text, ISO_8859_1));
+  }
+
+  /** A long reply to HTTP/1.0 ends with its connection. */
+  void send(Response response, RequestHead request, boolean keepAlive, Runnable done) {
     Response.Rest rest = response.rest();
-    HttpResponse head =
-        rest == null
-            ? new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content)
-            : new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
-    response.headers().forEach(head.headers()::set);
-    head.headers()
-        .set(
-            HttpHeaderNames.CONNECTION,
-            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    if (response.status() != HttpResponseStatus.NO_CONTENT.code()) {
-      head.headers().set("X-Content-Type-Options", "nosniff");
-    }
-    if (rest == null) {
-      HttpUtil.setContentLength(head, content.readableBytes());
-      write((HttpContent) head, done);
+    chunked = rest != null && !request.isOldVersion();
+    String head = headOf(response, keepAlive);
+    if (request.method().equals("HEAD")) {
+      write(head, NO_CONTENT, done);
     } else {
-      HttpUtil.setTransferEncodingChunked(head, chunked);
-      channel.write(head);
-      write(new DefaultHttpContent(content), () -> sendRest(rest, done));
+      write(head, response.content(), rest == null ? done : () -> sendRest(rest, done));
     }
+  }
+
+  private String headOf(Response response, boolean keepAlive) {
+    var head = new StringBuilder(192).append(BEGINNING, sentEarly, BEGINNING.length());
+    sentEarly = 0;
+    int status = response.status();
+    head.append(status).append(' ').append(HttpResponseStatus.valueOf(status).reasonPhrase());
+    for (Map.Entry<String, String> header : response.headers().entrySet()) {
+      head.append("\r\n").append(header.getKey()).append(": ");
+      head.append(header.getValue().replace('\r', ' ').replace('\n', ' '));
+    }
+    head.append(keepAlive ? "\r\nconnection: keep-alive" : "\r\nconnection: close");
+    if (status != HttpResponseStatus.NO_CONTENT.code()) {
+      head.append("\r\nX-Content-Type-Options: nosniff");
+      if (response.rest() == null) {
+        head.append("\r\ncontent-length: ").append(response.content().remaining());
+      } else if (chunked) {
+        head.append("\r\ntransfer-encoding: chunked");
+      }
+    }
+    return head.append("\r\n\r\n").toString();
   }
 
   private void sendRest(Response.Rest rest, Runnable done) {
-    watchdog.pause();
+    connection.pauseLimit();
     rest.next()
         .whenCompleteAsync(
             (piece, failure) -> {
               if (failure != null) {
                 // The status has gone out. Breaking off is the one sign that no client can miss.
-                write(chunk(Response.of(failure, false).content()), channel::close);
+                write("", Response.of(failure, false).content(), channel::close);
               } else if (piece.isPresent()) {
-                write(chunk(piece.get()), () -> sendRest(rest, done));
+                write("", piece.get(), () -> sendRest(rest, done));
               } else {
-                write(LastHttpContent.EMPTY_LAST_CONTENT, done);
+                write(chunked ? "0\r\n\r\n" : "", NO_CONTENT, done);
               }
             },
             channel.eventLoop());
   }
 
-  private static HttpContent chunk(ByteBuffer content) {
-    return new DefaultHttpContent(Unpooled.wrappedBuffer(content));
+  private void write(String text, ByteBuffer content, Runnable then) {
+    // An empty chunk would end the reply.
+    boolean isChunk = chunked && content.hasRemaining();
+    String start = isChunk ? text + Integer.toHexString(content.remaining()) + "\r\n" : text;
+    byte[] before = start.getBytes(ISO_8859_1);
+    byte[] after = isChunk ? LINE_END : NOTHING;
+    channelMayHoldBytes = socket != null && channelMayHoldBytes && socket.channelHoldsBytes();
+    if (socket == null
+        || channelMayHoldBytes
+        || content.remaining() > PlainSockets.BYTES - before.length - after.length) {
+      writeToChannel(
+          Unpooled.wrappedBuffer(ByteBuffer.wrap(before), content, ByteBuffer.wrap(after)), then);
+      return;
+    }
+    ByteBuffer left = socket.send(before, content, after);
+    if (left.hasRemaining()) {
+      writeToChannel(Unpooled.copiedBuffer(left), then);
+    } else {
+      charge();
+      then.run();
+    }
   }
 
-  private void write(HttpContent message, Runnable then) {
-    watchdog.closeAfter(READ_LIMIT);
-    unsentBytes = message.content().readableBytes();
-    ChannelFuture sending = channel.writeAndFlush(message);
+  private void writeToChannel(ByteBuf bytes, Runnable then) {
+    connection.closeAfter(READ_LIMIT);
+    unsentBytes = bytes.readableBytes();
+    ChannelFuture sending = channel.writeAndFlush(bytes);
     if (!sending.isDone()) {
       charge();
     }

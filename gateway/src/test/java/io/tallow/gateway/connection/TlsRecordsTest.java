@@ -17,7 +17,7 @@ class TlsRecordsTest {
       ByteBuffer.allocate(5 + 16_384).put(new byte[] {23, 3, 3, 64, 0}).array();
 
   private final MemoryBudget buffers = new MemoryBudget("buffers", 1 << 20, ErrorCode.OVERLOADED);
-  private final HeaderMemory heads = new HeaderMemory(buffers);
+  private final ConnectionMemory accounts = new ConnectionMemory(buffers);
 
   @Test
   void aStalledRecordIsChargedUntilItEnds() {
@@ -72,7 +72,7 @@ class TlsRecordsTest {
   private EmbeddedChannel connect() {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
-    channel.pipeline().addLast(new TlsRecords(heads.of(channel)));
+    channel.pipeline().addLast(new TlsRecords(accounts.of(channel)));
     return channel;
   }
 

@@ -31,7 +31,7 @@ final class Inbound extends Link {
   }
 
   Inbound(Transport transport, NettyNetwork network) {
-    super(network.loop().sockets());
+
     this.transport = transport;
     this.network = network;
     this.unsent = network.unsentReplies().new Share();
@@ -87,7 +87,7 @@ final class Inbound extends Link {
     try {
       request = Frames.readRequest(frame);
     } catch (RuntimeException unknown) {
-      fail(context, callId, unknown);
+      fail(callId, unknown);
       return;
     }
     Class<?> type = request.getClass();
@@ -123,7 +123,7 @@ final class Inbound extends Link {
       @Nullable Object value,
       @Nullable Throwable failure) {
     if (value == null) {
-      fail(context, callId, failure);
+      fail(callId, failure);
       return;
     }
     if (value instanceof SharedReply shared) {
@@ -132,7 +132,7 @@ final class Inbound extends Link {
           .encode(shared)
           .thenAccept(encoded -> send(Frames.encoded(context.alloc(), callId, encoded)))
           .exceptionally(unencodable -> {
-            fail(context, callId, unencodable);
+            fail(callId, unencodable);
             return null;
           });
       return;
@@ -147,7 +147,7 @@ final class Inbound extends Link {
         send(frame);
       }
     } catch (RuntimeException unencodable) {
-      fail(context, callId, unencodable);
+      fail(callId, unencodable);
     }
   }
 
@@ -159,14 +159,13 @@ final class Inbound extends Link {
     } else {
 
       fail(
-          context,
           callId,
           new TallowException(
               ErrorCode.OVERLOADED, "a node's earlier answers have yet to be read"));
     }
   }
 
-  private void fail(ChannelHandlerContext context, long callId, @Nullable Throwable failure) {
+  private void fail(long callId, @Nullable Throwable failure) {
     TallowException coded = NettyNetwork.forCaller(failure);
     send(Frames.failure(callId, coded));
   }

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
 import io.tallow.wire.layout.Sink;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * frames of one turn of the loop together.
  */
 abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets.Reader {
-  private final PlainSockets sockets;
+
   private final Runnable flush = this::flush;
   private @Nullable ChannelHandlerContext context;
   private PlainSockets.@Nullable PlainSocket socket;
@@ -36,10 +35,6 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
    * A large frame stays in the pieces that it arrived in, since its arrays are copied out anyway.
    */
   private @Nullable CompositeByteBuf partial;
-
-  Link(PlainSockets sockets) {
-    this.sockets = sockets;
-  }
 
   /** The bytes are gone once it returns. */
   abstract void receive(ChannelHandlerContext context, Frame frame);
@@ -59,7 +54,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
 
   /** Call it once the peer is accepted. The connection's handlers and its loop are then final. */
   final void useSocket() {
-    socket = sockets.attach(requireNonNull(context).channel(), this);
+    socket = PlainSockets.attach(requireNonNull(context).channel(), this);
     channelMayHoldBytes = true;
   }
 
@@ -92,10 +87,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
     if (gatheredBytes + frame.totalBytes() > PlainSockets.BYTES) {
       sendGathered();
     }
-    if (channelMayHoldBytes) {
-      ChannelOutboundBuffer queue = requireNonNull(context).channel().unsafe().outboundBuffer();
-      channelMayHoldBytes = queue == null || queue.totalPendingWriteBytes() > 0;
-    }
+    channelMayHoldBytes = channelMayHoldBytes && socket.channelHoldsBytes();
     return !channelMayHoldBytes;
   }
 
@@ -167,8 +159,8 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
   }
 
   @Override
-  public final boolean wantsBytes() {
-    return partial == null;
+  public final int wantedBytes() {
+    return partial == null ? PlainSockets.BYTES : 0;
   }
 
   @Override

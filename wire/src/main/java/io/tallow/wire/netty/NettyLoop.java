@@ -12,7 +12,6 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -31,18 +30,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
-  private @Nullable PlainSockets sockets;
 
   public NettyLoop(String name) {
     var threads = new DefaultThreadFactory(name, true);
-    IoHandlerFactory pollers =
-        thread -> sockets = new PlainSockets(Sockets.ioHandlers().newHandler(thread));
+    IoHandlerFactory pollers = thread -> new PlainSockets(Sockets.ioHandlers().newHandler(thread));
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, pollers).next();
     buffers = new LoopBuffers(eventLoop);
-  }
-
-  PlainSockets sockets() {
-    return Objects.requireNonNull(sockets);
   }
 
   /** Returns the event loop, on which a gateway also runs its clients' sockets. */

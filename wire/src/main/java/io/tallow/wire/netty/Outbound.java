@@ -117,7 +117,7 @@ final class Outbound extends Link {
 
   Outbound(
       Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
-    super(loop.sockets());
+
     this.timeouts = timeouts;
     this.transport = transport;
     this.loop = loop;

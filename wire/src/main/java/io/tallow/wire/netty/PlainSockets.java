@@ -3,6 +3,7 @@ package io.tallow.wire.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,21 +31,24 @@ import org.jspecify.annotations.Nullable;
  * cost as much as the system call. The channel still connects, closes, reports errors, and carries
  * whatever one system call does not. It carries everything under TLS, and where there is no epoll.
  */
-final class PlainSockets implements IoHandler {
+public final class PlainSockets implements IoHandler {
   /** The most that one system call moves. */
-  static final int BYTES = 64 << 10;
+  public static final int BYTES = 64 << 10;
+
+  private static final int READS_IN_A_ROW = 16;
+  private static final ThreadLocal<PlainSockets> OF_LOOP = new ThreadLocal<>();
 
   /** Takes a socket's bytes ahead of its channel. */
-  interface Reader {
-    /** False leaves the next bytes to the channel. */
-    boolean wantsBytes();
+  public interface Reader {
+    /** The most to read next. Zero leaves the next bytes to the channel. */
+    int wantedBytes();
 
     /** The array is used again once this returns. */
     void take(byte[] bytes, int length);
   }
 
   private final IoHandler poller;
-  private final Map<FileDescriptor, PlainSocket> sockets = new IdentityHashMap<>();
+  private final IdentityHashMap<FileDescriptor, PlainSocket> sockets = new IdentityHashMap<>();
 
   /** All sockets of the loop share these, so that they stay in the caches. */
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
@@ -57,11 +60,11 @@ final class PlainSockets implements IoHandler {
     this.poller = poller;
   }
 
-  /** Gives the socket of a registered channel, or null if only the channel can use it. */
-  @Nullable PlainSocket attach(Channel channel, Reader reader) {
+  /** Gives a channel's socket, or null if only the channel can use it. Call it on its loop. */
+  public static @Nullable PlainSocket attach(Channel channel, Reader reader) {
     PlainSocket socket =
         channel instanceof UnixChannel unix && channel.pipeline().get(SslHandler.class) == null
-            ? sockets.get(unix.fd())
+            ? OF_LOOP.get().sockets.get(unix.fd())
             : null;
     if (socket != null) {
       socket.reader = reader;
@@ -71,7 +74,7 @@ final class PlainSockets implements IoHandler {
   }
 
   /** One socket. It hears of each event first, and passes on those that it does not deal with. */
-  final class PlainSocket implements EpollIoHandle {
+  public final class PlainSocket implements EpollIoHandle {
     private final EpollIoHandle ofChannel;
     private final Socket socket;
     private @Nullable Reader reader;
@@ -82,15 +85,30 @@ final class PlainSockets implements IoHandler {
       this.socket = socket;
     }
 
+    /** Whether bytes that are sent now would overtake some that were given to the channel. */
+    public boolean channelHoldsBytes() {
+      ChannelOutboundBuffer queue = requireNonNull(channel).unsafe().outboundBuffer();
+      return queue == null || queue.totalPendingWriteBytes() > 0;
+    }
+
     /**
-     * Sends at most {@link #BYTES}, which the channel must have nothing queued ahead of. Gives what
-     * the socket did not take, in a buffer that is valid until the next use of any socket.
+     * Sends at most {@link #BYTES}. Gives what the socket did not take, in a buffer that is valid
+     * until the loop next uses any socket.
      */
+    public ByteBuffer send(byte[] before, ByteBuffer content, byte[] after) {
+      buffer.clear().put(before).put(content.duplicate()).put(after);
+      return sendBuffer();
+    }
+
     ByteBuffer send(List<Sink> frames) {
       buffer.clear();
       for (int i = 0; i < frames.size(); i++) {
         frames.get(i).copyTo(toBuffer);
       }
+      return sendBuffer();
+    }
+
+    private ByteBuffer sendBuffer() {
       buffer.flip();
       try {
         // The number of a closed socket may already be another's.
@@ -104,7 +122,7 @@ final class PlainSockets implements IoHandler {
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
       boolean isOnlyReadable = ((EpollIoEvent) event).ops().value() == Native.EPOLLIN;
-      if (reader == null || !isOnlyReadable || !reader.wantsBytes() || !readsAll(reader)) {
+      if (reader == null || !isOnlyReadable || !readsAll(reader)) {
         ofChannel.handle(registration, event);
       }
     }
@@ -112,12 +130,21 @@ final class PlainSockets implements IoHandler {
     /** Gives false if the channel has more to read, or the connection's end to find. */
     private boolean readsAll(Reader into) {
       try {
-        int length = socket.isOpen() ? socket.recv(buffer.clear(), 0, BYTES) : 0;
-        if (length > 0) {
-          buffer.get(0, received, 0, length);
-          into.take(received, length);
+        for (int reads = 0; reads < READS_IN_A_ROW && socket.isOpen(); reads++) {
+          int wanted = Math.min(into.wantedBytes(), BYTES);
+          if (wanted == 0) {
+            return !requireNonNull(channel).config().isAutoRead();
+          }
+          int length = socket.recv(buffer.clear(), 0, wanted);
+          if (length > 0) {
+            buffer.get(0, received, 0, length);
+            into.take(received, length);
+          }
+          if (length < wanted) {
+            return length >= 0;
+          }
         }
-        return (length >= 0 && length < BYTES) || !socket.isOpen();
+        return true;
       } catch (IOException | RuntimeException | Error failure) {
         requireNonNull(channel).pipeline().fireExceptionCaught(failure);
         return true;
@@ -157,6 +184,7 @@ final class PlainSockets implements IoHandler {
 
   @Override
   public void initialize() {
+    OF_LOOP.set(this);
     poller.initialize();
   }
 

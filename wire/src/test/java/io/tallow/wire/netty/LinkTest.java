@@ -19,7 +19,7 @@ class LinkTest {
   private final List<byte[]> received = new ArrayList<>();
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
-          new Link(null) {
+          new Link() {
             @Override
             void receive(ChannelHandlerContext context, Frame frame) {
               received.add(frame.whole());

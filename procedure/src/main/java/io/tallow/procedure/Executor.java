@@ -200,7 +200,7 @@ public final class Executor<P extends Step<P>, C> {
   /** Runs steps now. A host calls this before it closes an entry, so that they share it. */
   public void runReadySteps() {
     for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
-      Procedure<P> procedure = scheduler.next(host.entryIsFull());
+      Procedure<P> procedure = scheduler.next(host.entryIsFull(), host::admitsMore);
       if (procedure == null) {
         return;
       }

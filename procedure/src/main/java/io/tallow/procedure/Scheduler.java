@@ -1,4 +1,5 @@
 package io.tallow.procedure;
+import java.util.function.BooleanSupplier;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -99,10 +100,10 @@ final class Scheduler<P extends Step<P>> {
   }
 
   /** The next procedure that may run a step, or null if there is none. */
-  @Nullable Procedure<P> next(boolean urgentOnly) {
+  @Nullable Procedure<P> next(boolean urgentOnly, BooleanSupplier admits) {
     while (true) {
       SequencedSet<Long> own = first.isEmpty() ? urgent : first;
-      Long id = own.isEmpty() ? nextOrdinary(urgentOnly) : own.removeFirst();
+      Long id = own.isEmpty() ? nextOrdinary(urgentOnly, admits) : own.removeFirst();
       if (id == null) {
         return null;
       }
@@ -113,11 +114,12 @@ final class Scheduler<P extends Step<P>> {
     }
   }
 
-  private @Nullable Long nextOrdinary(boolean urgentOnly) {
+  private @Nullable Long nextOrdinary(boolean urgentOnly, BooleanSupplier admits) {
     if (urgentOnly) {
       return null;
     }
-    return ordinary.isEmpty() ? admission.admitNext() : ordinary.removeFirst();
+    if (!ordinary.isEmpty()) { return ordinary.removeFirst(); }
+return admission.countReady() > 0 && admits.getAsBoolean() ? admission.admitNext() : null;
   }
 
   private boolean mayRun(Procedure<P> procedure) {

@@ -43,8 +43,8 @@ public final class Shard implements Callable<Integer> {
       out.println("ready " + node);
     }
 
-    void opened(String node, long region, long epoch, long version) {
-      out.println("opened " + node + " " + region + " " + epoch + " " + version);
+    void opened(String node, long region, long epoch, long version, boolean hasHeir) {
+      out.println("opened " + node + " " + region + " " + epoch + " " + version + " " + hasHeir);
     }
 
     void waited(long nanos) {

@@ -37,7 +37,7 @@ final class StandInFleet implements AutoCloseable {
   private static final int FILES_A_PROCESS = 300;
 
   /** What a storage node has said of a region. */
-  record Held(long epoch, long version) {}
+  record Held(long epoch, long version, boolean hasHeir) {}
 
   private final Coordinators coordinators;
   private final Loopback loopback;
@@ -136,7 +136,9 @@ final class StandInFleet implements AutoCloseable {
     return waitMicros.getIntervalHistogram();
   }
 
-  int workingStorageNodes() {
+  long regionsWithoutHeir() { return heldByNode.values().stream().flatMap(held -> held.values().stream()).filter(held -> !held.hasHeir()).count(); }
+
+int workingStorageNodes() {
     return working.size();
   }
 
@@ -226,7 +228,7 @@ final class StandInFleet implements AutoCloseable {
           heldBy(words[1])
               .put(
                   Long.valueOf(words[2]),
-                  new Held(Long.parseLong(words[3]), Long.parseLong(words[4])));
+                  new Held(Long.parseLong(words[3]), Long.parseLong(words[4]), Boolean.parseBoolean(words[5])));
       case "waited" -> waitMicros.recordValue(Long.parseLong(words[1]));
       case "closed" -> heldBy(words[1]).remove(Long.valueOf(words[2]));
       default -> System.err.println(line);

@@ -50,6 +50,7 @@ final class StandInStorage extends StandIn {
   private int unanswered;
   private long lease;
   private long entries;
+private boolean hasRolled;
 
   StandInStorage(
       NodeIdentity identity, Loop loop, CoordinatorClient coordinator, Shard.Events events) {
@@ -61,22 +62,20 @@ final class StandInStorage extends StandIn {
   void start() {
     insist(new CoordinatorRequest.AcquireLease(identity, 0))
         .thenCompose(granted -> {
-          lease = granted.id();
-          return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease));
-        })
-        .thenCompose(chosen ->
-            insist(
-                new CoordinatorRequest.RollSegment(
-                    new Segment(1, lease, 0, Segment.OPEN, chosen.disks()))))
-        .thenRun(() -> {
+          lease = granted.id(); return openSegment(1); })
+
+.thenRun(() -> {
           events.ready(identity.name());
           events.flush();
           every(TRIM_PERIOD, this::flushAndTrim);
         });
   }
 
-  @Override
-  Probe.Reply state() {
+  private CompletableFuture<?> openSegment(long id) {
+return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease)).thenCompose(chosen -> insist(new CoordinatorRequest.RollSegment(new Segment(id, lease, 0, Segment.OPEN, chosen.disks(), chosen.quorum()))));
+}
+
+@Override Probe.Reply state() {
     return new Probe.Reply(identity.bootId(), lease, true, List.of());
   }
 
@@ -114,8 +113,7 @@ final class StandInStorage extends StandIn {
             new Held(
                 spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
         noteMark(spec);
-        events.opened(identity.name(), spec.regionId(), spec.epoch(), version);
-        StorageRequest.RegionState state =
+        events.opened(identity.name(), spec.regionId(), spec.epoch(), version, spec.heir() != null); StorageRequest.RegionState state =
             spec.goal() == RegionSpec.Goal.SERVE
                 ? StorageRequest.RegionState.SERVING
                 : StorageRequest.RegionState.RELEASED;
@@ -187,7 +185,12 @@ final class StandInStorage extends StandIn {
   }
 
   private void flushAndTrim() {
-    ask(new CoordinatorRequest.TrimLog(lease, ++entries));
+    if (!hasRolled && !regions.isEmpty()) {
+// It has its cell by now, to whose disks a real node would have been told to move its log.
+hasRolled = true;
+openSegment(2);
+}
+ask(new CoordinatorRequest.TrimLog(lease, ++entries));
     regions.forEach((id, held) -> {
       if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
         flush(id, held);

@@ -136,28 +136,19 @@ final class DiskStandings {
   }
 
   /**
-   * The regions that may need other disks. It counts by disk, so that the rest need not be looked
-   * at.
-   */
-  Collection<Region> regionsInDoubt() {
-    Regions regions = context.state().regions();
-    Map<Long, Region> inDoubt = new LinkedHashMap<>();
-    long regularCopies = 0;
-    for (Node disk : context.state().nodes(Role.DISK)) {
-      regularCopies += regions.countPlacedOn(disk.name());
-      if (!isWhole(disk.name())) {
-        regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region));
-      }
-    }
-    for (Region region : inDoubt.values()) {
-      regularCopies -= Placement.standIns(region.contents().disks()).size();
-    }
-    return regularCopies == (long) context.config().copies() * regions.all().size()
-        ? inDoubt.values()
-        : regions.all();
-  }
+ * The regions that may need other disks: those on a disk that takes no objects, and those with stand-ins or the wrong number of copies.
+ */
+Collection<Region> regionsInDoubt() {
+Regions regions = context.state().regions();
+Map<Long, Region> inDoubt = new LinkedHashMap<>();
+for (Node disk : context.state().nodes(Role.DISK)) {
+if (!takesObjects(disk.name())) { regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region)); }
+}
+regions.notPlacedOn(context.config().copies()).forEach(region -> inDoubt.put(region.id(), region));
+return inDoubt.values();
+}
 
-  List<Node> usable() {
+List<Node> usable() {
     return usable;
   }
 

@@ -1,4 +1,7 @@
 package io.tallow.coordinator.health;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -91,6 +94,7 @@ public final class Prober {
   public void start(@Nullable Predecessor predecessor) {
     long now = health.now;
     Deque<Runnable> firstProbes = new ArrayDeque<>();
+Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
     for (Node node : committed.nodes()) {
       Line line = new Line(node.name());
       lines.put(node.name(), line);
@@ -101,22 +105,23 @@ public final class Prober {
       } else {
         // Silence means nothing until the node has been asked.
         health.expect(node.identity(), now + health.patience);
-        firstProbes.add(() -> {
-          if (isCurrent(line)) {
-            health.expect(node.identity(), health.now);
-            probe(line, 0);
-          }
-        });
-      }
-    }
-    if (predecessor != null) {
+        Runnable first = () -> { if (isCurrent(line)) { health.expect(node.identity(), health.now); probe(line, 0); } };
+if (urgent.contains(node.name()) ) { firstProbes.addFirst(first); } else { firstProbes.addLast(first); }
+} }
+
+if (predecessor != null) {
       health.silentFor(predecessor.host(), term.nanoTime() - predecessor.silentFrom());
     }
     connectGradually(firstProbes);
     term.every(ADVICE_PERIOD, advisor::refresh);
   }
 
-  /** Opening thousands of connections at once would keep a new leader from all other work. */
+  /** The host's failovers wait until these have been heard. */
+private Set<String> replicasOfLogsOn(String host) {
+return committed.leases().liveOn(host).stream().flatMap(lease -> Stream.ofNullable(lease.lastSegment())).flatMap(segment -> segment.replicas().stream()).map(NodeIdentity::name).collect(Collectors.toSet());
+}
+
+/** Opening thousands of connections at once would keep a new leader from all other work. */
   private void connectGradually(Deque<Runnable> firstProbes) {
     for (int i = 0; i < CONNECTIONS_AT_ONCE && !firstProbes.isEmpty(); i++) {
       firstProbes.remove().run();

@@ -41,6 +41,7 @@ final class FailoverHistory {
   }
 
   void began(Lease lease, String cause) {
+workspace.priorities().failoverBegins();
     List<Region> regions = state.regions().ownedBy(lease.id());
     String node = lease.node().name();
     long now = workspace.wallClockMillis();
@@ -55,9 +56,11 @@ final class FailoverHistory {
 
   void entryApplied() {
     if (!unfinished.isEmpty()) {
-      workspace.term().soon(() -> unfinished.removeIf(this::finishIfServed));
-    }
-  }
+      workspace.term().soon(this::finishServed); } }
+
+private void finishServed() {
+if (unfinished.removeIf(this::finishIfServed) && unfinished.isEmpty()) { workspace.priorities().failoversEnded(); }
+}
 
   private void follow(Failover failover, Collection<Region> regions) {
     unfinished.add(

@@ -62,7 +62,7 @@ final class FatalRewrites {
 
   FatalRewrites(Workspace workspace) {
     this.workspace = workspace;
-    for (Region region : workspace.state().regions().all()) {
+    for (Region region : workspace.state().regions().tried()) {
       recall(new Work(region.id(), true), region.flush());
       recall(new Work(region.id(), false), region.compaction());
     }

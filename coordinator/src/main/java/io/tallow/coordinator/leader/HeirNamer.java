@@ -59,7 +59,7 @@ final class HeirNamer {
   }
 
   void start() {
-    workspace.term().every(PERIOD, this::round);
+    workspace.chores().every(PERIOD, this::round);
   }
 
   private void round() {
@@ -76,7 +76,7 @@ final class HeirNamer {
             workspace.term().random());
     if (chooser.hasChoice()) {
       Stream<Region> heirless =
-          unfit.stream().flatMap(heir -> state.regions().leftTo(heir).stream());
+          unfit.stream().flatMap(state.regions()::streamLeftTo);
       name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless);
     }
   }

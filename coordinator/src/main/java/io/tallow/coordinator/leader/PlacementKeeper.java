@@ -31,7 +31,7 @@ final class PlacementKeeper {
   }
 
   void start() {
-    workspace.term().every(RestoreCopies.CHECK_PERIOD, this::round);
+    workspace.chores().every(RestoreCopies.CHECK_PERIOD, this::round);
     workspace.term().every(WARNING_PERIOD, this::warn);
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.leader;
+import io.tallow.coordinator.consensus.LoopShare;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
@@ -49,6 +50,8 @@ public final class Workspace implements Host<Task, Change> {
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
   private final Observer observer;
+private final Priorities priorities;
+private final Runnable resumeSteps;
   private final ClusterVersion version;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long promises;
@@ -70,7 +73,9 @@ public final class Workspace implements Host<Task, Change> {
     executor = new Executor<>(ledger, this, config.limits());
     writer =
         new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
-    LongConsumer touched = executor::signal;
+    priorities = new Priorities(term);
+resumeSteps = executor::entryClosed;
+LongConsumer touched = executor::signal;
     observer = new Observer(touched.andThen(_ -> writer.touched()), _ -> {});
     version = new ClusterVersion(this, config.versions());
   }
@@ -112,13 +117,13 @@ public final class Workspace implements Host<Task, Change> {
    * Answers once all changes so far have committed and this node has proved that it still leads.
    */
   public <R> CompletableFuture<R> answer(Supplier<R> reply) {
-    return answer(promise(), reply);
+    CompletableFuture<R> future = promise(); writer.afterBarrier(() -> complete(future, reply)); return future;
   }
 
-  /** For an answer that no client waits for, so that it can share another's entry. */
+  /** For an answer that no client waits for. It shares another's entry, and counts as a chore. */
   <R> CompletableFuture<R> answerAtLeisure(Supplier<R> reply) {
     CompletableFuture<R> future = promise();
-    writer.atLeisure(() -> answer(future, reply));
+    writer.atLeisure(() -> writer.afterBarrier(() -> chores().run(() -> complete(future, reply))));
     return future;
   }
 
@@ -127,18 +132,11 @@ public final class Workspace implements Host<Task, Change> {
     writer.atLeisure(() -> change(change));
   }
 
-  private <R> CompletableFuture<R> answer(CompletableFuture<R> future, Supplier<R> reply) {
-    writer.afterBarrier(() -> {
-      try {
-        future.complete(reply.get());
-      } catch (RuntimeException failure) {
-        future.completeExceptionally(failure);
-      }
-    });
-    return future;
-  }
+  private static <R> void complete(CompletableFuture<R> future, Supplier<R> reply) {
+try { future.complete(reply.get()); } catch (RuntimeException failure) { future.completeExceptionally(failure); }
+}
 
-  /** A reply to be given later. It fails by itself if the term ends first. */
+/** A reply to be given later. It fails by itself if the term ends first. */
   public <R> CompletableFuture<R> promise() {
     CompletableFuture<R> future = new CompletableFuture<>();
     long ticket = promises++;
@@ -147,7 +145,11 @@ public final class Workspace implements Host<Task, Change> {
     return future;
   }
 
-  ClusterVersion version() {
+  Priorities priorities() { return priorities; }
+
+LoopShare chores() { return priorities.chores; }
+
+ClusterVersion version() {
     return version;
   }
 
@@ -176,8 +178,16 @@ public final class Workspace implements Host<Task, Change> {
   @Override
   public Outcome<Task, Change> run(Procedure<Task> procedure) {
     Task step = procedure.step();
-    return context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
-  }
+    long start = term.nanoTime();
+Outcome<Task, Change> outcome = context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
+if (procedure.tenant() != null) { priorities.tenants.chargeSince(start); }
+return outcome; }
+
+@Override public boolean admitsMore() {
+boolean hasTime = priorities.tenants.hasTime();
+if (!hasTime) { priorities.tenants.run(resumeSteps); }
+return hasTime;
+}
 
   @Override
   public void change(Change wanted) {

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.placement;
+import java.util.HashSet;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
@@ -51,7 +52,8 @@ public final class OwnerChooser {
   private final ClusterState state;
   private final Predicate<Lease> allowed;
   private final Iterator<Long> unseen;
-  private final Map<Long, Candidate> seen = new LinkedHashMap<>();
+  private final Set<Long> looked = new HashSet<>();
+private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   private final NavigableSet<Candidate> emptiestFirst = new TreeSet<>(BY_EMPTINESS);
   private final Map<Long, Integer> unwantedClaims = new HashMap<>();
   private final TenantSpread spread;
@@ -232,8 +234,7 @@ public final class OwnerChooser {
   }
 
   private @Nullable Candidate see(long id) {
-    Lease lease = state.leases().findLive(id);
-    if (!seen.containsKey(id) && lease != null && allowed.test(lease)) {
+    Lease lease = looked.add(id) ? state.leases().findLive(id) : null; if (lease != null && allowed.test(lease)) {
       Candidate candidate = new Candidate(id, state.regions().countOwnedBy(id));
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =

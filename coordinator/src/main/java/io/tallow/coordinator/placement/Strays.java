@@ -23,7 +23,10 @@ public final class Strays {
   private final Set<Long> crowded = new LinkedHashSet<>();
   private final Set<Long> distant = new LinkedHashSet<>();
   private long sitesSeen = -1;
-  private int leftToSweep;
+  /** The regions that there were when a node last changed place, and how many have been checked. */
+private long[] sweep = {};
+
+private int swept;
 
   public Strays(FailureDomains domains) {
     this.domains = domains;
@@ -35,17 +38,14 @@ public final class Strays {
   public boolean catchUp() {
     if (sitesSeen != state.sites().changes()) {
       sitesSeen = state.sites().changes();
-      state.regions().all().forEach(region -> unchecked.add(region.id()));
-      leftToSweep = unchecked.size();
-    }
-    for (int i = 0; i < CHECKED_AT_ONCE && !unchecked.isEmpty(); i++) {
-      check(unchecked.removeFirst());
-    }
-    leftToSweep = Math.max(0, leftToSweep - CHECKED_AT_ONCE);
-    return leftToSweep == 0;
-  }
+      sweep = state.regions().ids(); swept = 0; }
+for (int i = 0; i < CHECKED_AT_ONCE; i++) {
+if (swept < sweep.length) { check(sweep[swept++]); } else if (!unchecked.isEmpty()) { check(unchecked.removeFirst()); } else { break; }
+}
+return swept == sweep.length;
+}
 
-  /** The ids of those that had two copies that could be lost together, when last checked. */
+/** The ids of those that had two copies that could be lost together, when last checked. */
   public Set<Long> crowded() {
     return Collections.unmodifiableSet(crowded);
   }

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.state;
+import java.util.stream.Stream;
 
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,10 @@ final class IdIndex<K, V> {
     return values == null ? List.of() : values.list(view);
   }
 
-  int count(K key) {
+  /** A view, for a caller that may need only the first few, and changes nothing meanwhile. */
+Stream<V> stream(K key) { IdMap<V> values = filed.get(key); return values == null ? Stream.empty() : values.stream(); }
+
+int count(K key) {
     IdMap<V> values = filed.get(key);
     return values == null ? 0 : values.size();
   }

@@ -102,7 +102,9 @@ final class IdMap<V> {
     return Collections.unmodifiableList(all);
   }
 
-  Stream<V> stream() {
+  long[] ids() { return runs.stream().flatMapToLong(run -> Arrays.stream(run.ids, 0, run.values.size())).toArray(); }
+
+Stream<V> stream() {
     return runs.stream().flatMap(run -> run.values.stream());
   }
 

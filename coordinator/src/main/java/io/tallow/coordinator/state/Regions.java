@@ -41,10 +41,12 @@ public final class Regions {
   private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
   private final IdIndex<String, Slot> byHome = new IdIndex<>();
   private final IdIndex<String, Slot> byDisk = new IdIndex<>();
+private final IdIndex<Integer, Slot> byDiskCount = new IdIndex<>();
 
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdMap<Slot> unconfirmed = new IdMap<>();
+private final IdMap<Slot> tried = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
@@ -98,7 +100,9 @@ public final class Regions {
     };
   }
 
-  public int countOwned() {
+  public long[] ids() { return inOrder.ids(); }
+
+public int countOwned() {
     return inOrder.size() - countOwnedBy(Tenure.NO_OWNER);
   }
 
@@ -132,7 +136,10 @@ public final class Regions {
     return byHeir.list(heir, Slot::region);
   }
 
-  public int countLeftTo(long heir) {
+  /** The same without a copy. The state must not change until the stream has ended. */
+public Stream<Region> streamLeftTo(long heir) { return byHeir.stream(heir).map(Slot::region); }
+
+public int countLeftTo(long heir) {
     return byHeir.count(heir);
   }
 
@@ -173,7 +180,15 @@ public final class Regions {
     return byDisk.count(disk);
   }
 
-  /** The leases that own regions of a group. */
+  /** Those that are placed on more disks than this, or on fewer. */
+public List<Region> notPlacedOn(int disks) {
+return byDiskCount.keys().stream().filter(count -> count != disks).sorted().flatMap(byDiskCount::stream).map(Slot::region).toList();
+}
+
+/** Those with a flush or a compaction that was tried and has not committed. */
+public List<Region> tried() { return tried.list(Slot::region); }
+
+/** The leases that own regions of a group. */
   public List<Long> ownersOf(Region.Group group) {
     return ownersByGroup.get(group);
   }
@@ -222,21 +237,22 @@ public final class Regions {
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
-    boolean wasConfirmed = old == null || old.tenure().isConfirmed();
-    if (wasConfirmed && !region.tenure().isConfirmed()) {
-      unconfirmed.put(region.id(), slot);
-    } else if (!wasConfirmed && region.tenure().isConfirmed()) {
-      unconfirmed.remove(region.id());
-    }
-  }
+    file(slot, unconfirmed, old != null && !old.tenure().isConfirmed(), !region.tenure().isConfirmed());
+file(slot, tried, old != null && isTried(old), isTried(region));
+}
 
-  void remove(Region region) {
+private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
+if (isMember && !wasMember) { set.put(slot.region.id(), slot); } else if (wasMember && !isMember) { set.remove(slot.region.id()); }
+}
+
+private static boolean isTried(Region region) { return region.flush() != null || region.compaction() != null; }
+
+void remove(Region region) {
     Slot slot = Objects.requireNonNull(byId.get(region.id()), "no such region");
     byId.remove(region.id());
     inOrder.remove(region.id());
     charges.add(region.databaseId(), -CatalogBytes.REGION);
-    unconfirmed.remove(region.id());
-    refile(slot, slot.region, null);
+    unconfirmed.remove(region.id()); tried.remove(region.id()); refile(slot, slot.region, null);
   }
 
   /** Most changes are orders and their confirmations, which no index is about. */
@@ -264,7 +280,8 @@ public final class Regions {
     change.in(byHeir, region -> List.of(region.heir()));
     change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
     change.in(byDisk, region -> region.contents().disks());
-    change.in(byReplayedLease, Regions::replayedLeases);
+    change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
+change.in(byReplayedLease, Regions::replayedLeases);
 
     if (old != null && now != null && old.lease() == now.lease()) {
       return;

@@ -8,7 +8,7 @@ import java.util.List;
 /** Hands the connections that a port accepts to other loops in turn, once its own has enough. */
 final class ConnectionSharing extends ChannelInboundHandlerAdapter {
   /** A small cluster's requests cross no thread. */
-  static final int KEPT = 128;
+  static final int KEPT = 64;
 
   private volatile List<NettyNetwork> helpers = List.of();
   private int kept;

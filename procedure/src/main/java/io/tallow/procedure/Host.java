@@ -16,8 +16,10 @@ public interface Host<P extends Step<P>, C> {
   /** Whether the entry being gathered is large enough, so that further steps should wait. */
   boolean entryIsFull();
 
-/** Whether another of the tenants' procedures may start now. Those that have started go on. */
-default boolean admitsMore() { return true; }
+  /** Whether another of the tenants' procedures may start now. Those that have started go on. */
+  default boolean admitsMore() {
+    return true;
+  }
 
   /** Runs the action once all changes so far have committed, unless leadership ends first. */
   void afterCommit(Runnable action);

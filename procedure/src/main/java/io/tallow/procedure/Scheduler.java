@@ -1,5 +1,4 @@
 package io.tallow.procedure;
-import java.util.function.BooleanSupplier;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,8 +118,10 @@ final class Scheduler<P extends Step<P>> {
     if (urgentOnly) {
       return null;
     }
-    if (!ordinary.isEmpty()) { return ordinary.removeFirst(); }
-return admission.countReady() > 0 && admits.getAsBoolean() ? admission.admitNext() : null;
+    if (!ordinary.isEmpty()) {
+      return ordinary.removeFirst();
+    }
+    return admission.countReady() > 0 && admits.getAsBoolean() ? admission.admitNext() : null;
   }
 
   private boolean mayRun(Procedure<P> procedure) {

@@ -5,13 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests from operators. Lists are read through the log, so they are never stale. */
 public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
-  record ListNodes() implements AdminRequest<Reports.Nodes> {}
+  /** A leader of an earlier release lists all nodes in any case. */
+  record ListNodes(@Since(value = 5, hint = true) boolean gatewaysOnly)
+      implements AdminRequest<Reports.Nodes> {
+    public ListNodes() {
+      this(false);
+    }
+  }
 
   /** Turns on a cluster version, unless the cluster already has it. 0 thus only asks. */
   record RaiseVersion(int to) implements AdminRequest<VersionReport> {}
 
-  /** Lists the visible regions of one database, or of all. */
-  record ListRegions(@Nullable String database) implements AdminRequest<Reports.Regions> {}
+  /** Lists or counts the visible regions of one database, or of all. */
+  record ListRegions(@Nullable String database, @Since(value = 5, hint = true) boolean countsOnly)
+      implements AdminRequest<Reports.Regions> {
+    public ListRegions(@Nullable String database) {
+      this(database, false);
+    }
+  }
 
   /**
    * Lists all unfinished procedures, their locks, and the latest finished ones.

@@ -2,7 +2,10 @@ package io.tallow.wire;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.version.Since;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of the system tables. */
@@ -46,7 +49,32 @@ public final class Reports {
       @Nullable String doubt,
       @Since(value = 3, hint = true) @Nullable String rack) {}
 
-  public record Regions(List<Region> regions) implements SharedReply {}
+  /** Regions, or else their counts. A leader of an earlier release always gives the regions. */
+  public record Regions(
+      List<Region> regions, @Since(value = 5, hint = true) @Nullable List<RegionCount> counts)
+      implements SharedReply {
+    public List<RegionCount> counted() {
+      return counts != null
+          ? counts
+          : RegionCount.sums(
+              regions.stream().map(region -> new RegionCount(region.node(), region.state(), 1)));
+    }
+  }
+
+  /** How many regions have this node and state. */
+  @Since(5)
+  public record RegionCount(@Nullable String node, String state, int regions) {
+    /** Adds up those with the same node and state. */
+    public static List<RegionCount> sums(Stream<RegionCount> parts) {
+      Map<RegionCount, Integer> sums = new LinkedHashMap<>();
+      parts.forEach(part -> sums.merge(part.with(0), part.regions, Integer::sum));
+      return sums.entrySet().stream().map(sum -> sum.getKey().with(sum.getValue())).toList();
+    }
+
+    private RegionCount with(int count) {
+      return new RegionCount(node, state, count);
+    }
+  }
 
   /**
    * A region.

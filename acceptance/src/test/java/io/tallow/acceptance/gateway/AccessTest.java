@@ -176,6 +176,10 @@ class AccessTest {
 
   @Test
   void listingsShowATenantOnlyItsOwn() throws IOException {
+    String counted = "SELECT coalesce(sum(regions), 0)::bigint FROM system.region_counts";
+    assertThat(intruder.execute("intruder", counted).integer(0, 0))
+        .isEqualTo(
+            intruder.execute("intruder", "SELECT count(*) FROM system.regions").integer(0, 0));
     for (String table :
         List.of(
             "system.regions",

@@ -50,6 +50,20 @@ class ConsolePartialViewsTest extends ConsoleOnCluster {
   }
 
   @Test
+  void aLargeClusterIsDrawnFromCountsAlone() {
+    page.script(
+"""
+const real = fetch;
+window.fetch = (path, options) => real(path, {...options, body: options.body?.replace(
+    'regions FROM system.region_counts', '5000 * regions AS regions FROM system.region_counts')});\
+""");
+    page.awaitText("#summary", "15,000 of 15,000");
+    assertThat(page.text("#hosts")).contains(",600 more");
+    assertThat(page.script("return document.querySelector('#hosts .region').title"))
+        .isEqualTo("open");
+  }
+
+  @Test
   void filteringAListThatWasNeverLoadedDoesNotCallItEmpty() {
     page.holdReplies("system.");
     for (String list : List.of("failovers", "queries", "tenants")) {

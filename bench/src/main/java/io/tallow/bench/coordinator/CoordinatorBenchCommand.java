@@ -108,9 +108,12 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       long start = System.nanoTime();
       traffic.createTables();
       note("creating all tables, s", secondsSince(start));
-// A cluster that has grown over years is not still naming heirs.
-Pause.until("regions to have heirs", Duration.ofMinutes(5), () -> fleet.regionsWithoutHeir() <= regions / 100);
-note("creating them and naming their heirs, s", secondsSince(start));
+      // A cluster that has grown over years is not still naming heirs.
+      Pause.until(
+          "regions to have heirs",
+          Duration.ofMinutes(5),
+          () -> fleet.regionsWithoutHeir() <= regions / 100);
+      note("creating them and naming their heirs, s", secondsSince(start));
       say("starting %,d gateways", gatewayCount());
       fleet.startGateways(gatewayCount());
       traffic.start(changesAMinute);

@@ -136,9 +136,14 @@ final class StandInFleet implements AutoCloseable {
     return waitMicros.getIntervalHistogram();
   }
 
-  long regionsWithoutHeir() { return heldByNode.values().stream().flatMap(held -> held.values().stream()).filter(held -> !held.hasHeir()).count(); }
+  long regionsWithoutHeir() {
+    return heldByNode.values().stream()
+        .flatMap(held -> held.values().stream())
+        .filter(held -> !held.hasHeir())
+        .count();
+  }
 
-int workingStorageNodes() {
+  int workingStorageNodes() {
     return working.size();
   }
 
@@ -228,7 +233,10 @@ int workingStorageNodes() {
           heldBy(words[1])
               .put(
                   Long.valueOf(words[2]),
-                  new Held(Long.parseLong(words[3]), Long.parseLong(words[4]), Boolean.parseBoolean(words[5])));
+                  new Held(
+                      Long.parseLong(words[3]),
+                      Long.parseLong(words[4]),
+                      Boolean.parseBoolean(words[5])));
       case "waited" -> waitMicros.recordValue(Long.parseLong(words[1]));
       case "closed" -> heldBy(words[1]).remove(Long.valueOf(words[2]));
       default -> System.err.println(line);

@@ -50,7 +50,7 @@ final class StandInStorage extends StandIn {
   private int unanswered;
   private long lease;
   private long entries;
-private boolean hasRolled;
+  private boolean hasRolled;
 
   StandInStorage(
       NodeIdentity identity, Loop loop, CoordinatorClient coordinator, Shard.Events events) {
@@ -62,9 +62,10 @@ private boolean hasRolled;
   void start() {
     insist(new CoordinatorRequest.AcquireLease(identity, 0))
         .thenCompose(granted -> {
-          lease = granted.id(); return openSegment(1); })
-
-.thenRun(() -> {
+          lease = granted.id();
+          return openSegment(1);
+        })
+        .thenRun(() -> {
           events.ready(identity.name());
           events.flush();
           every(TRIM_PERIOD, this::flushAndTrim);
@@ -72,10 +73,15 @@ private boolean hasRolled;
   }
 
   private CompletableFuture<?> openSegment(long id) {
-return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease)).thenCompose(chosen -> insist(new CoordinatorRequest.RollSegment(new Segment(id, lease, 0, Segment.OPEN, chosen.disks(), chosen.quorum()))));
-}
+    return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease))
+        .thenCompose(chosen ->
+            insist(
+                new CoordinatorRequest.RollSegment(
+                    new Segment(id, lease, 0, Segment.OPEN, chosen.disks(), chosen.quorum()))));
+  }
 
-@Override Probe.Reply state() {
+  @Override
+  Probe.Reply state() {
     return new Probe.Reply(identity.bootId(), lease, true, List.of());
   }
 
@@ -113,7 +119,8 @@ return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease)).t
             new Held(
                 spec.epoch(), spec.index(), version, spec.placement().version(), spec.manifest()));
         noteMark(spec);
-        events.opened(identity.name(), spec.regionId(), spec.epoch(), version, spec.heir() != null); StorageRequest.RegionState state =
+        events.opened(identity.name(), spec.regionId(), spec.epoch(), version, spec.heir() != null);
+        StorageRequest.RegionState state =
             spec.goal() == RegionSpec.Goal.SERVE
                 ? StorageRequest.RegionState.SERVING
                 : StorageRequest.RegionState.RELEASED;
@@ -186,11 +193,11 @@ return insist(new CoordinatorRequest.ChooseDisks(List.of(), List.of(), lease)).t
 
   private void flushAndTrim() {
     if (!hasRolled && !regions.isEmpty()) {
-// It has its cell by now, to whose disks a real node would have been told to move its log.
-hasRolled = true;
-openSegment(2);
-}
-ask(new CoordinatorRequest.TrimLog(lease, ++entries));
+      // It has its cell by now, to whose disks a real node would have been told to move its log.
+      hasRolled = true;
+      openSegment(2);
+    }
+    ask(new CoordinatorRequest.TrimLog(lease, ++entries));
     regions.forEach((id, held) -> {
       if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
         flush(id, held);

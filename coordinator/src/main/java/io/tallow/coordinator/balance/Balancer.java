@@ -3,6 +3,7 @@ package io.tallow.coordinator.balance;
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
 import io.tallow.coordinator.balance.MovePlanner.Move;
+import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.TenantSpread;
@@ -50,6 +51,7 @@ public final class Balancer {
   private static final long LARGE_BYTES = 4L << 30;
 
   private final Term term;
+  private final LoopShare chores;
   private final ClusterState state;
   private final Liveness liveness;
   private final RebalanceBudget cures;
@@ -61,8 +63,10 @@ public final class Balancer {
   private int regionsLastRound;
   private boolean splitLastRound;
 
-  public Balancer(Term term, ClusterState state, Liveness liveness, RebalanceBudget cures) {
+  public Balancer(
+      Term term, LoopShare chores, ClusterState state, Liveness liveness, RebalanceBudget cures) {
     this.term = term;
+    this.chores = chores;
     this.state = state;
     this.liveness = liveness;
     this.cures = cures;
@@ -70,7 +74,7 @@ public final class Balancer {
   }
 
   public void start() {
-    term.every(PERIOD, this::round);
+    chores.every(PERIOD, this::round);
   }
 
   /** Keeps a region where it is for a while, as when an operator has just put it there. */

@@ -8,7 +8,6 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
 import io.tallow.wire.DiskHealth;
-import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.time.Duration;
@@ -136,19 +135,24 @@ final class DiskStandings {
   }
 
   /**
- * The regions that may need other disks: those on a disk that takes no objects, and those with stand-ins or the wrong number of copies.
- */
-Collection<Region> regionsInDoubt() {
-Regions regions = context.state().regions();
-Map<Long, Region> inDoubt = new LinkedHashMap<>();
-for (Node disk : context.state().nodes(Role.DISK)) {
-if (!takesObjects(disk.name())) { regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region)); }
-}
-regions.notPlacedOn(context.config().copies()).forEach(region -> inDoubt.put(region.id(), region));
-return inDoubt.values();
-}
+   * The regions that may need other disks: those on a disk that takes no objects, and those with
+   * stand-ins or the wrong number of copies.
+   */
+  Collection<Region> regionsInDoubt() {
+    Regions regions = context.state().regions();
+    Map<Long, Region> inDoubt = new LinkedHashMap<>();
+    for (Node disk : context.state().nodes(Role.DISK)) {
+      if (!takesObjects(disk.name())) {
+        regions.placedOn(disk.name()).forEach(region -> inDoubt.put(region.id(), region));
+      }
+    }
+    regions
+        .notPlacedOn(context.config().copies())
+        .forEach(region -> inDoubt.put(region.id(), region));
+    return inDoubt.values();
+  }
 
-List<Node> usable() {
+  List<Node> usable() {
     return usable;
   }
 

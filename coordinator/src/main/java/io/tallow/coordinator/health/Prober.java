@@ -1,7 +1,4 @@
 package io.tallow.coordinator.health;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -16,7 +13,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one probe outstanding to every node, and notes the answers. */
@@ -94,7 +94,7 @@ public final class Prober {
   public void start(@Nullable Predecessor predecessor) {
     long now = health.now;
     Deque<Runnable> firstProbes = new ArrayDeque<>();
-Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
+    Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
     for (Node node : committed.nodes()) {
       Line line = new Line(node.name());
       lines.put(node.name(), line);
@@ -105,11 +105,22 @@ Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecess
       } else {
         // Silence means nothing until the node has been asked.
         health.expect(node.identity(), now + health.patience);
-        Runnable first = () -> { if (isCurrent(line)) { health.expect(node.identity(), health.now); probe(line, 0); } };
-if (urgent.contains(node.name()) ) { firstProbes.addFirst(first); } else { firstProbes.addLast(first); }
-} }
+        Runnable first =
+            () -> {
+              if (isCurrent(line)) {
+                health.expect(node.identity(), health.now);
+                probe(line, 0);
+              }
+            };
+        if (urgent.contains(node.name())) {
+          firstProbes.addFirst(first);
+        } else {
+          firstProbes.addLast(first);
+        }
+      }
+    }
 
-if (predecessor != null) {
+    if (predecessor != null) {
       health.silentFor(predecessor.host(), term.nanoTime() - predecessor.silentFrom());
     }
     connectGradually(firstProbes);
@@ -117,11 +128,15 @@ if (predecessor != null) {
   }
 
   /** The host's failovers wait until these have been heard. */
-private Set<String> replicasOfLogsOn(String host) {
-return committed.leases().liveOn(host).stream().flatMap(lease -> Stream.ofNullable(lease.lastSegment())).flatMap(segment -> segment.replicas().stream()).map(NodeIdentity::name).collect(Collectors.toSet());
-}
+  private Set<String> replicasOfLogsOn(String host) {
+    return committed.leases().liveOn(host).stream()
+        .flatMap(lease -> Stream.ofNullable(lease.lastSegment()))
+        .flatMap(segment -> segment.replicas().stream())
+        .map(NodeIdentity::name)
+        .collect(Collectors.toSet());
+  }
 
-/** Opening thousands of connections at once would keep a new leader from all other work. */
+  /** Opening thousands of connections at once would keep a new leader from all other work. */
   private void connectGradually(Deque<Runnable> firstProbes) {
     for (int i = 0; i < CONNECTIONS_AT_ONCE && !firstProbes.isEmpty(); i++) {
       firstProbes.remove().run();

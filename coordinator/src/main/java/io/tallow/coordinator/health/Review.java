@@ -71,7 +71,10 @@ final class Review {
       Finding ofHost =
           judge(host, host.nodes.size() > 1 ? Math.max(allowed, health.hostSilence) : limit);
       // Nodes that fell silent together were last heard up to one probe apart.
-      boolean anySilent = false; for (NodeWatch node : host.nodes) { anySilent |= !node.gone && node.isMissed() && now - node.silentFrom > limit; }
+      boolean anySilent = false;
+      for (NodeWatch node : host.nodes) {
+        anySilent |= !node.gone && node.isMissed() && now - node.silentFrom > limit;
+      }
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
         node.evidence = node.gone ? own : ofHost.orWorse(own);
@@ -98,11 +101,16 @@ final class Review {
   }
 
   private long lateness(HostWatch host) {
-long longest = host.lately.longest(now);
-for (NodeWatch node : host.nodes) { if (!node.isDead() && !node.gone) { longest = Math.max(longest, now - node.dueAt); } }
-return longest; }
+    long longest = host.lately.longest(now);
+    for (NodeWatch node : host.nodes) {
+      if (!node.isDead() && !node.gone) {
+        longest = Math.max(longest, now - node.dueAt);
+      }
+    }
+    return longest;
+  }
 
-private Finding judge(HostWatch host, long limit) {
+  private Finding judge(HostWatch host, long limit) {
     long silence = now - host.silentFrom;
     if (silence > Math.min(limit, health.patience)
         && host.nodes.stream()
@@ -234,7 +242,11 @@ private Finding judge(HostWatch host, long limit) {
   }
 
   private static long sum(HostWatch host, ToLongFunction<NodeWatch> value) {
-    long sum = 0; for (NodeWatch node : host.nodes) { sum += value.applyAsLong(node); } return sum;
+    long sum = 0;
+    for (NodeWatch node : host.nodes) {
+      sum += value.applyAsLong(node);
+    }
+    return sum;
   }
 
   private static <T> long median(List<T> all, ToLongFunction<T> value) {

@@ -61,10 +61,10 @@ final class AdminRequests {
 
   CompletableFuture<?> handle(AdminRequest<?> request) {
     return switch (request) {
-      case AdminRequest.ListNodes _ -> report(reporter.nodes());
+      case AdminRequest.ListNodes r ->
+          report(r.gatewaysOnly() ? reporter.gateways() : reporter.nodes());
       case AdminRequest.RaiseVersion r -> workspace.version().raise(r.to());
-      case AdminRequest.ListRegions r ->
-          reporter.onceOwnersAreHeard().thenCompose(_ -> report(reporter.regions(r.database())));
+      case AdminRequest.ListRegions r -> new RegionListings(workspace).answer(r);
       case AdminRequest.ListProcedures r ->
           report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));

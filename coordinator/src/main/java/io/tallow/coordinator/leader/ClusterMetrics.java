@@ -16,8 +16,6 @@ import java.util.TreeMap;
 
 /** The leader's view of the cluster, for monitoring. */
 final class ClusterMetrics {
-  private static final List<String> REGION_STATES =
-      List.of("open", "opening", "releasing", "failing_over", "unavailable");
 
   private static final Duration RECENT = Duration.ofMinutes(5);
 
@@ -26,8 +24,10 @@ final class ClusterMetrics {
   static List<Metric> of(Workspace workspace, Reporter reporter, int held) {
     List<Metric> metrics = new ArrayList<>();
     Map<String, Integer> regions = new TreeMap<>();
-    REGION_STATES.forEach(state -> regions.put(state, 0));
-    reporter.regions(null).regions().forEach(r -> regions.merge(r.state(), 1, Integer::sum));
+    RegionListings.STATES.forEach(state -> regions.put(state, 0));
+    new RegionListings(workspace)
+        .counts()
+        .forEach(count -> regions.merge(count.state(), count.regions(), Integer::sum));
     regions.forEach((state, count) ->
         metrics.add(new Metric("tallow_regions", "Regions", Map.of("state", state), count)));
 

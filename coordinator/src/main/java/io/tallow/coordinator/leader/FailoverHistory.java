@@ -41,7 +41,7 @@ final class FailoverHistory {
   }
 
   void began(Lease lease, String cause) {
-workspace.priorities().failoverBegins();
+    workspace.priorities().failoverBegins();
     List<Region> regions = state.regions().ownedBy(lease.id());
     String node = lease.node().name();
     long now = workspace.wallClockMillis();
@@ -56,11 +56,15 @@ workspace.priorities().failoverBegins();
 
   void entryApplied() {
     if (!unfinished.isEmpty()) {
-      workspace.term().soon(this::finishServed); } }
+      workspace.term().soon(this::finishServed);
+    }
+  }
 
-private void finishServed() {
-if (unfinished.removeIf(this::finishIfServed) && unfinished.isEmpty()) { workspace.priorities().failoversEnded(); }
-}
+  private void finishServed() {
+    if (unfinished.removeIf(this::finishIfServed) && unfinished.isEmpty()) {
+      workspace.priorities().failoversEnded();
+    }
+  }
 
   private void follow(Failover failover, Collection<Region> regions) {
     unfinished.add(

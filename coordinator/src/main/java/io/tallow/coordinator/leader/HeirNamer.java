@@ -75,8 +75,7 @@ final class HeirNamer {
             lease -> cures.admits(lease.id()),
             workspace.term().random());
     if (chooser.hasChoice()) {
-      Stream<Region> heirless =
-          unfit.stream().flatMap(state.regions()::streamLeftTo);
+      Stream<Region> heirless = unfit.stream().flatMap(state.regions()::streamLeftTo);
       name(chooser, review ? Stream.concat(heirless, misplaced(chooser)) : heirless);
     }
   }

@@ -89,7 +89,8 @@ public final class Leader {
             workspace.liveness(),
             workspace.ledger(),
             workspace.executor());
-    balancer = new Balancer(term, workspace.state(), workspace.liveness(), cures);
+    balancer =
+        new Balancer(term, workspace.chores(), workspace.state(), workspace.liveness(), cures);
     admin = new AdminRequests(workspace, reporter, balancer, membership, locks);
   }
 

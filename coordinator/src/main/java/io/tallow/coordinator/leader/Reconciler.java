@@ -221,7 +221,12 @@ final class Reconciler {
       long firstTry) {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
-      if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) { Region region = committed.regions().find(spec.regionId()); if (region != null && region.lease() == lease.id()) { open.add(region); } }
+      if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) {
+        Region region = committed.regions().find(spec.regionId());
+        if (region != null && region.lease() == lease.id()) {
+          open.add(region);
+        }
+      }
     }
     boolean closuresOpen =
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;

@@ -14,9 +14,7 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Dropped;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
-import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
-import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -26,19 +24,15 @@ import io.tallow.procedure.Progress;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.StepStart;
 import io.tallow.wire.AdminRequest;
-import io.tallow.wire.Done;
-import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the rows of the system tables from the leader's working state. */
 final class Reporter {
-  private static final int OWNER_CHECKS = 20;
-  private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
 
   private final Workspace workspace;
   private final Consensus consensus;
@@ -62,48 +54,21 @@ final class Reporter {
   }
 
   Reports.Nodes nodes() {
-    Set<String> soleHolders = soleHolders();
     return new Reports.Nodes(
-        state.nodes().stream()
-            .sorted(Comparator.comparing(Node::name))
-            .map(node -> describe(node, soleHolders.contains(node.name())))
-            .toList(),
+        describe(state.nodes(), soleHolders()),
         RackRisks.of(workspace.context().domains(), workspace.context().strays()),
         SecondFailureRisks.of(workspace.context()));
   }
 
-  /** A leader that is new, or has just woken, gives the owners a moment to answer it. */
-  CompletableFuture<Done> onceOwnersAreHeard() {
-    CompletableFuture<Done> heard = workspace.promise();
-    awaitOwners(heard, OWNER_CHECKS);
-    return heard;
+  Reports.Nodes gateways() {
+    return new Reports.Nodes(describe(state.nodes(Role.GATEWAY), Set.of()), null, null);
   }
 
-  private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {
-    if (checksLeft > 0
-        && state.leases().all().stream()
-            .filter(Lease::isLive)
-            .map(lease -> lease.node().name())
-            .anyMatch(owner -> liveness.isUp(owner) && liveness.isUnheard(owner))) {
-      workspace.term().schedule(OWNER_CHECK_PAUSE, () -> awaitOwners(heard, checksLeft - 1));
-    } else {
-      heard.complete(Done.DONE);
-    }
-  }
-
-  Reports.Regions regions(@Nullable String database) {
-    List<Reports.Region> rows = new ArrayList<>();
-    for (Database candidate : state.catalog().databases()) {
-      if (database != null && !database.equals(candidate.name())) {
-        continue;
-      }
-      for (Table table : state.catalog().tablesOf(candidate.id())) {
-        state.regions().ofTable(table.id()).stream()
-            .filter(region -> !region.hidden())
-            .forEach(region -> rows.add(describe(candidate, table, region)));
-      }
-    }
-    return new Reports.Regions(rows);
+  private List<Reports.Node> describe(Collection<Node> nodes, Set<String> soleHolders) {
+    return nodes.stream()
+        .sorted(Comparator.comparing(Node::name))
+        .map(node -> describe(node, soleHolders.contains(node.name())))
+        .toList();
   }
 
   Reports.DroppedTables droppedTables(@Nullable String database) {
@@ -272,31 +237,6 @@ final class Reporter {
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";
-  }
-
-  /** A lease outlives such trouble for as long as no other node could take its regions. */
-  private boolean cannotServe(String owner) {
-    Probe.Reply reply = liveness.lastReply(owner);
-    return liveness.isUnheard(owner) || (reply != null && !reply.healthy());
-  }
-
-  private Reports.Region describe(Database database, Table table, Region region) {
-    Lease lease = state.leases().get(region.lease());
-    Tenure tenure = region.tenure();
-    String confirmed = cannotServe(lease.node().name()) ? "unavailable" : "open";
-    String serving = tenure.confirmedAt() > 0 ? confirmed : "opening";
-    String live = tenure.goal() == RegionSpec.Goal.RELEASE ? "releasing" : serving;
-    return new Reports.Region(
-        database.name(),
-        table.schema().name(),
-        region.id(),
-        lease.isLive() ? lease.node().name() : null,
-        region.epoch(),
-        lease.isLive() ? live : "failing_over",
-        region.range(),
-        table.schema().version(),
-        table.mark() != RegionSpec.Mark.NONE || !tenure.isConfirmed(),
-        Placement.regular(region.contents().disks()));
   }
 
   private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.leader;
-import io.tallow.coordinator.consensus.LoopShare;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.Liveness;
@@ -50,8 +50,8 @@ public final class Workspace implements Host<Task, Change> {
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
   private final Observer observer;
-private final Priorities priorities;
-private final Runnable resumeSteps;
+  private final Priorities priorities;
+  private final Runnable resumeSteps;
   private final ClusterVersion version;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long promises;
@@ -74,8 +74,8 @@ private final Runnable resumeSteps;
     writer =
         new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
     priorities = new Priorities(term);
-resumeSteps = executor::entryClosed;
-LongConsumer touched = executor::signal;
+    resumeSteps = executor::entryClosed;
+    LongConsumer touched = executor::signal;
     observer = new Observer(touched.andThen(_ -> writer.touched()), _ -> {});
     version = new ClusterVersion(this, config.versions());
   }
@@ -117,7 +117,9 @@ LongConsumer touched = executor::signal;
    * Answers once all changes so far have committed and this node has proved that it still leads.
    */
   public <R> CompletableFuture<R> answer(Supplier<R> reply) {
-    CompletableFuture<R> future = promise(); writer.afterBarrier(() -> complete(future, reply)); return future;
+    CompletableFuture<R> future = promise();
+    writer.afterBarrier(() -> complete(future, reply));
+    return future;
   }
 
   /** For an answer that no client waits for. It shares another's entry, and counts as a chore. */
@@ -133,10 +135,14 @@ LongConsumer touched = executor::signal;
   }
 
   private static <R> void complete(CompletableFuture<R> future, Supplier<R> reply) {
-try { future.complete(reply.get()); } catch (RuntimeException failure) { future.completeExceptionally(failure); }
-}
+    try {
+      future.complete(reply.get());
+    } catch (RuntimeException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
 
-/** A reply to be given later. It fails by itself if the term ends first. */
+  /** A reply to be given later. It fails by itself if the term ends first. */
   public <R> CompletableFuture<R> promise() {
     CompletableFuture<R> future = new CompletableFuture<>();
     long ticket = promises++;
@@ -145,11 +151,15 @@ try { future.complete(reply.get()); } catch (RuntimeException failure) { future.
     return future;
   }
 
-  Priorities priorities() { return priorities; }
+  Priorities priorities() {
+    return priorities;
+  }
 
-LoopShare chores() { return priorities.chores; }
+  LoopShare chores() {
+    return priorities.chores;
+  }
 
-ClusterVersion version() {
+  ClusterVersion version() {
     return version;
   }
 
@@ -179,15 +189,22 @@ ClusterVersion version() {
   public Outcome<Task, Change> run(Procedure<Task> procedure) {
     Task step = procedure.step();
     long start = term.nanoTime();
-Outcome<Task, Change> outcome = context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
-if (procedure.tenant() != null) { priorities.tenants.chargeSince(start); }
-return outcome; }
+    Outcome<Task, Change> outcome =
+        context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
+    if (procedure.tenant() != null) {
+      priorities.tenants.chargeSince(start);
+    }
+    return outcome;
+  }
 
-@Override public boolean admitsMore() {
-boolean hasTime = priorities.tenants.hasTime();
-if (!hasTime) { priorities.tenants.run(resumeSteps); }
-return hasTime;
-}
+  @Override
+  public boolean admitsMore() {
+    boolean hasTime = priorities.tenants.hasTime();
+    if (!hasTime) {
+      priorities.tenants.run(resumeSteps);
+    }
+    return hasTime;
+  }
 
   @Override
   public void change(Change wanted) {

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.placement;
-import java.util.HashSet;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
@@ -8,6 +7,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Role;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class OwnerChooser {
   private final Predicate<Lease> allowed;
   private final Iterator<Long> unseen;
   private final Set<Long> looked = new HashSet<>();
-private final Map<Long, Candidate> seen = new LinkedHashMap<>();
+  private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   private final NavigableSet<Candidate> emptiestFirst = new TreeSet<>(BY_EMPTINESS);
   private final Map<Long, Integer> unwantedClaims = new HashMap<>();
   private final TenantSpread spread;
@@ -234,7 +234,8 @@ private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   }
 
   private @Nullable Candidate see(long id) {
-    Lease lease = looked.add(id) ? state.leases().findLive(id) : null; if (lease != null && allowed.test(lease)) {
+    Lease lease = looked.add(id) ? state.leases().findLive(id) : null;
+    if (lease != null && allowed.test(lease)) {
       Candidate candidate = new Candidate(id, state.regions().countOwnedBy(id));
       // A host's nodes fail over one by one, and must not all pick the same survivors.
       candidate.taken =

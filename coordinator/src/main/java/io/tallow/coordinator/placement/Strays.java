@@ -23,10 +23,11 @@ public final class Strays {
   private final Set<Long> crowded = new LinkedHashSet<>();
   private final Set<Long> distant = new LinkedHashSet<>();
   private long sitesSeen = -1;
-  /** The regions that there were when a node last changed place, and how many have been checked. */
-private long[] sweep = {};
 
-private int swept;
+  /** The regions that there were when a node last changed place, and how many have been checked. */
+  private long[] sweep = {};
+
+  private int swept;
 
   public Strays(FailureDomains domains) {
     this.domains = domains;
@@ -38,14 +39,22 @@ private int swept;
   public boolean catchUp() {
     if (sitesSeen != state.sites().changes()) {
       sitesSeen = state.sites().changes();
-      sweep = state.regions().ids(); swept = 0; }
-for (int i = 0; i < CHECKED_AT_ONCE; i++) {
-if (swept < sweep.length) { check(sweep[swept++]); } else if (!unchecked.isEmpty()) { check(unchecked.removeFirst()); } else { break; }
-}
-return swept == sweep.length;
-}
+      sweep = state.regions().ids();
+      swept = 0;
+    }
+    for (int i = 0; i < CHECKED_AT_ONCE; i++) {
+      if (swept < sweep.length) {
+        check(sweep[swept++]);
+      } else if (!unchecked.isEmpty()) {
+        check(unchecked.removeFirst());
+      } else {
+        break;
+      }
+    }
+    return swept == sweep.length;
+  }
 
-/** The ids of those that had two copies that could be lost together, when last checked. */
+  /** The ids of those that had two copies that could be lost together, when last checked. */
   public Set<Long> crowded() {
     return Collections.unmodifiableSet(crowded);
   }

@@ -71,6 +71,7 @@ public final class ClusterState {
   private final ChangeHistory history;
   private final Sites sites = new Sites();
   private long nodeChanges;
+  private int diskChanges;
   private long index;
   private long nextId;
   private int version;
@@ -341,7 +342,7 @@ public final class ClusterState {
         region.range(),
         table.schema(),
         table.mark(),
-        placement(region),
+        regions.placementOf(region, diskChanges, this::placement),
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
@@ -365,6 +366,9 @@ public final class ClusterState {
 
   void put(Node node) {
     nodesChanged();
+    if (node.role() == Role.DISK) {
+      diskChanges++;
+    }
     sites.refile(nodes.put(node.name(), node), node);
     nodesByRole.computeIfAbsent(node.role(), _ -> new LinkedHashMap<>()).put(node.name(), node);
   }

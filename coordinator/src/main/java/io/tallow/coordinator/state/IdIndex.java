@@ -1,11 +1,11 @@
 package io.tallow.coordinator.state;
-import java.util.stream.Stream;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Values filed under keys, in the order of their ids, so that all replicas iterate alike. */
 final class IdIndex<K, V> {
@@ -32,9 +32,12 @@ final class IdIndex<K, V> {
   }
 
   /** A view, for a caller that may need only the first few, and changes nothing meanwhile. */
-Stream<V> stream(K key) { IdMap<V> values = filed.get(key); return values == null ? Stream.empty() : values.stream(); }
+  Stream<V> stream(K key) {
+    IdMap<V> values = filed.get(key);
+    return values == null ? Stream.empty() : values.stream();
+  }
 
-int count(K key) {
+  int count(K key) {
     IdMap<V> values = filed.get(key);
     return values == null ? 0 : values.size();
   }

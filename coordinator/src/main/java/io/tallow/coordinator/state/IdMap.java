@@ -102,9 +102,13 @@ final class IdMap<V> {
     return Collections.unmodifiableList(all);
   }
 
-  long[] ids() { return runs.stream().flatMapToLong(run -> Arrays.stream(run.ids, 0, run.values.size())).toArray(); }
+  long[] ids() {
+    return runs.stream()
+        .flatMapToLong(run -> Arrays.stream(run.ids, 0, run.values.size()))
+        .toArray();
+  }
 
-Stream<V> stream() {
+  Stream<V> stream() {
     return runs.stream().flatMap(run -> run.values.stream());
   }
 

@@ -2,11 +2,14 @@ package io.tallow.coordinator.state;
 
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
+import io.tallow.wire.Placement;
 import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -19,9 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class Regions {
   private record Owner(int regions, long lease) {}
 
+  private record Standing(long lease, Tenure.Stage stage) {}
+
   /** The indexes refer to this, so listing needs no look-ups and most changes touch no index. */
   private static final class Slot {
     Region region;
+
+    /** The last that was sent to an owner, and how often disk nodes had changed by then. */
+    @Nullable Placement placement;
+
+    int diskChanges;
 
     Slot(Region region) {
       this.region = region;
@@ -41,12 +51,13 @@ public final class Regions {
   private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
   private final IdIndex<String, Slot> byHome = new IdIndex<>();
   private final IdIndex<String, Slot> byDisk = new IdIndex<>();
-private final IdIndex<Integer, Slot> byDiskCount = new IdIndex<>();
+  private final IdIndex<Integer, Slot> byDiskCount = new IdIndex<>();
 
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdMap<Slot> unconfirmed = new IdMap<>();
-private final IdMap<Slot> tried = new IdMap<>();
+  private final Map<Standing, Integer> visible = new HashMap<>();
+  private final IdMap<Slot> tried = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
       new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
@@ -100,9 +111,11 @@ private final IdMap<Slot> tried = new IdMap<>();
     };
   }
 
-  public long[] ids() { return inOrder.ids(); }
+  public long[] ids() {
+    return inOrder.ids();
+  }
 
-public int countOwned() {
+  public int countOwned() {
     return inOrder.size() - countOwnedBy(Tenure.NO_OWNER);
   }
 
@@ -127,6 +140,10 @@ public int countOwned() {
     return byOwner.count(lease);
   }
 
+  public int countVisible(long lease, Tenure.Stage stage) {
+    return visible.getOrDefault(new Standing(lease, stage), 0);
+  }
+
   /** The leases that are named as heirs, in order. 0 stands for none. */
   public List<Long> heirs() {
     return byHeir.keys().stream().sorted().toList();
@@ -137,9 +154,11 @@ public int countOwned() {
   }
 
   /** The same without a copy. The state must not change until the stream has ended. */
-public Stream<Region> streamLeftTo(long heir) { return byHeir.stream(heir).map(Slot::region); }
+  public Stream<Region> streamLeftTo(long heir) {
+    return byHeir.stream(heir).map(Slot::region);
+  }
 
-public int countLeftTo(long heir) {
+  public int countLeftTo(long heir) {
     return byHeir.count(heir);
   }
 
@@ -181,14 +200,21 @@ public int countLeftTo(long heir) {
   }
 
   /** Those that are placed on more disks than this, or on fewer. */
-public List<Region> notPlacedOn(int disks) {
-return byDiskCount.keys().stream().filter(count -> count != disks).sorted().flatMap(byDiskCount::stream).map(Slot::region).toList();
-}
+  public List<Region> notPlacedOn(int disks) {
+    return byDiskCount.keys().stream()
+        .filter(count -> count != disks)
+        .sorted()
+        .flatMap(byDiskCount::stream)
+        .map(Slot::region)
+        .toList();
+  }
 
-/** Those with a flush or a compaction that was tried and has not committed. */
-public List<Region> tried() { return tried.list(Slot::region); }
+  /** Those with a flush or a compaction that was tried and has not committed. */
+  public List<Region> tried() {
+    return tried.list(Slot::region);
+  }
 
-/** The leases that own regions of a group. */
+  /** The leases that own regions of a group. */
   public List<Long> ownersOf(Region.Group group) {
     return ownersByGroup.get(group);
   }
@@ -215,6 +241,20 @@ public List<Region> tried() { return tried.list(Slot::region); }
         .toList();
   }
 
+  /**
+   * Each change of a table sends all its regions' placements, which seldom differ from the last.
+   */
+  Placement placementOf(Region region, int diskChanges, Function<Region, Placement> afresh) {
+    Slot slot = Objects.requireNonNull(byId.get(region.id()), "no such region");
+    if (slot.placement == null
+        || slot.diskChanges != diskChanges
+        || slot.placement.version() != region.contents().placementVersion()) {
+      slot.placement = afresh.apply(region);
+      slot.diskChanges = diskChanges;
+    }
+    return slot.placement;
+  }
+
   void setLive(long lease, boolean live) {
     Owner owner = new Owner(countOwnedBy(lease), lease);
     if (live) {
@@ -237,22 +277,34 @@ public List<Region> tried() { return tried.list(Slot::region); }
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
-    file(slot, unconfirmed, old != null && !old.tenure().isConfirmed(), !region.tenure().isConfirmed());
-file(slot, tried, old != null && isTried(old), isTried(region));
-}
+    file(
+        slot,
+        unconfirmed,
+        old != null && !old.tenure().isConfirmed(),
+        !region.tenure().isConfirmed());
+    file(slot, tried, old != null && isTried(old), isTried(region));
+  }
 
-private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
-if (isMember && !wasMember) { set.put(slot.region.id(), slot); } else if (wasMember && !isMember) { set.remove(slot.region.id()); }
-}
+  private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
+    if (isMember && !wasMember) {
+      set.put(slot.region.id(), slot);
+    } else if (wasMember && !isMember) {
+      set.remove(slot.region.id());
+    }
+  }
 
-private static boolean isTried(Region region) { return region.flush() != null || region.compaction() != null; }
+  private static boolean isTried(Region region) {
+    return region.flush() != null || region.compaction() != null;
+  }
 
-void remove(Region region) {
+  void remove(Region region) {
     Slot slot = Objects.requireNonNull(byId.get(region.id()), "no such region");
     byId.remove(region.id());
     inOrder.remove(region.id());
     charges.add(region.databaseId(), -CatalogBytes.REGION);
-    unconfirmed.remove(region.id()); tried.remove(region.id()); refile(slot, slot.region, null);
+    unconfirmed.remove(region.id());
+    tried.remove(region.id());
+    refile(slot, slot.region, null);
   }
 
   /** Most changes are orders and their confirmations, which no index is about. */
@@ -260,6 +312,8 @@ void remove(Region region) {
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
         && isOpening(old) == isOpening(now)
+        && old.tenure().stage() == now.tenure().stage()
+        && old.hidden() == now.hidden()
         && old.heir() == now.heir()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
@@ -281,7 +335,9 @@ void remove(Region region) {
     change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
     change.in(byDisk, region -> region.contents().disks());
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
-change.in(byReplayedLease, Regions::replayedLeases);
+    change.in(byReplayedLease, Regions::replayedLeases);
+    countIfVisible(old, -1);
+    countIfVisible(now, 1);
 
     if (old != null && now != null && old.lease() == now.lease()) {
       return;
@@ -299,6 +355,15 @@ change.in(byReplayedLease, Regions::replayedLeases);
     if (now != null && now.lease() != Tenure.NO_OWNER) {
       ownersByGroup.add(now.group(), now.lease());
       ownersByDatabase.add(now.databaseId(), now.lease());
+    }
+  }
+
+  private void countIfVisible(@Nullable Region region, int step) {
+    if (region != null && !region.hidden()) {
+      visible.merge(
+          new Standing(region.lease(), region.tenure().stage()),
+          step,
+          (count, _) -> count + step == 0 ? null : count + step);
     }
   }
 

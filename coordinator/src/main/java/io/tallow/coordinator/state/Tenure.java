@@ -29,6 +29,13 @@ public record Tenure(
    */
   public static final long NO_OWNER = 0;
 
+  /** How far the owner has got. */
+  public enum Stage {
+    OPENING,
+    OPEN,
+    RELEASING
+  }
+
   static Tenure begin(long lease, long epoch, long index) {
     return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0);
   }
@@ -40,6 +47,13 @@ public record Tenure(
   /** Whether the owner is known to follow its current orders. */
   public boolean isConfirmed() {
     return lease == NO_OWNER || confirmedAt >= changedAt;
+  }
+
+  public Stage stage() {
+    if (goal == RegionSpec.Goal.RELEASE) {
+      return Stage.RELEASING;
+    }
+    return confirmedAt > 0 ? Stage.OPEN : Stage.OPENING;
   }
 
   Tenure order(RegionSpec.Goal newGoal, long index) {

@@ -18,7 +18,8 @@ class LoopShareTest {
   /** Simulated tasks take no time, so the loop's clock also counts this. */
   private long workedNanos;
 
-  private final Term term = new Term(new Environment(slowLoop(), machine.network(), machine.volume()), () -> {});
+  private final Term term =
+      new Term(new Environment(slowLoop(), machine.network(), machine.volume()), () -> {});
 
   @Test
   void aFloodOfTasksRunsInOrderAndTakesItsShare() {
@@ -38,7 +39,8 @@ class LoopShareTest {
 
     world.runFor(Duration.ofSeconds(20));
     assertThat(ran).hasSize(1000).isSorted();
-    assertThat(Duration.ofNanos(end[0] - start)).isBetween(Duration.ofSeconds(9), Duration.ofSeconds(11));
+    assertThat(Duration.ofNanos(end[0] - start))
+        .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(11));
   }
 
   @Test

@@ -3,10 +3,15 @@ package io.tallow.coordinator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.SchemaChange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.RegionDuties;
+import io.tallow.wire.Reports;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LeaderChoresTest {
@@ -46,6 +51,35 @@ class LeaderChoresTest {
           .isNotEqualTo(before)
           .isEqualTo(RegionDuties.NONE.after(fetch(fleet, RegionDuties.NONE)));
     }
+  }
+
+  @Test
+  void theCountsOfRegionsAgreeWithTheirListThroughFailoversMovesAndDrops() {
+    PaperFleet fleet = new PaperFleet(1, 6, _ -> null);
+    fleet.addTable("tenant", "first", 60);
+    fleet.addTable("other", "second", 20);
+    Set<String> statesSeen = new HashSet<>();
+
+    List<Runnable> changes =
+        List.of(
+            () -> fleet.silence(1),
+            () -> fleet.restart(1),
+            () ->
+                fleet.ask(
+                    new CoordinatorRequest.ChangeSchema(
+                        new SchemaChange.DropTable("other", "second", false), "drop")));
+    for (Runnable change : changes) {
+      change.run();
+      for (int moment = 0; moment < 5000; moment++) {
+        var listed = fleet.ask(new AdminRequest.ListRegions(null));
+        var counted = fleet.ask(new AdminRequest.ListRegions(null, true));
+        fleet.world.runFor(Duration.ofMillis(1));
+        List<Reports.RegionCount> counts = fleet.world.await(counted).counts();
+        assertThat(counts).containsExactlyInAnyOrderElementsOf(fleet.world.await(listed).counted());
+        fleet.world.await(listed).regions().forEach(region -> statesSeen.add(region.state()));
+      }
+    }
+    assertThat(statesSeen).contains("open", "opening", "releasing", "failing_over");
   }
 
   private static DiskDuties fetch(PaperFleet fleet, RegionDuties last) {

@@ -41,6 +41,7 @@ public final class OtherGateways {
     }
   }
 
+  private static final AdminRequest.ListNodes LIST_GATEWAYS = new AdminRequest.ListNodes(true);
   private static final Duration LIMIT = Duration.ofSeconds(1);
   private static final Duration LISTING_PERIOD = Duration.ofSeconds(1);
 
@@ -66,7 +67,7 @@ public final class OtherGateways {
    */
   public CompletableFuture<List<String>> behind(long catalogIndex) {
     return router
-        .ask(new AdminRequest.ListNodes(), LIMIT)
+        .ask(LIST_GATEWAYS, LIMIT)
         .thenAccept(this::learn)
         .thenCompose(_ -> askKnown(new GatewayRequest.ReachCatalog(catalogIndex)))
         .thenApply(Answers::silent);
@@ -113,10 +114,7 @@ public final class OtherGateways {
   }
 
   private CompletableFuture<?> list() {
-    return router
-        .ask(new AdminRequest.ListNodes(), LIMIT)
-        .thenAccept(this::learn)
-        .exceptionally(_ -> null);
+    return router.ask(LIST_GATEWAYS, LIMIT).thenAccept(this::learn).exceptionally(_ -> null);
   }
 
   private void learn(Reports.Nodes all) {

@@ -25,6 +25,7 @@ import io.tallow.wire.Reports.Lock;
 import io.tallow.wire.Reports.Node;
 import io.tallow.wire.Reports.Procedure;
 import io.tallow.wire.Reports.Region;
+import io.tallow.wire.Reports.RegionCount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +68,12 @@ final class SystemTables {
           new Field<>("disks", TEXT, region -> String.join(",", region.disks())),
           new Field<>("first_key", BIGINT, region -> region.range().first()),
           new Field<>("last_key", BIGINT, region -> region.range().last()));
+
+  private static final List<Field<RegionCount>> REGION_COUNTS =
+      List.of(
+          new Field<>("node", TEXT, RegionCount::node),
+          new Field<>("state", TEXT, RegionCount::state),
+          new Field<>("regions", BIGINT, RegionCount::regions));
 
   private static final List<Field<Procedure>> PROCEDURES =
       List.of(
@@ -164,6 +171,8 @@ final class SystemTables {
     return switch (name) {
       case "nodes" -> reports.nodes().thenApply(rows -> tabulate(NODES, rows));
       case "regions" -> reports.regions().thenApply(rows -> tabulate(REGIONS, rows));
+      case "region_counts" ->
+          reports.regionCounts().thenApply(rows -> tabulate(REGION_COUNTS, rows));
       case "dropped_tables" ->
           reports.droppedTables().thenApply(rows -> tabulate(DROPPED_TABLES, rows));
       case "procedures" ->
@@ -189,7 +198,8 @@ final class SystemTables {
                   ErrorCode.UNKNOWN_TABLE,
                   "system."
                       + name
-                      + " does not exist; there are nodes, regions, tables, procedures, locks,"
+                      + " does not exist; there are nodes, regions, region_counts,"
+                      + " tables, procedures, locks,"
                       + " session_locks, changes, dropped_tables, failovers, queries, traffic and tenants"));
     };
   }

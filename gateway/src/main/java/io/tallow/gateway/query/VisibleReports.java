@@ -35,6 +35,13 @@ public record VisibleReports(Router router, Principal principal) {
         .thenApply(all -> all.regions().stream().filter(r -> sees(r.database())).toList());
   }
 
+  CompletableFuture<List<Reports.RegionCount>> regionCounts() {
+    String database = principal.ownDatabase();
+    return sees(database)
+        ? list(new AdminRequest.ListRegions(database, true)).thenApply(Reports.Regions::counted)
+        : completedFuture(List.of());
+  }
+
   public CompletableFuture<Reports.Procedures> procedures() {
     return procedures(FINISHED_SHOWN);
   }

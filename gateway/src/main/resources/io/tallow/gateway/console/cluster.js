@@ -6,8 +6,11 @@ import { byId, card, column, element, figure, note, numberColumn, render, span, 
 import { byName, count, whole } from "./format.js";
 import { listing } from "./listing.js";
 import { onSessionEnd } from "./session.js";
-import { NODES, servingTest, showStatus } from "./status.js";
+import { NODES, REGION_COUNTS, regionsIn, servingTest, showStatus } from "./status.js";
 
+const REGIONS = "SELECT database, table_name, region_id, node, epoch, state, 1 AS regions FROM system.regions";
+/** A larger cluster is drawn from counts. A row then stands for several regions, and names no table. */
+const MOST_LISTED = 10000;
 const SHOWN_PER_NODE = 400;
 const SHOWN_ROWS = 8;
 const MOVED_MILLIS = 15000;
@@ -29,7 +32,7 @@ export const clusterFeed = {
   period: 1000,
   load: (signal) => Promise.all([
     records(NODES, signal),
-    records("SELECT database, table_name, region_id, node, epoch, state FROM system.regions", signal),
+    records(REGION_COUNTS, signal).then((counts) => (regionsIn(counts) > MOST_LISTED ? counts : records(REGIONS, signal))),
   ]),
   show([nodes, reported]) {
     const serves = servingTest(nodes);
@@ -38,9 +41,9 @@ export const clusterFeed = {
     noteEpochs(regions);
     const unserved = regions.filter((region) => !serves(region));
     const doubted = nodes.filter((node) => node.doubt !== null);
-    showStatus(nodes, regions.length, unserved.length);
+    showStatus(nodes, regionsIn(regions), regionsIn(unserved));
     render(byId("summary"),
-      share("Regions serving", regions.length - unserved.length, regions.length),
+      share("Regions serving", regionsIn(regions) - regionsIn(unserved), regionsIn(regions)),
       nodes.length > 0 && nodesUp(nodes));
     render(byId("attention"), doubted.length > 0 && doubtCard(doubted), unserved.length > 0 && unservedCard(unserved));
     // The two lists are of two moments, so a region may name a node that is not listed.
@@ -51,8 +54,10 @@ export const clusterFeed = {
   },
 };
 
+const isListed = (row) => "region_id" in row;
+
 function noteEpochs(regions) {
-  epochs = new Map(regions.map(({ region_id, epoch }) => {
+  epochs = new Map(regions.filter(isListed).map(({ region_id, epoch }) => {
     const seen = epochs.get(region_id) ?? { epoch, roseAt: -Infinity };
     return [region_id, seen.epoch === epoch ? seen : { epoch, roseAt: performance.now() }];
   }));
@@ -89,8 +94,8 @@ function unservedCard(unserved) {
   const keyOf = (region) => JSON.stringify([region.database, region.table_name, region.state]);
   const owners = (regions) => [...new Set(regions.flatMap((region) => region.node ?? []))].sort(byName).join(", ");
   return card("Not serving", firstRows([
-    textColumn("Table", ([region]) => `${region.database}.${region.table_name}`),
-    numberColumn("Regions", (regions) => whole(regions.length)),
+    textColumn("Table", ([region]) => (isListed(region) ? `${region.database}.${region.table_name}` : "See system.regions")),
+    numberColumn("Regions", (regions) => whole(regionsIn(regions))),
     column("State", ([region]) => stateLabel(region.state)),
     textColumn("Nodes", owners),
   ], [...Map.groupBy(unserved, keyOf).values()], ([region]) => keyOf(region)));
@@ -115,14 +120,16 @@ function nodeRow(node, regions) {
 }
 
 /** If some must be left out, those are ones that serve. */
-function regionCells(regions) {
-  const more = regions.length - SHOWN_PER_NODE;
+function regionCells(rows) {
+  const regions = rows.flatMap((row) => Array(Math.min(row.regions, SHOWN_PER_NODE)).fill(row));
+  const more = regionsIn(rows) - SHOWN_PER_NODE;
   const shown = more > 0
     ? regions.toSorted((a, b) => (a.state === "open") - (b.state === "open")).slice(0, SHOWN_PER_NODE) : regions;
   return element("div", { className: "regions" }, shown.map(regionCell), more > 0 && span("faint", `and ${whole(more)} more`));
 }
 
 function regionCell(region) {
+  if (!isListed(region)) return element("span", { className: `region ${toneOf(region.state)}`, title: region.state });
   const moved = performance.now() - epochs.get(region.region_id).roseAt < MOVED_MILLIS;
   return element("span", {
     className: `region ${toneOf(region.state)} ${moved ? "moved" : ""}`,

@@ -5,6 +5,9 @@ import { byId, element, render, span } from "./dom.js";
 import { count } from "./format.js";
 
 export const NODES = "SELECT node, role, host, state, is_leader, regions, health, doubt FROM system.nodes";
+export const REGION_COUNTS = "SELECT node, state, regions FROM system.region_counts";
+
+export const regionsIn = (rows) => rows.reduce((sum, row) => sum + row.regions, 0);
 
 /** Whether a region is open on a node that answers. A tenant sees no nodes. */
 export function servingTest(nodes) {
@@ -22,17 +25,13 @@ export function showStatus(nodes, regionCount, unservedCount) {
     span("pill when-stale", "State unknown"));
 }
 
-/** For the views that do not list every region anyway. */
+/** For the views that do not count the regions anyway. */
 export const statusFeed = {
   panels: ["status"],
   period: 2000,
-  load: (signal) => Promise.all([
-    records(NODES, signal),
-    records("SELECT node, state, count(*) AS regions FROM system.regions GROUP BY node, state", signal),
-  ]),
+  load: (signal) => Promise.all([records(NODES, signal), records(REGION_COUNTS, signal)]),
   show([nodes, groups]) {
     const serves = servingTest(nodes);
-    const regionsIn = (some) => some.reduce((sum, group) => sum + group.regions, 0);
     showStatus(nodes, regionsIn(groups), regionsIn(groups.filter((group) => !serves(group))));
   },
 };

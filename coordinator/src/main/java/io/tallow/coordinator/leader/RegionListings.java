@@ -1,0 +1,163 @@
+package io.tallow.coordinator.leader;
+
+import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.Database;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Done;
+import io.tallow.wire.Placement;
+import io.tallow.wire.Probe;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Reports;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists and counts the visible regions. Counting looks only at the leases. For a list, the loop
+ * collects references to immutable values, and another thread makes the rows.
+ */
+final class RegionListings {
+  static final List<String> STATES =
+      List.of("open", "opening", "releasing", "failing_over", "unavailable");
+
+  private static final int OWNER_CHECKS = 20;
+  private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
+
+  /** A lease as its regions show it. It has no node once it has been revoked. */
+  private record Owner(@Nullable String node, boolean serves) {
+    String stateOf(Tenure.Stage stage) {
+      if (node == null) {
+        return "failing_over";
+      }
+      return switch (stage) {
+        case OPENING -> "opening";
+        case OPEN -> serves ? "open" : "unavailable";
+        case RELEASING -> "releasing";
+      };
+    }
+  }
+
+  private record Listed(String database, Table table, List<Region> regions) {
+    Stream<Reports.Region> rows(Map<Long, Owner> owners) {
+      return regions.stream()
+          .filter(region -> !region.hidden())
+          .map(region -> row(region, Objects.requireNonNull(owners.get(region.lease()))));
+    }
+
+    Reports.Region row(Region region, Owner owner) {
+      return new Reports.Region(
+          database,
+          table.schema().name(),
+          region.id(),
+          owner.node(),
+          region.epoch(),
+          owner.stateOf(region.tenure().stage()),
+          region.range(),
+          table.schema().version(),
+          table.mark() != RegionSpec.Mark.NONE || !region.tenure().isConfirmed(),
+          Placement.regular(region.contents().disks()));
+    }
+  }
+
+  private final Workspace workspace;
+  private final ClusterState state;
+  private final Liveness liveness;
+
+  RegionListings(Workspace workspace) {
+    this.workspace = workspace;
+    state = workspace.state();
+    liveness = workspace.liveness();
+  }
+
+  /** A leader that is new, or has just woken, first gives the owners a moment to answer it. */
+  CompletableFuture<Reports.Regions> answer(AdminRequest.ListRegions request) {
+    CompletableFuture<Done> heard = workspace.promise();
+    awaitOwners(heard, OWNER_CHECKS);
+    // What was read from the working state is sent only once that state has committed.
+    return heard.thenCompose(
+        _ -> read(request).thenCombine(workspace.answer(() -> Done.DONE), (report, _) -> report));
+  }
+
+  /** For the whole cluster. */
+  List<Reports.RegionCount> counts() {
+    List<Reports.RegionCount> counts = new ArrayList<>();
+    for (Lease lease : state.leases().all()) {
+      Owner owner = ownerOf(lease);
+      for (Tenure.Stage stage : Tenure.Stage.values()) {
+        int regions = state.regions().countVisible(lease.id(), stage);
+        if (regions > 0) {
+          counts.add(new Reports.RegionCount(owner.node(), owner.stateOf(stage), regions));
+        }
+      }
+    }
+    return Reports.RegionCount.sums(counts.stream());
+  }
+
+  private CompletableFuture<Reports.Regions> read(AdminRequest.ListRegions request) {
+    String name = request.database();
+    if (request.countsOnly() && name == null) {
+      return CompletableFuture.completedFuture(new Reports.Regions(List.of(), counts()));
+    }
+    Collection<Database> databases =
+        name == null
+            ? state.catalog().databases()
+            : Optional.ofNullable(state.catalog().findDatabase(name)).stream().toList();
+
+    List<Listed> tables = new ArrayList<>();
+    Map<Long, Owner> owners = new HashMap<>();
+    for (Database database : databases) {
+      for (Table table : state.catalog().tablesOf(database.id())) {
+        tables.add(new Listed(database.name(), table, state.regions().ofTable(table.id())));
+      }
+      for (long lease : state.regions().ownersOfDatabase(database.id())) {
+        owners.computeIfAbsent(lease, _ -> ownerOf(state.leases().get(lease)));
+      }
+    }
+
+    Loop loop = workspace.term().environment().loop();
+    return loop.adopt(
+        CompletableFuture.supplyAsync(
+            () -> {
+              var all =
+                  new Reports.Regions(
+                      tables.stream().flatMap(table -> table.rows(owners)).toList(), null);
+              return request.countsOnly() ? new Reports.Regions(List.of(), all.counted()) : all;
+            },
+            loop.workers()));
+  }
+
+  private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {
+    if (checksLeft > 0
+        && state.leases().all().stream()
+            .filter(Lease::isLive)
+            .map(lease -> lease.node().name())
+            .anyMatch(owner -> liveness.isUp(owner) && liveness.isUnheard(owner))) {
+      workspace.term().schedule(OWNER_CHECK_PAUSE, () -> awaitOwners(heard, checksLeft - 1));
+    } else {
+      heard.complete(Done.DONE);
+    }
+  }
+
+  /** A lease outlives its node's trouble for as long as no other node could take its regions. */
+  private Owner ownerOf(Lease lease) {
+    String node = lease.node().name();
+    Probe.Reply reply = liveness.lastReply(node);
+    return new Owner(
+        lease.isLive() ? node : null,
+        !liveness.isUnheard(node) && (reply == null || reply.healthy()));
+  }
+}

@@ -42,4 +42,15 @@ public record DiskSettings(
           8 << 20,
           Duration.ofSeconds(5),
           Duration.ofSeconds(20));
+
+  public DiskSettings repairingAt(long bytesPerSecond) {
+    return new DiskSettings(
+        journalFileBytes,
+        queueBytes,
+        reserveBytes,
+        bytesPerSecond,
+        scrubBytesPerSecond,
+        comparisonPeriod,
+        scrubPeriod);
+  }
 }

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       CoordinatorsDown.class,
       Blackout.class,
       SecondFailure.class,
+      Repair.class,
       BackupUnderFaults.class,
       CopiedBackups.class,
       Soak.class,

@@ -12,17 +12,18 @@ import io.tallow.check.faults.Node.Role;
 import io.tallow.check.faults.Testbed;
 import io.tallow.check.promises.history.RunClock;
 import io.tallow.check.promises.load.LoadProfile;
+import io.tallow.check.promises.verdict.Verdict;
 import io.tallow.check.scenario.Trial.Assessment;
 import io.tallow.client.Parallel;
+import io.tallow.client.Pause;
+import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Two things go wrong at once on six hosts, and everything must serve without an operator. */
 @Command(
@@ -31,6 +32,15 @@ import picocli.CommandLine.Command;
         "On six hosts: blackouts that leave one host down and one with an old disk, two hosts destroyed at once, and voters that restart while one is absent.")
 final class SecondFailure extends Scenario {
   private static final ClusterShape SIX_HOSTS = new ClusterShape(3, 6, 6, 3, 6);
+  private static final int MOST_EXTRA_SECONDS = 5;
+  private static final int MOST_BLIND_SECONDS = 3;
+  private static final int MOST_LEADERLESS_SECONDS = 5;
+
+  @Option(
+      names = "--short",
+      description =
+          "Only one blackout and two destroyed hosts, with no time limits but those of the promises.")
+  private boolean isShort;
 
   @Override
   List<Trial> trials() {
@@ -47,25 +57,41 @@ final class SecondFailure extends Scenario {
     List<String> others =
         run.testbed().hosts().stream().filter(host -> !withVoters.contains(host)).toList();
 
-    Map<String, Long> starts = new LinkedHashMap<>();
-    starts.put("a plain blackout", run.faults().begin(KILL, run.testbed().nodes()).end().end());
-    starts.put(
-        "with a host down and an old disk",
-        blackout(run, withVoters.get(0), OLD_DISK, withVoters.get(1)));
-    starts.put(
-        "with a host down and an empty disk",
-        blackout(run, withVoters.get(2), EMPTY_DISK, withVoters.get(3)));
-    starts.put(
-        "two hosts destroyed", destroy(run, List.of(withVoters.get(0), others.get(0)), true));
+    List<String> pair = List.of(withVoters.get(0), others.get(0));
+    if (isShort) {
+      blackout(run, withVoters.get(0), OLD_DISK, withVoters.get(1));
+      destroy(run, pair, true);
+      return Assessment.NONE;
+    }
+
+    long plain = run.faults().begin(KILL, run.testbed().nodes()).end().end();
+    long withOld = blackout(run, withVoters.get(0), OLD_DISK, withVoters.get(1));
+    long withEmpty = blackout(run, withVoters.get(2), EMPTY_DISK, withVoters.get(3));
+    long destroyed = destroy(run, pair, true);
     destroy(run, withVoters.subList(1, 3), false);
-    restartInTurn(run, voters);
-    return (verdict, _) ->
-        starts.entrySet().stream()
-            .map(start -> {
-              long wait = verdict.service().servingAfter(start.getValue()) - start.getValue();
-              return "%s %.2f s".formatted(start.getKey(), RunClock.seconds(wait));
-            })
-            .collect(Collectors.joining(", ", "until all served: ", ""));
+    double leaderless =
+        Math.max(restartVoters(run, voters, 1), restartVoters(run, voters.reversed(), 0));
+
+    return (verdict, unmet) -> {
+      double usual = secondsToServe(verdict, plain);
+      double worst = Math.max(secondsToServe(verdict, withOld), secondsToServe(verdict, withEmpty));
+      double blind = secondsToServe(verdict, destroyed);
+      if (worst > usual + MOST_EXTRA_SECONDS) {
+        unmet.accept("a second failure added over " + MOST_EXTRA_SECONDS + " s to a blackout");
+      }
+      if (blind > MOST_BLIND_SECONDS) {
+        unmet.accept("two destroyed hosts cost over " + MOST_BLIND_SECONDS + " s");
+      }
+      if (leaderless > MOST_LEADERLESS_SECONDS) {
+        unmet.accept("three voters had no leader for over " + MOST_LEADERLESS_SECONDS + " s");
+      }
+      return "all served %.2f s after a plain blackout, %.2f s with a second failure, and %.2f s after two hosts were destroyed; three voters had a leader after %.2f s"
+          .formatted(usual, worst, blind, leaderless);
+    };
+  }
+
+  private static double secondsToServe(Verdict verdict, long from) {
+    return RunClock.seconds(verdict.service().servingAfter(from) - from);
   }
 
   /** Returns when the restart began. */
@@ -108,18 +134,33 @@ final class SecondFailure extends Scenario {
     return dead;
   }
 
-  private static void restartInTurn(Run run, List<Node> voters) throws IOException {
+  /** Returns the seconds from when the three listen until a leader answers. */
+  private static double restartVoters(Run run, List<Node> voters, int secondsApart)
+      throws IOException {
     awaitWhole(run);
     Active absent = run.faults().begin(KILL, voters.getFirst());
-    for (Node voter : voters.subList(1, voters.size())) {
+    List<Node> three = voters.subList(1, voters.size());
+    for (Node voter : three) {
+      run.waitSeconds(secondsApart);
       run.say(run.faults().begin(KILL, voter).end().describe());
-      run.waitSeconds(1);
     }
+    for (Node voter : three) {
+      var status = new TallowClient(run.testbed().statusUrl(voter));
+      Pause.until(
+          voter.name() + " to listen",
+          Run.RECOVERY_LIMIT,
+          () -> status.get("/metrics").succeeded());
+    }
+    long up = RunClock.now();
+    Pause.until("a leader", Run.RECOVERY_LIMIT, () -> three.contains(run.leader()));
+    double leaderless = RunClock.seconds(RunClock.now() - up);
+
     // Only a leader can fail this node over.
     Active storage = run.faults().begin(KILL, run.testbed().nodes(Role.STORAGE).getFirst());
     run.awaitService();
     storage.end();
     absent.end();
+    return leaderless;
   }
 
   /** Writers take a few seconds to move their logs to disks that have come back. */

@@ -200,7 +200,10 @@ final class Roles {
   }
 
   private RunningNode disk(NodeIdentity self, Environment environment) {
-    var node = new DiskNode(environment, self, leader(environment), DiskSettings.DEFAULTS);
+    Long rate = shared.repairMegabytes;
+    DiskSettings settings =
+        rate == null ? DiskSettings.DEFAULTS : DiskSettings.DEFAULTS.repairingAt(rate << 20);
+    var node = new DiskNode(environment, self, leader(environment), settings);
     node.loss().thenAccept(onFailure);
     begin(environment.loop(), () -> node.start().whenComplete((_, failure) -> failIf(failure)));
     return new RunningNode(environment.loop(), node::isReady, node::metrics);

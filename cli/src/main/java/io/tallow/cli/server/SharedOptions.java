@@ -105,6 +105,13 @@ public final class SharedOptions {
   @Nullable Duration flushAge;
 
   @Option(
+      names = "--repair-rate",
+      paramLabel = "SIZE",
+      converter = Units.ToMegabytes.class,
+      description = "The most that a disk node copies from others in a second. Default: 64m.")
+  @Nullable Long repairMegabytes;
+
+  @Option(
       names = "--slow-query",
       paramLabel = "TIME",
       converter = Units.ToDuration.class,
@@ -125,6 +132,7 @@ public final class SharedOptions {
         case Boolean on -> arguments.addAll(on ? List.of(option.longestName()) : List.of());
         case Path path -> arguments.add(option.longestName() + "=" + path.toAbsolutePath());
         case Duration time -> arguments.add(option.longestName() + "=" + spell(time));
+        case Long megabytes -> arguments.add(option.longestName() + "=" + megabytes + "m");
         default -> arguments.add(option.longestName() + "=" + value);
       }
     }
@@ -155,6 +163,9 @@ public final class SharedOptions {
     }
     if (defaultRegions != null && (defaultRegions < 1 || defaultRegions > 4096)) {
       throw new IllegalArgumentException("--default-regions must be from 1 to 4096");
+    }
+    if (repairMegabytes != null && (repairMegabytes < 1 || repairMegabytes > 64 << 10)) {
+      throw new IllegalArgumentException("--repair-rate must be from 1m to 64g");
     }
     if ((clientCertificate == null) != (clientKey == null)) {
       throw new IllegalArgumentException("--client-certificate and --client-key go together");

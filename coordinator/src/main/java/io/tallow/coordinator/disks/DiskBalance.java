@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.coordinator.placement.CopySets;
 import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
@@ -11,17 +12,20 @@ import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Picks a few regions to move from a cell's disk nodes with the most to those with the fewest. */
 final class DiskBalance {
   private static final int MOST_SOURCES = 8;
   private static final int MOST_MOVES_FROM_A_DISK = 8;
   private static final int REGIONS_TRIED = 32;
+  private static final int REGIONS_RANKED = 128;
 
   /** A gap within this many regions, or within a tenth, is left alone, so that nothing bounces. */
   private static final int TOLERATED_GAP = 3;
@@ -64,10 +68,18 @@ final class DiskBalance {
   private void relieve(Node source, RandomGenerator random) {
     List<Region> regions = state.regions().placedOn(source.name());
     int limit = moves.size() + MOST_MOVES_FROM_A_DISK;
-    for (int tried = 0;
-        !regions.isEmpty() && tried < REGIONS_TRIED && moves.size() < limit;
-        tried++) {
-      Region region = regions.get(random.nextInt(regions.size()));
+    Stream<Region> tried = Stream.generate(() -> regions.get(random.nextInt(regions.size())));
+    if (CopySets.canBeFewAmong(disks.size())) {
+      String emptiest = disks.getFirst().name();
+      tried =
+          tried
+              .limit(REGIONS_RANKED)
+              .sorted(Comparator.comparingLong(region -> rankAfter(region, source, emptiest)));
+    } else {
+      tried = tried.limit(REGIONS_TRIED);
+    }
+    for (Iterator<Region> next = tried.iterator(); moves.size() < limit && next.hasNext(); ) {
+      Region region = next.next();
       if (!moves.containsKey(region.id())
           && mayMove(region)
           && load.keySet().containsAll(region.contents().disks())) {
@@ -76,6 +88,12 @@ final class DiskBalance {
             .ifPresent(target -> move(region, source, target));
       }
     }
+  }
+
+  private static long rankAfter(Region region, Node source, String target) {
+    List<String> kept = new ArrayList<>(region.contents().disks());
+    kept.remove(source.name());
+    return kept.contains(target) ? Long.MAX_VALUE : CopySets.rank(kept, target);
   }
 
   private Optional<Node> emptiestFor(Region region, Node source) {

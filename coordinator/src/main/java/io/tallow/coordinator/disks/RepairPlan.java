@@ -10,11 +10,13 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.Replicas;
+import io.tallow.disk.upkeep.Urgency;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,10 @@ final class RepairPlan {
   private static final int MOST_REGIONS = 1024;
   private static final int MOST_REGIONS_FOR_A_DISK = 128;
 
-  /** A repair shares its disks with what is left of the batch before, so others are kept short. */
+  /** All transfers that are under way are stored in one step of a procedure. */
+  private static final int MOST_UNDER_WAY = 4 * MOST_REGIONS;
+
+  /** A drain waits for the end of a batch, so those that are not needed are kept short. */
   private static final int MOST_RELOCATIONS_TO_A_DISK = 8;
 
   /** A region's new disk, and a former one that can still serve as a source. */
@@ -51,12 +56,15 @@ final class RepairPlan {
   private final int fewestCopies;
   private final DiskStandings disks;
   private final DiskChooser chooser;
-  private final boolean isRepair;
+  private final List<Transfer> underWay;
+  private final Map<Long, List<Transfer>> underWayByRegion;
   private final List<Change> changes = new ArrayList<>();
   private final List<Transfer> transfers = new ArrayList<>();
   private final Map<String, Integer> arrivals = new HashMap<>();
 
-  RepairPlan(Context context) {
+  private RepairPlan(Context context, List<Transfer> underWay) {
+    this.underWay = underWay;
+    underWayByRegion = underWay.stream().collect(Collectors.groupingBy(Transfer::regionId));
     state = context.state();
     domains = context.domains();
     copies = context.config().copies();
@@ -65,7 +73,20 @@ final class RepairPlan {
     chooser = context.disks(disk -> disks.of(disk.name()) == Standing.USABLE);
     state.leases().all().forEach(this::strengthenLog);
     strengthenTheWeakest();
-    isRepair = !changes.isEmpty();
+  }
+
+  static RepairPlan first(Context context) {
+    var plan = new RepairPlan(context, List.of());
+    plan.tidy(context);
+    return plan;
+  }
+
+  /** Adds only what cannot wait until the transfers that are under way have ended. */
+  static RepairPlan besides(Context context, List<Transfer> underWay) {
+    return new RepairPlan(context, underWay);
+  }
+
+  private void tidy(Context context) {
     context.strays().catchUp();
     if (changes.isEmpty()) {
       relocate(context.strays().crowded(), this::thinOut);
@@ -83,28 +104,47 @@ final class RepairPlan {
     return changes;
   }
 
+  /** The new ones and those under way, the most urgent first. */
   List<Transfer> transfers() {
-    return transfers;
+    return Stream.concat(underWay.stream(), transfers.stream())
+        .collect(Collectors.groupingBy(this::urgency, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
-  /** Whether copies are missing, and not just in the wrong places. */
-  boolean isRepair() {
-    return isRepair;
-  }
-
-  /** Regions that are down to one copy get a batch to themselves. */
+  /** A region waits only for transfers that are at least as urgent as its own. */
   private void strengthenTheWeakest() {
-    Map<Boolean, List<Region>> byUrgency =
-        disks.regionsInDoubt().stream()
-            .filter(region -> isShort(regularDisks(region)))
-            .collect(Collectors.partitioningBy(region -> isUrgent(regularDisks(region))));
-    for (boolean urgent : List.of(true, false)) {
-      if (transfers.isEmpty()) {
-        byUrgency.getOrDefault(urgent, List.of()).stream()
-            .takeWhile(_ -> transfers.size() < MOST_REGIONS)
-            .forEach(this::strengthen);
-      }
+    disks.regionsInDoubt().stream()
+        .filter(region -> isShort(regularDisks(region)))
+        .collect(Collectors.groupingBy(this::urgency, TreeMap::new, Collectors.toList()))
+        .forEach((urgency, regions) -> {
+          List<Transfer> ahead = new ArrayList<>(transfers);
+          underWay.stream()
+              .filter(other -> urgency(other).compareTo(urgency) <= 0)
+              .forEach(ahead::add);
+          arrivals.clear();
+          ahead.forEach(transfer -> arrivals.merge(transfer.target(), 1, Integer::sum));
+          int most = Math.min(MOST_REGIONS, transfers.size() + MOST_UNDER_WAY - ahead.size());
+          regions.stream().takeWhile(_ -> transfers.size() < most).forEach(this::strengthen);
+        });
+  }
+
+  private Urgency urgency(Transfer transfer) {
+    Region region = state.regions().find(transfer.regionId());
+    return region == null ? Urgency.MOVE : urgency(region);
+  }
+
+  /** A disk that is still fetching a region has no copy yet, but the one that it replaces may. */
+  private Urgency urgency(Region region) {
+    Set<String> holders = new HashSet<>(regularDisks(region));
+    for (Transfer transfer : underWayByRegion.getOrDefault(region.id(), List.of())) {
+      holders.remove(transfer.target());
+      Stream.ofNullable(transfer.former()).forEach(holders::add);
     }
+    return Urgency.withCopies(
+        holders.stream().filter(disk -> disks.of(disk) != Standing.LOST).count());
   }
 
   private static List<String> regularDisks(Region region) {
@@ -154,6 +194,9 @@ final class RepairPlan {
       return;
     }
     String former = weakest(present);
+    if (underWayByRegion.containsKey(region.id()) && (former == null || disks.answers(former))) {
+      return;
+    }
     List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
     List<String> chosen =
         chooser.choose(state.cellOf(region), withStandIn(region, kept)).stream()

@@ -23,6 +23,7 @@ import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +36,9 @@ import java.util.stream.Stream;
  * Gives one batch of regions and segments new disks, and waits until those have the objects.
  *
  * <p>The placement commits before anything is listed (S14). From then on a flush under the old one
- * is refused, so the listing misses nothing that counts. Only one batch runs at a time, and each
- * disk throttles what it fetches.
+ * is refused, so the listing misses nothing that counts. Only one batch runs at a time, but repairs
+ * and drains join it as they fall due. Each disk fetches the objects with the fewest copies first,
+ * so nothing urgent waits for more than a few objects, however large the batch is.
  */
 public sealed interface RestoreCopies extends Task {
   String TYPE = "restore_copies";
@@ -49,7 +51,7 @@ public sealed interface RestoreCopies extends Task {
   /** Starts a batch if one is needed. */
   static void startIfNeeded(Context context, Ledger<Task> ledger, Executor<Task, Change> executor) {
     boolean running = ledger.unfinished().stream().anyMatch(other -> other.type().equals(TYPE));
-    if (!running && !new RepairPlan(context).changes().isEmpty()) {
+    if (!running && !RepairPlan.first(context).changes().isEmpty()) {
       executor.submit(submission());
     }
   }
@@ -59,7 +61,7 @@ public sealed interface RestoreCopies extends Task {
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      RepairPlan plan = new RepairPlan(context);
+      RepairPlan plan = RepairPlan.first(context);
       List<Change.SegmentReplicasSet> lone = ofLoneSegments(context, plan.changes());
       if (lone.isEmpty()) {
         return context.next(new Fetch(plan.transfers(), 0), plan.changes());
@@ -114,6 +116,12 @@ public sealed interface RestoreCopies extends Task {
 
     @Override
     public Outcome<Task, Change> run(Context context) {
+      RepairPlan more = RepairPlan.besides(context, transfers);
+      List<Change> changes = new ArrayList<>(more.changes());
+      changes.removeAll(Place.ofLoneSegments(context, changes));
+      if (!changes.isEmpty()) {
+        return context.next(new Fetch(more.transfers(), failures), changes);
+      }
       List<Transfer> onlyCopies =
           transfers.stream().filter(transfer -> movesOnlyCopy(context, transfer)).toList();
       for (Transfer transfer : onlyCopies) {
@@ -126,31 +134,30 @@ public sealed interface RestoreCopies extends Task {
         }
       }
       Map<NodeIdentity, List<RegionDuty>> work = work(context);
-      if (work.isEmpty()
-          || (onlyCopies.isEmpty() && (failures >= MOST_FAILURES || givesWay(context)))) {
+      if (work.isEmpty()) {
         return context.done();
       }
       return context.call(
           "objects of " + transfers.size() + " regions to be copied",
           environment -> restore(environment.network(), work),
-          whole -> {
-            if (whole) {
-              return context.done();
-            }
-            return failures < MOST_FAILURES
-                ? context.next(new Fetch(transfers, failures + 1))
-                : context.waitForNodes(
-                    "the only copies of " + onlyCopies.size() + " regions to arrive");
-          });
+          whole -> after(context, whole));
     }
 
-    /** Only balancing takes copies from a sound disk. It makes way for a repair. */
-    private boolean givesWay(Context context) {
-      return transfers.stream()
-              .map(transfer ->
-                  transfer.former() == null ? null : context.state().findNode(transfer.former()))
-              .anyMatch(former -> former != null && context.liveness().isUsable(former))
-          && new RepairPlan(context).isRepair();
+    /** {@code whole} says, for each disk that has answered, whether it now lacks nothing. */
+    private Outcome<Task, Change> after(Context context, Map<String, Boolean> whole) {
+      int failed = failures + (whole.containsValue(false) ? 1 : 0);
+      List<Transfer> left = new ArrayList<>(transfers);
+      left.removeIf(transfer -> whole.getOrDefault(transfer.target(), false));
+      if (failed >= MOST_FAILURES) {
+        left.removeIf(
+            transfer -> whole.containsKey(transfer.target()) && !movesOnlyCopy(context, transfer));
+      }
+      if (left.isEmpty()) {
+        return context.done();
+      }
+      return failed > MOST_FAILURES && left.equals(transfers)
+          ? context.waitForNodes("the only copies of " + left.size() + " regions to arrive")
+          : context.next(new Fetch(List.copyOf(left), failed));
     }
 
     private static boolean movesOnlyCopy(Context context, Transfer transfer) {
@@ -179,26 +186,30 @@ public sealed interface RestoreCopies extends Task {
       return work;
     }
 
-    /**
-     * Gives false if a disk gave up. Fails if one is silent or still at work, and is asked again.
-     */
-    private static CompletableFuture<Boolean> restore(
+    /** Fails if every disk is silent or still at work, and they are then asked again. */
+    private static CompletableFuture<Map<String, Boolean>> restore(
         Network network, Map<NodeIdentity, List<RegionDuty>> work) {
-      return CompletableFuture.allOf(
-              work.entrySet().stream()
-                  .map(disk ->
-                      network.call(
-                          disk.getKey().address(),
-                          new DiskRequest.RestoreRegions(disk.getValue(), disk.getKey().name()),
-                          CALL_TIMEOUT))
-                  .toArray(CompletableFuture<?>[]::new))
-          .handle((_, failure) -> {
-            if (failure != null
-                && TallowException.unwrap(failure) instanceof CallFailure unanswered) {
-              throw unanswered;
-            }
-            return failure == null;
-          });
+      Map<String, Boolean> whole = new HashMap<>();
+      List<CompletableFuture<?>> calls = new ArrayList<>();
+      work.forEach((disk, regions) ->
+          calls.add(
+              network
+                  .call(
+                      disk.address(),
+                      new DiskRequest.RestoreRegions(regions, disk.name()),
+                      CALL_TIMEOUT)
+                  .whenComplete((_, failure) -> {
+                    if (failure == null
+                        || !(TallowException.unwrap(failure) instanceof CallFailure)) {
+                      whole.put(disk.name(), failure == null);
+                    }
+                  })));
+      return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+          .thenApply(_ -> whole)
+          .exceptionallyCompose(failure ->
+              whole.isEmpty()
+                  ? CompletableFuture.failedFuture(failure)
+                  : CompletableFuture.completedFuture(whole));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.coordinator.placement;
 
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * cell} as far as it can. One instance serves one decision.
  */
 public final class DiskChooser {
+  /** A disk may have a sixteenth more than the least used, which balancing leaves alone. */
+  private static final int USE_FOR_ONE_MORE = 16;
+
   private record Candidate(NodeIdentity disk, int use, int tieBreak) {}
 
   private final FailureDomains domains;
@@ -68,11 +72,15 @@ public final class DiskChooser {
     /** While one of three racks is down, these spare each choice a search in vain. */
     private final List<NodeIdentity> oneOfEachDomain;
 
+    private final boolean favoursFewSets;
+
     Pool(List<Node> nodes) {
       List<NodeIdentity> disks = nodes.stream().filter(able).map(Node::identity).toList();
       disks.forEach(disk ->
           candidates.add(new Candidate(disk, use.applyAsInt(disk.name()), random.nextInt())));
       oneOfEachDomain = domains.oneOfEach(disks);
+      favoursFewSets =
+          domains.width() == Placement.MOST_REGULAR && CopySets.canBeFewAmong(disks.size());
     }
 
     List<NodeIdentity> extend(List<NodeIdentity> keep) {
@@ -81,6 +89,9 @@ public final class DiskChooser {
       while (chosen.size() < domains.width() && hasAnotherDomain(chosen) && !candidates.isEmpty()) {
         Candidate next = candidates.remove();
         if (domains.isApartFromAll(next.disk(), chosen)) {
+          if (favoursFewSets && chosen.size() == Placement.MOST_REGULAR - 1) {
+            next = usualThird(next, chosen);
+          }
           chosen.add(next.disk());
           seen.add(new Candidate(next.disk(), next.use() + 1, random.nextInt()));
         } else {
@@ -89,6 +100,22 @@ public final class DiskChooser {
       }
       candidates.addAll(seen);
       return List.copyOf(chosen);
+    }
+
+    /**
+     * Among the disks that are about as little used, takes the one that {@link CopySets} favours.
+     */
+    private Candidate usualThird(Candidate leastUsed, List<NodeIdentity> pair) {
+      List<String> names = pair.stream().map(NodeIdentity::name).toList();
+      candidates.add(leastUsed);
+      Candidate third =
+          candidates.stream()
+              .filter(other -> other.use() <= leastUsed.use() + leastUsed.use() / USE_FOR_ONE_MORE)
+              .filter(other -> domains.isApartFromAll(other.disk(), pair))
+              .min(Comparator.comparingLong(other -> CopySets.rank(names, other.disk().name())))
+              .orElseThrow();
+      candidates.remove(third);
+      return third;
     }
 
     private boolean hasAnotherDomain(List<NodeIdentity> chosen) {

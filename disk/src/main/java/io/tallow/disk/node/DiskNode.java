@@ -140,7 +140,17 @@ public final class DiskNode {
       this.objects = objects;
       this.gate = new WriterGate(logs, self.bootId(), boots);
       this.upkeep =
-          new Upkeep(environment, self, coordinator, settings, logs, gate, objects, pacts, stamp);
+          new Upkeep(
+              environment,
+              self,
+              coordinator,
+              settings,
+              condition,
+              logs,
+              gate,
+              objects,
+              pacts,
+              stamp);
       this.presence = new Presence(environment.loop(), coordinator, this::state);
     }
 

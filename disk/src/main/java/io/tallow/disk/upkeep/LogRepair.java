@@ -26,15 +26,15 @@ public final class LogRepair {
   private final NodeIdentity self;
   private final LogStore store;
   private final HedgedReads reads;
-  private final Throttle throttle;
+  private final RepairPace pace;
   private final Map<CopyLog, CompletableFuture<Done>> running = new HashMap<>();
 
-  LogRepair(Loop loop, NodeIdentity self, LogStore store, HedgedReads reads, Throttle throttle) {
+  LogRepair(Loop loop, NodeIdentity self, LogStore store, HedgedReads reads, RepairPace pace) {
     this.loop = loop;
     this.self = self;
     this.store = store;
     this.reads = reads;
-    this.throttle = throttle;
+    this.pace = pace;
   }
 
   /** A request that is sent again, because it takes long, joins the first. */
@@ -102,7 +102,7 @@ public final class LogRepair {
                 .thenCompose(done ->
                     request.urgent()
                         ? CompletableFuture.completedFuture(done)
-                        : throttle.pay(page.items())))
+                        : pace.pay(page.items())))
         .thenCompose(_ -> copyNextGap(request));
   }
 }

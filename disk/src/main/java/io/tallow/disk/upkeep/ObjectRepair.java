@@ -2,9 +2,9 @@ package io.tallow.disk.upkeep;
 
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.disk.client.Replicas;
-import io.tallow.disk.io.WorkLimit;
 import io.tallow.disk.object.ObjectFolders;
 import io.tallow.model.ObjectName;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.DiskDuties.RegionDuty;
@@ -32,8 +32,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this node hold every object that any other disk of a region holds. It reads no manifest:
@@ -43,9 +43,6 @@ public final class ObjectRepair {
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
   private static final int REGIONS_PER_COMPARISON = 128;
-  private static final int MOST_FETCHES = 4;
-  private static final int MOST_MOVES = 2;
-  private static final int MOST_WAITING_FETCHES = 100_000;
 
   /** What one comparison could not settle. */
   static final class Shortfall {
@@ -61,14 +58,9 @@ public final class ObjectRepair {
   private final ObjectFolders folders;
   private final VoidPacts pacts;
   private final HedgedReads reads;
-  private final Throttle throttle;
-  private final WorkLimit fetches;
-
-  /** Objects that have three copies already queue apart, where they hold up no repair. */
-  private final WorkLimit moves;
-
+  private final RepairPace pace;
+  private final FetchQueue<Key> fetches;
   private final ThirdCopies thirdCopies;
-  private final Map<Key, CompletableFuture<Done>> fetching = new HashMap<>();
 
   ObjectRepair(
       Environment environment,
@@ -76,23 +68,21 @@ public final class ObjectRepair {
       ObjectFolders folders,
       VoidPacts pacts,
       HedgedReads reads,
-      Throttle throttle) {
+      RepairPace pace) {
     this.loop = environment.loop();
     this.network = environment.network();
     this.self = self;
     this.folders = folders;
     this.pacts = pacts;
     this.reads = reads;
-    this.throttle = throttle;
-    this.fetches = new WorkLimit(loop, MOST_FETCHES, MOST_WAITING_FETCHES);
-    this.moves = new WorkLimit(loop, MOST_MOVES, MOST_WAITING_FETCHES);
+    this.pace = pace;
+    this.fetches = new FetchQueue<>(loop);
     this.thirdCopies = new ThirdCopies(loop, folders);
   }
 
   public CompletableFuture<Done> copy(
       long regionId, List<ObjectName> names, List<Address> sources) {
-    return Tasks.requireNone(
-            fetchLacking(regionId, names, sources, _ -> fetches), "copies of objects")
+    return Tasks.requireNone(fetchLacking(regionId, names, sources, Map.of()), "copies of objects")
         .thenCompose(_ -> folders.requirePresent(regionId, names));
   }
 
@@ -114,14 +104,14 @@ public final class ObjectRepair {
 
   /** Returns the objects that are known to be missing and are being fetched. */
   int backlog() {
-    return fetching.size();
+    return fetches.size();
   }
 
   /** For all the regions that are placed on this node. */
   CompletableFuture<Shortfall> restoreAll(List<RegionDuty> regions) {
     return restore(regions)
         .thenApply(shortfall -> {
-          thirdCopies.tidy(shortfall.missingObjects == 0 && fetching.isEmpty());
+          thirdCopies.tidy(shortfall.missingObjects == 0 && backlog() == 0);
           return shortfall;
         });
   }
@@ -166,11 +156,13 @@ public final class ObjectRepair {
     if (silentPeers.contains(target) || target.equals(self.address())) {
       return CompletableFuture.completedFuture(1);
     }
+    // Copying may take long, so a quick question first shows whether the peer is there at all.
     return Tasks.countFailure(
         network
-            .call(target, request, COPY_TIMEOUT)
+            .call(target, new CompareFolders(List.of(), request.to()), LIST_TIMEOUT)
+            .thenCompose(_ -> network.call(target, request, COPY_TIMEOUT))
             .whenComplete((_, failure) -> {
-              if (failure instanceof CallFailure) {
+              if (failure != null && TallowException.unwrap(failure) instanceof CallFailure) {
                 silentPeers.add(target);
               }
             }));
@@ -234,10 +226,7 @@ public final class ObjectRepair {
                             region.getKey(),
                             region.getValue().keySet(),
                             sources.getOrDefault(region.getKey(), List.of()),
-                            name ->
-                                region.getValue().getOrDefault(name, 0) < Placement.MOST_REGULAR
-                                    ? fetches
-                                    : moves))
+                            region.getValue()))
                     .toList()));
   }
 
@@ -251,31 +240,32 @@ public final class ObjectRepair {
     }
   }
 
+  /** {@code holders} counts the peers that have each object, where that is known. */
   private CompletableFuture<Integer> fetchLacking(
       long regionId,
       Collection<ObjectName> names,
       List<Address> sources,
-      Function<ObjectName, WorkLimit> queueOf) {
+      Map<ObjectName, Integer> holders) {
     List<Address> others =
         sources.stream().filter(source -> !source.equals(self.address())).toList();
     return Tasks.sum(
         folders.lacking(regionId, names).stream()
             .map(name ->
-                Tasks.countFailure(fetchOnce(new Key(regionId, name), others, queueOf.apply(name))))
+                Tasks.countFailure(enqueue(new Key(regionId, name), others, holders.get(name))))
             .toList());
   }
 
-  private CompletableFuture<Done> fetchOnce(Key key, List<Address> sources, WorkLimit queue) {
-    CompletableFuture<Done> fetch = fetching.get(key);
-    if (fetch == null) {
-      fetch = queue.run(() -> fetch(key, sources));
-      fetching.put(key, fetch);
-      fetch.whenComplete((_, _) -> fetching.remove(key));
+  private CompletableFuture<Done> enqueue(
+      Key key, List<Address> sources, @Nullable Integer holders) {
+    Urgency urgency = Urgency.MISSING_COPY;
+    if (holders != null) {
+      urgency = Urgency.withCopies(holders);
+      fetches.raise(key, urgency);
     }
-    return fetch;
+    return fetches.add(key, urgency, latest -> fetch(key, sources, latest));
   }
 
-  private CompletableFuture<Done> fetch(Key key, List<Address> sources) {
+  private CompletableFuture<Done> fetch(Key key, List<Address> sources, Urgency urgency) {
     if (folders.lacking(key.regionId(), List.of(key.name())).isEmpty()) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
@@ -287,7 +277,7 @@ public final class ObjectRepair {
                 .put(key.regionId(), key.name(), bytes)
                 .thenCompose(_ -> {
                   thirdCopies.noteTaken(bytes.length);
-                  return throttle.pay(bytes.length);
+                  return pace.pay(bytes.length, urgency);
                 }));
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.disk.upkeep;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.disk.client.Replicas;
+import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.log.LogStore;
 import io.tallow.disk.log.WriterGate;
 import io.tallow.disk.object.ObjectFolders;
@@ -66,6 +67,7 @@ public final class Upkeep {
       NodeIdentity self,
       CoordinatorClient coordinator,
       DiskSettings settings,
+      DiskCondition condition,
       LogStore logs,
       WriterGate gate,
       ObjectFolders folders,
@@ -81,9 +83,9 @@ public final class Upkeep {
     this.stamp = stamp;
     this.scrubber = new Scrubber(loop, environment.volume(), logs, folders, settings);
     HedgedReads reads = new HedgedReads(loop, environment.network());
-    Throttle throttle = new Throttle(loop, settings.repairBytesPerSecond());
-    this.logRepair = new LogRepair(loop, self, logs, reads, throttle);
-    this.objectRepair = new ObjectRepair(environment, self, folders, pacts, reads, throttle);
+    RepairPace pace = new RepairPace(loop, settings.repairBytesPerSecond(), condition);
+    this.logRepair = new LogRepair(loop, self, logs, reads, pace);
+    this.objectRepair = new ObjectRepair(environment, self, folders, pacts, reads, pace);
   }
 
   public void start() {

@@ -1,0 +1,12 @@
+package io.tallow.acceptance.promises;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Two of six hosts fail at once, under load. */
+class SecondFailureTest extends TimedScenario {
+  @Test
+  void everythingServesWithoutAnOperator() throws IOException {
+    assertPasses("second-failure", "--short");
+  }
+}

@@ -1,0 +1,59 @@
+package io.tallow.disk.upkeep;
+
+import io.tallow.disk.io.DiskCondition;
+import io.tallow.wire.Done;
+import io.tallow.wire.fair.SpareTime;
+import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds all that a node fetches to a number of bytes a second. The rate falls while the host's
+ * cores are crowded or writers wait long for their syncs, but less so for urgent copies.
+ */
+final class RepairPace {
+  private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final double HARMLESS_SYNC_SECONDS = 0.010;
+
+  private final Loop loop;
+  private final Throttle throttle;
+  private final DiskCondition disk;
+  private final SpareTime cores;
+
+  private long sampledAt;
+  private double syncs;
+  private double syncSeconds;
+  private double diskShare = 1;
+
+  RepairPace(Loop loop, long bytesPerSecond, DiskCondition disk) {
+    this.loop = loop;
+    this.throttle = new Throttle(loop, bytesPerSecond);
+    this.disk = disk;
+    this.cores = new SpareTime(loop);
+    this.sampledAt = loop.nanoTime();
+  }
+
+  /** Completes when the bytes just moved are paid for. */
+  CompletableFuture<Done> pay(long bytes, Urgency urgency) {
+    double share = Math.max(urgency.leastShare(), Math.min(cores.share(), shareOfDisk()));
+    return throttle.pay((long) (bytes / share));
+  }
+
+  /** Logs are short, and nothing here knows how many copies of an entry are left. */
+  CompletableFuture<Done> pay(List<byte[]> entries) {
+    return pay(entries.stream().mapToLong(entry -> entry.length).sum(), Urgency.LAST_COPY);
+  }
+
+  private double shareOfDisk() {
+    if (loop.nanoTime() - sampledAt >= SAMPLE_NANOS) {
+      double harmless = (disk.journalSyncs() - syncs) * HARMLESS_SYNC_SECONDS;
+      double taken = disk.journalSeconds() - syncSeconds;
+      diskShare = taken <= harmless ? 1 : Math.pow(harmless / taken, 2);
+      syncs = disk.journalSyncs();
+      syncSeconds = disk.journalSeconds();
+      sampledAt = loop.nanoTime();
+    }
+    return diskShare;
+  }
+}

@@ -88,7 +88,7 @@ final class BlocksTest {
     boolean isChanging =
         stage.ledger().unfinished().stream().anyMatch(each -> each.tenant() != null);
     stage.world.schedule(
-        Duration.ofMillis(stage.world.random().nextInt(1, isChanging ? 20 : 200)), this::race);
+        Duration.ofMillis(stage.world.random().nextInt(1, isChanging ? 20 : 60)), this::race);
   }
 
   private void check(Answer answer, long oldest) {
@@ -157,8 +157,38 @@ final class BlocksTest {
     end(number);
   }
 
+  /** The test above strikes the first commit, which is that of a staged table. */
+  @Test
+  void aBlockIsWholeWhateverStrikesItsOwnCommit() {
+    begin(5);
+    long number = 0;
+    for (Runnable fault : faults()) {
+      boolean[] struck = {false};
+      stage.hold("await_marks", true);
+      stage.atCommit(
+          () -> stage.isAt("block", "await_marks"),
+          () ->
+              stage
+                  .ask(new AdminRequest.HoldStep("commit", null, true))
+                  .thenCompose(
+                      _ -> stage.ask(new AdminRequest.HoldStep("await_marks", null, false))));
+      stage.atCommit(
+          () -> stage.isAt("block", "commit"),
+          () -> {
+            struck[0] = true;
+            fault.run();
+            var _ = stage.ask(new AdminRequest.HoldStep("commit", null, false));
+          });
+      run(block(++number));
+      known = Math.max(known, number);
+      assertThat(struck[0]).isTrue();
+      stage.world.runFor(DOWN_TIME.plusSeconds(1));
+    }
+    end(number);
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = {1, 2, 3, 4})
   void blocksAreWholeUnderFaultsAtRandomMoments(long seed) {
     begin(seed);
     List<Runnable> faults = faults();

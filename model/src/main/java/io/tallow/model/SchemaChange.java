@@ -121,7 +121,8 @@ public sealed interface SchemaChange {
       boolean orReplace,
       @Since(value = 4, hint = true) @Nullable List<Long> sourceIds,
       @Since(Rollup.SINCE) @Nullable String rollupQuery,
-      @Since(Rollup.SINCE) long ttlNanos)
+      @Since(Rollup.SINCE) long ttlNanos,
+      @Since(Rollup.SINCE) boolean ifNotExists)
       implements SchemaChange {
     public CreateView(
         String database,
@@ -129,7 +130,7 @@ public sealed interface SchemaChange {
         View view,
         boolean orReplace,
         @Nullable List<Long> sourceIds) {
-      this(database, name, view, orReplace, sourceIds, null, 0);
+      this(database, name, view, orReplace, sourceIds, null, 0, false);
     }
 
     public CreateView(String database, String name, View view, boolean orReplace) {

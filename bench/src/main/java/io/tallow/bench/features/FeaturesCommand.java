@@ -110,6 +110,10 @@ public final class FeaturesCommand implements Callable<Integer> {
       writes.fill(CorrectionFeatures.TABLE);
       new CorrectionFeatures(session).run();
     }
+    if (session.wants("rollups")) {
+      writes.fill(RollupFeatures.TABLE);
+      new RollupFeatures(session).run();
+    }
     new ToolFeatures(session).run();
   }
 

@@ -10,6 +10,7 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
@@ -167,6 +168,12 @@ public final class TablePlan {
       throw refuseTime(time);
     }
     if (time < expiredBefore) {
+      List<Rollup> rollups = requireNonNull(table).schema().allRollups();
+      if (!rollups.isEmpty()) {
+        throw refuse(
+            "the time %s has expired before, so materialized view '%s' could not count the row"
+                .formatted(Instant.EPOCH.plusNanos(time), rollups.getFirst().name()));
+      }
       reachesExpiredTimes = true;
       return false;
     }

@@ -27,6 +27,9 @@ record ViewEditor(CatalogDraft draft, Views views) {
         view.sources().stream().mapToLong(source -> source.columns().size()).sum(),
         4 * TableSchema.MOST_COLUMNS);
     TableSchema old = draft.rely(name);
+    if (old != null && request.ifNotExists()) {
+      return;
+    }
     if (old != null && !request.orReplace()) {
       throw Checks.duplicateTable(name);
     }

@@ -101,7 +101,9 @@ final class BlockBackend extends ForwardingBackend {
     DraftTable now = block.touched(planned);
     if (now == null
         || !(now.schema().equals(planned)
-            || Set.copyOf(now.schema().columns()).containsAll(planned.columns()))) {
+            || (ScanPlan.Table.of(planned).rollup() != null
+                ? now.schema().allRollups().containsAll(planned.allRollups())
+                : Set.copyOf(now.schema().columns()).containsAll(planned.columns())))) {
       throw new StaleSchemaException();
     }
   }

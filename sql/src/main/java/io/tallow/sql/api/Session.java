@@ -191,7 +191,7 @@ public final class Session {
     if (rows != null) {
       rows.open(table);
     }
-    return rows;
+    return rows == null || rows.sparesRollup(table) ? null : rows;
   }
 
   /**

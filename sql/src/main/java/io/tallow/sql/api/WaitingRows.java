@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.draft.CarriedRows;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.ScanPlan;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -108,6 +111,21 @@ public final class WaitingRows implements AutoCloseable {
     if (byTable.putIfAbsent(table.id(), new LinkedHashMap<>()) == null) {
       ofBlock.apply(table).forEach(rows -> rows.forEach(row -> follow(table, rows, row)));
     }
+  }
+
+  /**
+   * Whether a scan reads a rollup that no waiting row belongs to. Such rows cannot be merged into
+   * one.
+   */
+  boolean sparesRollup(TableSchema scanned) {
+    boolean isRollup = ScanPlan.Table.of(scanned).rollup() != null;
+    if (isRollup && !of(scanned).isEmpty()) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "materialized view \"%s\" cannot be read while rows for its table wait for the commit"
+              .formatted(scanned.allRollups().getFirst().name()));
+    }
+    return isRollup;
   }
 
   public Collection<Row> of(TableSchema table) {

@@ -201,7 +201,7 @@ public final class Context {
   }
 
   public ZoneId zone() {
-    return session.settings().zone();
+    return view != null && view.keepsItsZone() ? view.zone : session.settings().zone();
   }
 
   /** The zone in which literals were written. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Finds the tables in a view's query: by their names when it is made, and as they were then ever
@@ -90,6 +91,11 @@ public abstract sealed class ViewBinder {
     return this instanceof Using;
   }
 
+  /** Whether its days are those of the zone that it was made in, whoever reads it. */
+  final boolean keepsItsZone() {
+    return this instanceof Using using && using.viewed.view().materialized();
+  }
+
   /** Called if the query finds a table by a name in a text. */
   void noteRegclass() {}
 
@@ -115,12 +121,22 @@ public abstract sealed class ViewBinder {
   }
 
   public static BoundView define(Context context, Tables tables, Definition.CreateView create) {
-    Defining defining =
-        new Defining(
-            tables.homeOf(create.name()).id(),
-            context.zone(),
-            new ResolvedQuery(create.text()),
-            context.session().backend().isVersionOn(5));
+    Supplier<Defining> binders =
+        () ->
+            new Defining(
+                tables.homeOf(create.name()).id(),
+                context.zone(),
+                new ResolvedQuery(create.text()),
+                context.session().backend().isVersionOn(5));
+    BoundView view = define(context, tables, create, binders.get());
+    return create.materialized() == null
+        ? view
+        : RollupBinder.define(
+            view, context, each -> binders.get().bind(each, tables, new ColumnIds()).node());
+  }
+
+  private static BoundView define(
+      Context context, Tables tables, Definition.CreateView create, Defining defining) {
     Relation rows =
         defining.bind(context, tables, new ColumnIds()).as(create.name(), create.columns());
     Set<String> names = new HashSet<>();
@@ -141,7 +157,8 @@ public abstract sealed class ViewBinder {
             outputs,
             defining.sources(),
             defining.typesAsDeclared),
-        defining.reads.values().stream().map(read -> read.table().id()).toList());
+        defining.reads.values().stream().map(read -> read.table().id()).toList(),
+        null);
   }
 
   static Relation use(Scope scope, Tables.Viewed viewed) {
@@ -153,7 +170,9 @@ public abstract sealed class ViewBinder {
     View view = viewed.view();
     Relation rows = bindStored(scope, viewed, depth, _ -> {});
     return Relation.of(
-        rows.node(), view.outputs().stream().map(View.Output::name).toList(), rows.values());
+        view.materialized() ? RollupBinder.use(scope, viewed, rows.node()) : rows.node(),
+        view.outputs().stream().map(View.Output::name).toList(),
+        rows.values());
   }
 
   /** {@code onReading} gets the text of each attempt. The last one is the view's meaning. */

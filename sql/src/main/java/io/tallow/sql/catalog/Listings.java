@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.Declaration;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.expression.Interval;
@@ -130,10 +131,17 @@ public final class Listings {
           view.outputs().stream()
               .map(column -> Keywords.quote(column.name()))
               .collect(joining(", "));
-      return "CREATE VIEW %s (%s) AS %s"
+      TableSchema source =
+          view.materialized() ? backend.table(home, table.sourceNames().getFirst()) : null;
+      Rollup rollup = source == null ? null : source.rollup(table.name());
+      return "CREATE %sVIEW %s (%s)%s AS %s"
           .formatted(
+              view.materialized() ? "MATERIALIZED " : "",
               Keywords.quote(table.name()),
               columns,
+              rollup == null || rollup.ttlNanos() == 0
+                  ? ""
+                  : " WITH (ttl = '" + Interval.format(rollup.ttlNanos()) + "')",
               ViewText.of(
                   restated.apply(tables, table), home.name(), name -> backend.table(home, name)));
     }

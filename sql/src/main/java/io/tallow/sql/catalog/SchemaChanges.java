@@ -23,6 +23,7 @@ import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +131,11 @@ public final class SchemaChanges {
       case Definition.DropTable _ -> "DROP TABLE";
       case Definition.UndropTable _ -> "UNDROP TABLE";
       case Definition.PurgeTable _ -> "PURGE TABLE";
-      case Definition.CreateView _ -> "CREATE VIEW";
-      case Definition.DropView _ -> "DROP VIEW";
+      case Definition.CreateView create ->
+          create.materialized() == null ? "CREATE VIEW" : "CREATE MATERIALIZED VIEW";
+      case Definition.DropView drop -> drop.materialized() ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
+      case Definition.AlterRollup(var alter) ->
+          (alter.actions().isEmpty() ? "REFRESH" : "ALTER") + " MATERIALIZED VIEW";
     };
   }
 
@@ -170,19 +174,35 @@ public final class SchemaChanges {
               drop.purge());
       case Definition.CreateView create -> {
         String database = administered(create.name());
+        Definition.Materialized materialized = create.materialized();
+        Options options = new Options(materialized == null ? Map.of() : materialized.options());
+        long ttl = options.ttl(() -> ttlOf(database));
+        options.refuseOthers("ttl");
         yield new SchemaChange.CreateView(
             database,
             tableName(database, create.name().name()),
             requireNonNull(view).view(),
             create.orReplace(),
-            view.sourceIds());
+            view.sourceIds(),
+            view.rollupQuery(),
+            ttl,
+            materialized != null && materialized.ifNotExists());
+      }
+      case Definition.AlterRollup(Definition.AlterTable alter) -> {
+        TableSchema named = catalog.find(administered(alter.name()), alter.name().name());
+        if (named != null && !named.isMaterialized()) {
+          throw new TallowException(
+              ErrorCode.WRONG_OBJECT_TYPE, "\"" + named.name() + "\" is not a materialized view");
+        }
+        yield bind(alter);
       }
       case Definition.DropView drop ->
           new SchemaChange.DropView(
               administered(exactly(drop.name())),
               drop.name().name().text(),
               drop.ifExists(),
-              drop.cascade());
+              drop.cascade(),
+              drop.materialized());
     };
   }
 

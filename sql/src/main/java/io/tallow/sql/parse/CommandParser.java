@@ -14,7 +14,7 @@ final class CommandParser {
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
           "merge grant revoke vacuum analyze prepare execute listen notify lock call do reindex"
-              + " cluster checkpoint refresh use");
+              + " cluster checkpoint use");
 
   private final Tokens tokens;
 
@@ -89,7 +89,9 @@ final class CommandParser {
     if (tokens.accept("columns") && acceptFrom()) {
       return new Statement.ShowColumns(tokens.tableName());
     }
-    if (tokens.accept("create", "table") || tokens.accept("create", "view")) {
+    if (tokens.accept("create", "table")
+        || tokens.accept("create", "view")
+        || tokens.accept("create", "materialized", "view")) {
       return new Statement.ShowCreateTable(tokens.tableName());
     }
     return new SessionCommand.ShowSetting(setting());

@@ -233,7 +233,7 @@ final class DefinitionParser {
     return tokens.accept("with") ? options() : Map.of();
   }
 
-  private Map<String, String> options() {
+  Map<String, String> options() {
     Map<String, String> options = new LinkedHashMap<>();
     for (Map.Entry<String, String> option : tokens.inParentheses(this::option)) {
       if (options.put(option.getKey(), option.getValue()) != null) {

@@ -1,5 +1,7 @@
 package io.tallow.sql.parse;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
@@ -108,8 +110,9 @@ public final class Parser {
           case "copy" -> new CopyParser(tokens).parse();
           case "declare", "fetch", "move", "close" -> new CursorParser(tokens).parse();
           case "explain" -> explain(tokens);
-          case "create", "alter", "drop", "truncate", "undrop", "purge", "comment" ->
-              new DefinitionParser(tokens).parse();
+          case "create", "alter", "drop", "truncate", "undrop", "purge", "comment", "refresh" ->
+              requireNonNullElseGet(
+                  new MaterializedViewParser(tokens).parse(), new DefinitionParser(tokens)::parse);
           default -> new CommandParser(tokens).parse();
         };
     tokens.expectEnd();

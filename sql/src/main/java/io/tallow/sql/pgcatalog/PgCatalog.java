@@ -49,9 +49,21 @@ final class PgCatalog {
                   .with("tablename", PgRelation::name)
                   .with("tableowner", _ -> user)
                   .with("hasindexes", PgRelation::hasKey);
+      case "pg_matviews" ->
+          seen ->
+              Cells.of(
+                      seen.views().stream().filter(each -> each.schema().isMaterialized()).toList())
+                  .with("matviewname", Table::name)
+                  .with("matviewowner", _ -> user)
+                  .with("hasindexes", _ -> false)
+                  .with("ispopulated", _ -> true)
+                  .with("definition", Table::query);
       case "pg_views" ->
           seen ->
-              Cells.of(seen.views())
+              Cells.of(
+                      seen.views().stream()
+                          .filter(each -> !each.schema().isMaterialized())
+                          .toList())
                   .with("viewname", Table::name)
                   .with("viewowner", _ -> user)
                   .with("definition", Table::query);
@@ -95,7 +107,7 @@ final class PgCatalog {
                 switch (each.kind()) {
                   case TABLE -> Oids.HEAP;
                   case INDEX -> Oids.BTREE;
-                  case VIEW -> 0L;
+                  case VIEW, MATERIALIZED_VIEW -> 0L;
                 })
         .with("relkind", each -> each.kind().code)
         .with("relhasindex", PgRelation::hasKey)

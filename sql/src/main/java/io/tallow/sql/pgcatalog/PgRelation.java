@@ -29,6 +29,7 @@ public record PgRelation(
   public enum Kind {
     TABLE('r'),
     VIEW('v'),
+    MATERIALIZED_VIEW('m'),
     INDEX('i');
 
     final char code;
@@ -169,7 +170,9 @@ public record PgRelation(
             table.oid(),
             "public",
             table.name(),
-            isView ? Kind.VIEW : Kind.TABLE,
+            table.schema.isMaterialized()
+                ? Kind.MATERIALIZED_VIEW
+                : isView ? Kind.VIEW : Kind.TABLE,
             table::attributes,
             table);
     return isView

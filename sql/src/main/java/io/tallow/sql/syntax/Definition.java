@@ -38,10 +38,36 @@ public sealed interface Definition extends Statement {
       implements InBlock {}
 
   /** The text is that of the query. */
-  record CreateView(TableName name, List<Name> columns, Query query, String text, boolean orReplace)
-      implements InBlock {}
+  record CreateView(
+      TableName name,
+      List<Name> columns,
+      Query query,
+      String text,
+      boolean orReplace,
+      @Nullable Materialized materialized)
+      implements InBlock {
+    public CreateView(
+        TableName name, List<Name> columns, Query query, String text, boolean orReplace) {
+      this(name, columns, query, text, orReplace, null);
+    }
+  }
 
-  record DropView(TableName name, boolean ifExists, boolean cascade) implements InBlock {}
+  record Materialized(Map<String, String> options, boolean ifNotExists) {}
+
+  /** ALTER MATERIALIZED VIEW, or REFRESH if it has no actions. */
+  record AlterRollup(AlterTable alter) implements InBlock {
+    @Override
+    public TableName name() {
+      return alter.name();
+    }
+  }
+
+  record DropView(TableName name, boolean ifExists, boolean cascade, boolean materialized)
+      implements InBlock {
+    public DropView(TableName name, boolean ifExists, boolean cascade) {
+      this(name, ifExists, cascade, false);
+    }
+  }
 
   record NewColumn(Name name, TypeName type, boolean isTag, boolean notNull) {}
 

@@ -7,7 +7,7 @@ import io.tallow.wire.Done;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps rows out of the buckets that a rollup seals, where it would never count them (S21).
+ * Keeps rows out of the buckets that a rollup seals, where it would never count them (S22).
  *
  * <p>Gateways refuse such rows as expired, so this matters only if one has a slow clock or was held
  * up. Times are first closed to new writes, and sealed only once the earlier writes have been

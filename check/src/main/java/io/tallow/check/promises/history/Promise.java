@@ -8,6 +8,7 @@ public enum Promise {
   RECOVERY("4. Service resumes within 30 s, with retryable errors until then"),
   ONE_EFFECT("An INSERT that is sent again under its key takes effect once"),
   CORRECTIONS("A DELETE or an UPDATE takes effect once, everywhere, and on no later row"),
+  ROLLUPS("A materialized view equals its query over all acknowledged rows"),
   SCENARIO("The scenario's own conditions hold");
 
   private final String title;

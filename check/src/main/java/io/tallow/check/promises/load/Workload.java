@@ -27,6 +27,7 @@ public final class Workload {
 
   private static final double REPEATED_INSERTS = 4;
   private static final double DELETES_AND_UPDATES = 4;
+  private static final double ROUNDS_OF_ROLLUPS = 2;
   private static final double TURNS_OF_CORRECTIONS = 10;
 
   private final Gateways gateways;
@@ -40,6 +41,7 @@ public final class Workload {
   private final Blocks blocks;
   private final RepeatedInserts repeated;
   private final DeletesAndUpdates corrected;
+  private final Rollups rollups;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -52,6 +54,7 @@ public final class Workload {
     blocks = new Blocks(gateways, recorder, database + "_blocks");
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     corrected = new DeletesAndUpdates(gateways, recorder, database + "_corrected");
+    rollups = new Rollups(gateways, recorder, database + "_rollups");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -72,10 +75,12 @@ public final class Workload {
     pacer.repeatOneAtATime(REPEATED_INSERTS, (_, _) -> repeated.nextRound());
   }
 
-  /** Adds DELETEs and UPDATEs. Those need cluster version 5. */
+  /** Adds DELETEs, UPDATEs and a materialized view. Those need cluster version 5. */
   public void deleteAndUpdate() throws IOException {
     corrected.createTable();
     pacer.repeatOneAtATime(DELETES_AND_UPDATES, (_, _) -> corrected.nextRound());
+    rollups.createTable();
+    pacer.repeatOneAtATime(ROUNDS_OF_ROLLUPS, (_, _) -> rollups.nextRound());
   }
 
   /** The database of the ledger tables. */

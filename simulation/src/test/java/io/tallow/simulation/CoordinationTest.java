@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
 import io.tallow.gateway.catalog.TableView;
-import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -21,7 +20,6 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
-import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,10 +97,7 @@ final class CoordinationTest {
           .computeIfAbsent(regionId, _ -> new RowBatchWriter(schema.firstTagId(), 64))
           .append(row, 1);
     }
-    router.write(
-        Job.unmetered(router.loop(), "hot"),
-        RowClient.batches(schema, writers),
-        Deadline.after(router.loop(), Router.PATIENCE));
+    var _ = new BatchWrite(router, "hot", RowClient.batches(schema, writers));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Region;
 import io.tallow.gateway.routing.Router;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.fair.Job;
@@ -30,8 +31,8 @@ final class LostReplyTest {
   private final Machine second = stage.cluster.machines(Role.GATEWAY).getLast();
 
   @ParameterizedTest
-  @CsvSource({"kill, 204", "flush and kill, 204", "stall, 204", "move, 204", "split, 503"})
-  void aCorrectionOutlastsAChangeOfOwner(String change, int status) {
+  @CsvSource({"kill", "flush and kill", "stall", "move", "split", "split twice"})
+  void aCorrectionOutlastsAChangeOfOwner(String change) {
     Machine owner = ownerThatFirstCannotHear();
     Region region = region();
 
@@ -51,6 +52,10 @@ final class LostReplyTest {
       }
       case "stall" -> owner.pause();
       case "move" -> stage.run(new Operation.MoveRegion(region.id(), anotherThan(owner)));
+      case "split twice" -> {
+        split(region);
+        List.copyOf(stage.state().regions().ofTable(region.tableId())).forEach(this::split);
+      }
       default -> stage.run(new Operation.SplitRegion(region.id()));
     }
     stage.until(
@@ -60,7 +65,34 @@ final class LostReplyTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isEqualTo(2);
-    assertThat(unanswered.resultNow().status()).isEqualTo(status);
+    assertThat(unanswered.resultNow().status()).isEqualTo(204);
+  }
+
+  @Test
+  void aWriteThatNeverReachedItsRegionIsStoredByTheChildrenOfItsSplit() {
+    Machine owner = ownerThatFirstCannotHear();
+    stage.world.links().cut(first.address(), owner.address());
+    CompletableFuture<Answer> unanswered = write(first, 1);
+    stage.world.runFor(Duration.ofMillis(50));
+    stage.run(new Operation.SplitRegion(region().id()));
+    stage.world.links().heal();
+
+    assertThat(stage.await(unanswered).status()).isEqualTo(204);
+    assertThat(stored()).isEqualTo(1);
+  }
+
+  @Test
+  void aWriteThatTheNetworkRepeatsDoesNotUndoTheNext() {
+    ownerThatFirstCannotHear();
+    stage.world.links().heal();
+    stage.world.links().disturb(0, 1, 0, Duration.ofMillis(80));
+
+    for (int value = 1; value < 40; value++) {
+      assertThat(stage.await(write(first, -value)).status()).isEqualTo(204);
+      assertThat(stage.await(write(second, value)).status()).isEqualTo(204);
+      stage.world.runFor(Duration.ofMillis(100));
+      assertThat(stored()).isEqualTo(value);
+    }
   }
 
   @Test
@@ -116,6 +148,15 @@ final class LostReplyTest {
     Machine owner = stage.owner(region());
     stage.world.links().cut(owner.address(), first.address());
     return owner;
+  }
+
+  /** Not through the paused gateway, since waiting for it would use up the write's patience. */
+  private void split(Region region) {
+    var start =
+        new AdminRequest.StartOperation(
+            new Operation.SplitRegion(region.id()), "split " + region.id());
+    long id = stage.await(stage.cluster.router(second).ask(start, Router.PATIENCE)).id();
+    stage.until("the split ends", () -> stage.ledger().result(id) != null);
   }
 
   private Region region() {

@@ -1,7 +1,6 @@
 package io.tallow.simulation;
 
 import io.tallow.gateway.catalog.TableView;
-import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.ReadContext;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
@@ -19,7 +18,6 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.simulation.RowHistory.Cell;
-import io.tallow.wire.fair.Job;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,16 +62,10 @@ final class RowClient {
             .distinct()
             .toList();
     RowHistory.Write write = history.begin(schema, cells);
-    return router
-        .write(
-            Job.unmetered(router.loop(), ""),
-            batches(table, cells, write),
-            Deadline.after(router.loop(), Router.PATIENCE))
-        .thenApply(delivered -> {
-          if (!delivered.stale()) {
-            history.acknowledge(schema, write, delivered.stored());
-          }
-          return !delivered.stale();
+    return new BatchWrite(router, "", batches(table, cells, write))
+        .thenApply(stored -> {
+          stored.ifPresent(regions -> history.acknowledge(schema, write, regions));
+          return stored.isPresent();
         })
         .exceptionally(failure -> {
           write.failedAt = world.nanoTime();

@@ -51,6 +51,7 @@ import java.util.function.Predicate;
 
 /** One real storage node, whose log, objects and coordinator a test controls. */
 final class Bench implements SharedLog, LogWriter, ObjectStore {
+  static final long BOOT_ID = 1;
   static final long REGION = 7;
   private static final long TABLE = 2;
   private static final Placement PLACEMENT = new Placement(1, List.of());
@@ -93,7 +94,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
     new StorageNode(
             environment,
             new StorageConfig(
-                new NodeIdentity("storage", Role.STORAGE, "host", node, 1),
+                new NodeIdentity("storage", Role.STORAGE, "host", node, BOOT_ID),
                 HEAP,
                 unflushedLimit,
                 StorageConfig.DEFAULT_FLUSH_AGE,
@@ -178,14 +179,18 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   CompletableFuture<Outcome> write(long epoch, long version) {
+    var call = sendWrite(epoch, version);
+    return Network.passCancel(call.thenApply(written -> written.outcomes().getFirst()), call);
+  }
+
+  CompletableFuture<StorageRequest.Written> sendWrite(long epoch, long version) {
     RowBuilder row = new RowBuilder();
     row.integerField(1, entries);
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
     rows.append(row, world.wallNanos());
     StorageRequest.Target target = new StorageRequest.Target(REGION, epoch, TABLE, version);
-    var call =
-        send(new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes()))));
-    return Network.passCancel(call.thenApply(written -> written.outcomes().getFirst()), call);
+    return send(
+        new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes()))));
   }
 
   CompletableFuture<Outcome> scan(long version) {

@@ -58,6 +58,19 @@ final class StorageNodeTest {
     assertThat(bench.entries).isOne();
   }
 
+  /** A gateway of 0.4.0 takes the refusal of a copy as definite only from the owner's process. */
+  @Test
+  void everyAnswerToAWriteNamesTheProcessThatGaveIt() {
+    bench.serve(10);
+
+    var refused = world.await(bench.sendWrite(2, 1));
+    var stored = world.await(bench.sendWrite(1, 1));
+
+    assertThat(refused.outcomes()).containsExactly(Outcome.NOT_SERVING);
+    assertThat(stored.outcomes()).containsExactly(Outcome.DONE);
+    assertThat(refused.bootId()).isEqualTo(stored.bootId()).isEqualTo(Bench.BOOT_ID);
+  }
+
   @Test
   void otherEpochsAreRefused() {
     bench.serve(10);

@@ -179,6 +179,7 @@ public final class WriteEndpoints {
     }
     String regions =
         outcome.regions().stream()
+            .distinct()
             .map(target -> target.regionId() + ":" + target.epoch())
             .collect(Collectors.joining(","));
     return Response.noContent().with("Tallow-Regions", regions);

@@ -4,23 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
-import io.tallow.gateway.routing.Delivered;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.routing.WriteDelivery;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.wire.StorageRequest.Target;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.Window.Kind;
-import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,10 +23,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write at its gateway. It passes the door, is encoded against the catalog, and is shipped. If
- * the catalog lacks something or has changed, it is encoded again (S5).
+ * One write at its gateway. It passes the door, is encoded against the catalog, and is delivered.
+ * If the catalog lacks something or has changed, it is encoded again (S5).
  */
-final class PendingWrite extends Steps<WriteOutcome> {
+final class PendingWrite extends WriteDelivery<WriteOutcome> {
   /** A request that brings many new tables makes them in rounds, and leaves room for others. */
   private static final int CHANGES_PER_ROUND = 64;
 
@@ -42,39 +37,43 @@ final class PendingWrite extends Steps<WriteOutcome> {
 
   private final Writer writer;
   private final Router router;
-  private final Loop loop;
-  private final Job job;
+
   private final String database;
   private final RowSource rows;
   private final Executor encoder;
-  private final Deadline deadline;
+
   private final long nowNanos;
   private final long expiryNanos;
-  private final List<Target> stored = new ArrayList<>();
+
   private Map<String, String> unalterable = Map.of();
-  private @Nullable Shipment shipped;
+
+  /** Null until a region has refused a batch. */
+  private @Nullable ChangedTables changed;
+
+  /** How many of the stored batches came from earlier plans. */
+  private int storedEarlier;
+
+  /** Why the write fails once its complete lines are stored, if only those are being sent. */
+  private @Nullable Throwable lastChance;
+
   private boolean confirmed;
-  private boolean sent;
+
   private long chargedAtRate;
 
-  /** Null while a delivery is under way, which ends at the deadline by itself. */
-  private @Nullable String waitingFor;
-
-  private Loop.@Nullable Timer expiry;
   private Door.@Nullable Pass pass;
   private @Nullable WritePlan latest;
   private @Nullable WriteOutcome outcome;
 
   PendingWrite(
       Writer writer, Router router, Job job, String database, RowSource rows, Executor encoder) {
+    super(
+        router, job, Deadline.after(router.loop(), Router.PATIENCE.minusNanos(job.heldUpNanos())));
     this.writer = writer;
     this.router = router;
-    this.loop = router.loop();
-    this.job = job;
+
     this.database = database;
     this.rows = rows;
     this.encoder = encoder;
-    deadline = new Deadline(loop, loop.nanoTime() + Router.PATIENCE.toNanos() - job.heldUpNanos());
     nowNanos = loop.wallNanos();
     expiryNanos = router.expiryNanos();
   }
@@ -111,8 +110,8 @@ final class PendingWrite extends Steps<WriteOutcome> {
     plan.chargeTo(job.memory());
     plan.expireBy(expiryNanos);
     plan.allowRowsOf(router.mirror().mostRowBytes());
-    if (shipped != null) {
-      plan.follow(shipped);
+    if (changed != null) {
+      plan.follow(changed);
     }
     plan.limitTo(writer.quotas.seriesOf(catalog, plan.database()));
     plan.predictWith(writer.usualLines);
@@ -155,7 +154,7 @@ final class PendingWrite extends Steps<WriteOutcome> {
     } else if (plan.needsConfirmation() && !confirmed) {
       confirmThenPlan(plan);
     } else {
-      deliver(plan);
+      store(plan);
     }
   }
 
@@ -187,44 +186,45 @@ final class PendingWrite extends Steps<WriteOutcome> {
     }
   }
 
-  private void deliver(WritePlan plan) {
+  private void store(WritePlan plan) {
     charge(plan);
-    Shipment shipment = new Shipment(plan, router.mirror(), rows.mayOutliveTruncation());
-    ship(shipment, shipment.rounds().next());
+    storedEarlier = stored.size();
+    deliver(plan.batches());
   }
 
-  private void ship(Shipment shipment, List<RegionBatch> batches) {
-    waitingFor = null;
-    after(
-        send(batches),
-        delivered -> {
-          noteStored(delivered.stored());
-          shipment.noteStored(delivered);
-          if (delivered.stale()) {
-            waitingFor = "a schema change";
-            after(
-                loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
-                _ -> ship(shipment, shipment.remainderOf(delivered)));
-          } else if (shipment.rounds().hasNext()) {
-            ship(shipment, shipment.rounds().next());
-          } else if (shipment.withdrawn().isEmpty()) {
-            WritePlan plan = shipment.plan();
-            outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());
-            succeed(outcome);
-          } else {
-            shipped = shipment;
-            confirmed = true;
-            plan();
-          }
-        });
-  }
-
-  /** A region can appear again only in a later round. */
-  private void noteStored(List<Target> round) {
-    if (!stored.isEmpty()) {
-      stored.removeAll(new HashSet<>(round));
+  @Override
+  protected void delivered() {
+    WritePlan plan = requireNonNull(latest);
+    if (lastChance != null) {
+      fail(partlyStored(lastChance));
+    } else if (changed != null && changed.plan().equals(plan) && !changed.withdrawn().isEmpty()) {
+      confirmed = true;
+      plan();
+    } else {
+      outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());
+      succeed(outcome);
     }
-    stored.addAll(round);
+  }
+
+  @Override
+  protected void refused(List<RegionBatch> batches) {
+    if (lastChance != null) {
+      fail(partlyStored(lastChance));
+      return;
+    }
+    WritePlan plan = requireNonNull(latest);
+    ChangedTables tables =
+        changed != null && changed.plan().equals(plan)
+            ? changed
+            : new ChangedTables(plan, router.mirror(), rows.mayOutliveTruncation());
+    changed = tables;
+    waitFor("a schema change");
+    after(
+        loop.sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()),
+        _ ->
+            resume(
+                tables.remainderOf(batches, stored.subList(storedEarlier, stored.size())),
+                tables.withdrawn()));
   }
 
   private void confirmThenPlan(@Nullable WritePlan plan) {
@@ -251,47 +251,16 @@ final class PendingWrite extends Steps<WriteOutcome> {
           if (failure == null) {
             plan();
           } else {
-            charge(plan);
-            waitingFor = null;
-            after(
-                storeUntilRefused(new Rounds(plan.batches(), router.mirror())),
-                _ -> fail(partlyStored(failure)));
+            lastChance = failure;
+            store(plan);
           }
         });
-  }
-
-  private CompletableFuture<Delivered> storeUntilRefused(Rounds rounds) {
-    return send(rounds.next())
-        .thenCompose(delivered ->
-            !delivered.stale() && rounds.hasNext()
-                ? storeUntilRefused(rounds)
-                : CompletableFuture.completedFuture(delivered));
-  }
-
-  private CompletableFuture<Delivered> send(List<RegionBatch> batches) {
-    sent = true;
-    return router.write(job, batches, deadline);
-  }
-
-  /** Only a write that waits for something other than its delivery needs a timer. */
-  private void waitFor(String what) {
-    waitingFor = what;
-    if (expiry == null) {
-      expiry =
-          loop.schedule(
-              deadline.remaining(),
-              () -> {
-                if (waitingFor != null) {
-                  fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
-                }
-              });
-    }
   }
 
   /** A write that never left is in no doubt, so a try under the same key may run. */
   @Override
   protected void fail(Throwable failure) {
-    if (!sent && TallowException.unwrap(failure) instanceof TallowException error) {
+    if (!mayHaveSent() && TallowException.unwrap(failure) instanceof TallowException error) {
       super.fail(error.withoutEffect());
     } else {
       super.fail(stored.isEmpty() ? failure : partlyStored(failure));
@@ -300,13 +269,11 @@ final class PendingWrite extends Steps<WriteOutcome> {
 
   @Override
   protected void release() {
-    if (expiry != null) {
-      expiry.cancel();
-    }
+    super.release();
     job.answered();
     releasePlan();
     writer.counts().count(router.mirror().current(), database, outcome);
-    if (pass != null && stored.isEmpty()) {
+    if (pass != null && (outcome == null || stored.isEmpty())) {
       pass.leave();
     } else if (pass != null) {
       pass.finish();
@@ -320,9 +287,5 @@ final class PendingWrite extends Steps<WriteOutcome> {
         ? failure
         : new TallowException(
             ErrorCode.UNAVAILABLE, "some lines are stored; " + error.getMessage());
-  }
-
-  private static String timedOut(String waitingFor) {
-    return "the write timed out waiting for " + waitingFor;
   }
 }

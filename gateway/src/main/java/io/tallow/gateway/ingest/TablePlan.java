@@ -224,7 +224,7 @@ public final class TablePlan {
     writer.append(row, time);
     plan.countRow(time);
     plan.encoded(writer.size() - before);
-    if (writer.weight() >= Rounds.MOST_WEIGHT) {
+    if (writer.weight() >= RegionBatch.MOST_WEIGHT) {
       endPiece(region);
     }
   }

@@ -184,12 +184,14 @@ public final class WritePlan {
     return new BadLine(cause);
   }
 
-  /** Leaves out the tables that a shipment has stored. What it refused of them stays refused. */
-  void follow(Shipment shipped) {
-    WritePlan earlier = shipped.plan();
+  /**
+   * Leaves out the tables that an earlier plan has stored. What it refused of them stays refused.
+   */
+  void follow(ChangedTables changed) {
+    WritePlan earlier = changed.plan();
     settled.putAll(earlier.settled);
     earlier.tables.forEach((name, table) -> {
-      if (table.hasRows() && !shipped.withdrawn().contains(requireNonNull(table.schema()).id())) {
+      if (table.hasRows() && !changed.withdrawn().contains(requireNonNull(table.schema()).id())) {
         settled.put(name, table.samples());
       }
     });

@@ -180,9 +180,8 @@ public final class Router {
     return mirror;
   }
 
-  /** Stores batches. It fails with UNAVAILABLE at the deadline, when any may yet be stored. */
-  public CompletableFuture<Delivered> write(Job job, List<RegionBatch> batches, Deadline deadline) {
-    return writes.start(job, batches, deadline);
+  WriteDeliveries writes() {
+    return writes;
   }
 
   /**

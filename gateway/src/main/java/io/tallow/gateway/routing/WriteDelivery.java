@@ -2,8 +2,10 @@ package io.tallow.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.gateway.catalog.TableView;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.TallowException;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.Caller;
@@ -25,8 +27,8 @@ import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +36,13 @@ import org.jspecify.annotations.Nullable;
  * is stored or finally refused.
  *
  * <p>A batch that gets no answer is sent again under the same id, to the same owner or to the next
- * one, and the region takes it once (S9). That is impossible before cluster version 5, and after
- * the region has gone. The write then fails, but only when none of its tries can still land.
+ * one, or to the children of a split, and each region takes it once (S9). That is impossible before
+ * cluster version 5, and after the table was dropped or truncated. The write then fails, but only
+ * when none of its tries can still land.
+ *
+ * <p>A subclass makes the batches and the reply, so that one object holds all of a write's state.
  */
-final class WriteDelivery extends Steps<Delivered> {
+public abstract class WriteDelivery<R> extends Steps<R> {
   /** An owner that has handed a region over usually still answers, which ends all doubt. */
   private static final Duration LAST_WORD = Duration.ofMillis(250);
 
@@ -55,7 +60,7 @@ final class WriteDelivery extends Steps<Delivered> {
       Backoff.doubling(Duration.ofMillis(50), Duration.ofSeconds(1));
 
   /** One batch, and what has become of its tries. */
-  private static final class Part {
+  private final class Part {
     final RegionBatch batch;
     final @Nullable ChangeId id;
 
@@ -81,13 +86,21 @@ final class WriteDelivery extends Steps<Delivered> {
     }
   }
 
+  protected final Loop loop;
+  protected final Job job;
+  protected final Deadline deadline;
+
+  /** The regions that have made a batch durable, each with the epoch that did so. */
+  protected final List<Target> stored = new ArrayList<>();
+
+  private final WriteDeliveries all;
   private final Links links;
-  private final Loop loop;
-  private final Job job;
-  private final Deadline deadline;
-  private final Part[] parts;
-  private final List<Target> stored;
-  private final List<RegionBatch> refused = new ArrayList<>(0);
+
+  /** Those of the current round. It is empty between rounds. */
+  private final List<Part> parts = new ArrayList<>();
+
+  private List<RegionBatch> laterRounds = List.of();
+  private List<RegionBatch> refused = List.of();
   private final Runnable onStop = this::dropIfClientHasGone;
   private int unsettled;
   private int pauses;
@@ -98,34 +111,73 @@ final class WriteDelivery extends Steps<Delivered> {
 
   private long longestTry;
   private String obstacle = "there was no time left to ask its owner";
+  private String waitingFor = "";
   private Chain.@Nullable Link<?> listening;
   private Loop.@Nullable Timer expiry;
   private @Nullable TallowException doubt;
 
-  WriteDelivery(
-      Supplier<@Nullable ChangeId> ids,
-      Links links,
-      Job job,
-      List<RegionBatch> batches,
-      Deadline deadline) {
-
-    this.links = links;
-    this.loop = deadline.loop();
+  protected WriteDelivery(Router router, Job job, Deadline deadline) {
+    all = router.writes();
+    links = all.links();
+    loop = router.loop();
     this.job = job;
     this.deadline = deadline;
-    unsettled = batches.size();
-    stored = new ArrayList<>(unsettled);
-    parts = new Part[unsettled];
-    for (int i = 0; i < parts.length; i++) {
-      parts[i] = new Part(batches.get(i), ids.get());
+  }
+
+  /** Every batch is stored. */
+  protected abstract void delivered();
+
+  /**
+   * A round has ended without these batches, since their table has changed or their region has gone
+   * (S5). None of them can still be stored, and later rounds wait for {@link #resume}.
+   */
+  protected abstract void refused(List<RegionBatch> batches);
+
+  /**
+   * Stores batches. The write fails with UNAVAILABLE at the deadline, when any may yet be stored.
+   */
+  protected final void deliver(List<RegionBatch> batches) {
+    if (listening == null) {
+      listening = all.add(this);
+      job.whenStopped(onStop);
+    }
+    laterRounds = new ArrayList<>(0);
+    beginRound(Rounds.first(batches, laterRounds, links.mirror()));
+  }
+
+  /** Sends the rest of a refused round, and then the later rounds without the given tables. */
+  protected final void resume(List<RegionBatch> remainder, Set<Long> withdrawnTables) {
+    laterRounds.removeIf(batch -> withdrawnTables.contains(batch.tableId()));
+    beginRound(remainder);
+  }
+
+  protected final boolean mayHaveSent() {
+    return listening != null;
+  }
+
+  private void beginRound(List<RegionBatch> batches) {
+    refused = new ArrayList<>(0);
+    for (RegionBatch batch : batches) {
+      parts.add(new Part(batch, all.nextId()));
+    }
+    unsettled = parts.size();
+    advance();
+    if (batches.isEmpty() && !hasEnded()) {
+      endRound();
     }
   }
 
-  /** {@code link} is its place among those that hear of changes to the catalog. */
-  void start(Chain.Link<?> link) {
-    listening = link;
-    job.whenStopped(onStop);
-    advance();
+  private void endRound() {
+    parts.clear();
+    if (doubt != null) {
+      fail(doubt);
+    } else if (!refused.isEmpty()) {
+      refused(refused);
+    } else if (!laterRounds.isEmpty()) {
+      deliver(laterRounds);
+    } else {
+      delivered();
+    }
   }
 
   /** A try that outlived its client could undo that client's next write (S9). */
@@ -135,8 +187,13 @@ final class WriteDelivery extends Steps<Delivered> {
     }
   }
 
-  /** Does whatever the current routes allow. It runs again on each change to the catalog. */
-  void advance() {
+  /** Runs after a pause, and on each change to the catalog. */
+  final void reconsider() {
+    run(this::advance);
+  }
+
+  /** Does whatever the current routes allow. */
+  private void advance() {
     if (hasEnded()) {
       return;
     }
@@ -150,7 +207,9 @@ final class WriteDelivery extends Steps<Delivered> {
       }
     }
     List<Call> calls = new ArrayList<>(1);
-    for (Part part : parts) {
+    // A split adds parts meanwhile.
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
       if (!part.settled && part.call == null && (!resting || hasMoved(part))) {
         assign(part, calls);
       }
@@ -179,13 +238,37 @@ final class WriteDelivery extends Steps<Delivered> {
           () -> {
             part.awaitsLastWord = false;
             call.stopAwaiting(part);
-            advance();
+            reconsider();
           });
     }
   }
 
   private boolean canBeResent(Part part) {
-    return part.id != null && links.mirror().route(part.batch.regionId()) != null;
+    return part.id != null
+        && (links.mirror().route(part.batch.regionId()) != null || tableAfterSplit(part) != null);
+  }
+
+  /** Only a split replaces a table's regions without a change that writes must see. */
+  private @Nullable TableView tableAfterSplit(Part part) {
+    RegionBatch batch = part.batch;
+    TableView table = links.mirror().table(batch.tableId());
+    boolean isSplit =
+        table != null
+            && table.schema().holds(batch.version(), Reliance.WRITE, null)
+            && !table.routes().isEmpty()
+            && table.routes().stream().noneMatch(route -> route.regionId() == batch.regionId());
+    return isSplit ? table : null;
+  }
+
+  /** The children know the ids of their parent's batches, and their epochs follow its epoch. */
+  private void handToChildren(Part parent, TableView table) {
+    for (RegionBatch batch : parent.batch.dealTo(table)) {
+      Part child = new Part(batch, parent.id);
+      child.firstUnanswered = parent.firstUnanswered;
+      parts.add(child);
+      unsettled++;
+    }
+    job.waitedForOwner();
   }
 
   private void assign(Part part, List<Call> calls) {
@@ -193,7 +276,12 @@ final class WriteDelivery extends Steps<Delivered> {
     if (part.firstUnanswered != null && !canBeResent(part)) {
       failOnceFenced(part);
     } else if (route == null) {
-      refused.add(part.batch);
+      TableView split = tableAfterSplit(part);
+      if (split == null) {
+        refused.add(part.batch);
+      } else {
+        handToChildren(part, split);
+      }
       settle(part);
     } else if (route.owner() == null) {
       job.waitedForOwner();
@@ -245,27 +333,32 @@ final class WriteDelivery extends Steps<Delivered> {
           () -> {
             pausing = false;
             resting = false;
-            advance();
+            reconsider();
           });
     }
   }
 
-  /** A call ends at the deadline by itself, so only a write that waits otherwise needs a timer. */
   private void waitBecause(String reason) {
     obstacle = reason;
+    watchDeadline();
+  }
+
+  /** Says what the write waits for between rounds, and has it fail at the deadline. */
+  protected final void waitFor(String what) {
+    waitingFor = what;
+    watchDeadline();
+  }
+
+  /** A call ends at the deadline by itself, so only a write that waits otherwise needs a timer. */
+  private void watchDeadline() {
     if (expiry == null) {
       expiry = loop.schedule(deadline.remaining(), this::giveUp);
     }
   }
 
   private void finishIfSettled() {
-    if (unsettled > 0) {
-      return;
-    }
-    if (doubt == null) {
-      succeed(new Delivered(stored, refused));
-    } else {
-      fail(doubt);
+    if (unsettled == 0 && !parts.isEmpty() && !hasEnded()) {
+      endRound();
     }
   }
 
@@ -276,9 +369,14 @@ final class WriteDelivery extends Steps<Delivered> {
         return;
       }
     }
+    fail(new TallowException(ErrorCode.UNAVAILABLE, timedOut(waitingFor)));
   }
 
-  private static TallowException unavailable(Part part, String cause) {
+  protected static String timedOut(String waitingFor) {
+    return "the write timed out waiting for " + waitingFor;
+  }
+
+  private TallowException unavailable(Part part, String cause) {
     return new TallowException(
         ErrorCode.UNAVAILABLE, "region " + part.batch.regionId() + " is unavailable: " + cause);
   }
@@ -286,8 +384,10 @@ final class WriteDelivery extends Steps<Delivered> {
   /** Tells the nodes that still work on the write to stop. */
   @Override
   protected void release() {
-    requireNonNull(listening).remove();
-    job.forgetWhenStopped(onStop);
+    if (listening != null) {
+      listening.remove();
+      job.forgetWhenStopped(onStop);
+    }
     if (expiry != null) {
       expiry.cancel();
     }
@@ -301,7 +401,7 @@ final class WriteDelivery extends Steps<Delivered> {
   /** One try at one node. */
   private final class Call {
     final NodeIdentity node;
-    final List<Part> carried = new ArrayList<>(parts.length == 1 ? 1 : 4);
+    final List<Part> carried = new ArrayList<>(parts.size() == 1 ? 1 : 4);
 
     /** Null until the try has left. */
     @Nullable CompletableFuture<Written> reply;

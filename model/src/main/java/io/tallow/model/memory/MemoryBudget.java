@@ -234,16 +234,19 @@ public final class MemoryBudget {
     }
 
     private CompletableFuture<Long> await(long bytes, boolean isLoan) {
-      CompletableFuture<Long> granted = new CompletableFuture<>();
-      List<Runnable> answers = new ArrayList<>(1);
+      CompletableFuture<Long> granted;
       synchronized (MemoryBudget.this) {
-        Waiter waiter = new Waiter(this, bytes, waits++, isLoan, granted);
-        if (!answer(waiter, answers)) {
-          enlist(waiter);
-          answers.add(MemoryBudget.this::wakeWaiters);
+        try {
+          if (tryGrant(bytes, isLoan)) {
+            return CompletableFuture.completedFuture(bytes);
+          }
+        } catch (TallowException refusal) {
+          return CompletableFuture.failedFuture(refusal);
         }
+        granted = new CompletableFuture<>();
+        enlist(new Waiter(this, bytes, waits++, isLoan, granted));
       }
-      answers.forEach(Runnable::run);
+      wakeWaiters();
       return granted;
     }
 

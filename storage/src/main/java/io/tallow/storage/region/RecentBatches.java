@@ -5,6 +5,8 @@ import io.tallow.engine.object.Section;
 import io.tallow.wire.ChangeId;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.TryMark;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * also keeps the latest {@link TryMark} that it has forgotten, and answers UNKNOWN to a resend
  * whose unanswered try is no later than that.
  *
- * <p>A first try costs one entry at the end of a queue. Only a resend searches that queue.
+ * <p>A first try costs one entry at the end of a queue. That queue is searched only for a batch
+ * whose serial is no higher than another from its gateway.
  */
 public final class RecentBatches {
   private static final long SLACK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -36,7 +39,6 @@ public final class RecentBatches {
 
   private record Entry(ChangeId id, TryMark mark) {}
 
-  private final long regionId;
   private final long epoch;
   private final Deque<Entry> stored = new ArrayDeque<>(0);
   private final Deque<Entry> beingLogged = new ArrayDeque<>(0);
@@ -44,23 +46,26 @@ public final class RecentBatches {
   /** The batches whose resend was taken or finally refused, so that a first try must not follow. */
   private final Deque<Entry> overtaken = new ArrayDeque<>(0);
 
+  private final Long2LongMap highestSerials = new Long2LongOpenHashMap(0);
   private TryMark forgotten = NOTHING;
   private long inheritedUntil = Long.MAX_VALUE;
 
-  RecentBatches(long regionId, long epoch) {
-    this.regionId = regionId;
+  RecentBatches(long epoch) {
     this.epoch = epoch;
   }
 
-  /** Starts afresh from a manifest's section. That of a split's parent or a backup is ignored. */
+  /**
+   * Starts afresh from a manifest's section. A split's children thus know their parent's batches. A
+   * restored region may begin below its backup's epoch, and ignores such a section.
+   */
   void load(byte[] section) {
     stored.clear();
     forgotten = NOTHING;
     ByteBuffer bytes = ByteBuffer.wrap(section);
-    if (bytes.hasRemaining() && bytes.getLong() == regionId && bytes.getLong() < epoch) {
+    if (bytes.hasRemaining() && bytes.getLong() < epoch) {
       forgotten = readMark(bytes);
       while (bytes.hasRemaining()) {
-        stored.add(new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
+        add(stored, new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
       }
     }
   }
@@ -69,7 +74,7 @@ public final class RecentBatches {
   void replayed(Change change, long loggedUnder) {
     Entry entry = entryOf(change, loggedUnder);
     if (entry != null) {
-      stored.add(entry);
+      add(stored, entry);
       forgetUpTo(new TryMark(loggedUnder, change.notAfter() - INHERITED_NANOS), loggedUnder);
     }
   }
@@ -81,8 +86,13 @@ public final class RecentBatches {
   void began(Change change) {
     Entry entry = entryOf(change, epoch);
     if (entry != null) {
-      beingLogged.add(entry);
+      add(beingLogged, entry);
     }
+  }
+
+  private void add(Deque<Entry> entries, Entry entry) {
+    entries.add(entry);
+    highestSerials.mergeLong(entry.id.sender(), entry.id.serial(), Math::max);
   }
 
   /** Changes become durable in the order in which they began. */
@@ -98,12 +108,13 @@ public final class RecentBatches {
    * @param unanswered null unless this try is a resend
    */
   public @Nullable Outcome outcomeOfOtherTries(ChangeId id, @Nullable TryMark unanswered) {
-    if (unanswered == null) {
-      return holds(overtaken, id) ? Outcome.UNKNOWN : null;
-    } else if (holds(stored, id)) {
+    boolean mayBeKnown = id.serial() <= highestSerials.get(id.sender());
+    if (mayBeKnown && holds(stored, id)) {
       return Outcome.DONE;
-    } else if (holds(beingLogged, id)) {
+    } else if (mayBeKnown && holds(beingLogged, id)) {
       return Outcome.BUSY;
+    } else if (unanswered == null) {
+      return holds(overtaken, id) ? Outcome.UNKNOWN : null;
     } else if (!unanswered.isAfter(forgotten)) {
       return Outcome.UNKNOWN;
     }
@@ -133,8 +144,8 @@ public final class RecentBatches {
   }
 
   byte[] toSection() {
-    ByteBuffer bytes = ByteBuffer.allocate(4 * Long.BYTES * (1 + stored.size()));
-    writeMark(bytes.putLong(regionId).putLong(epoch), forgotten);
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * (3 + 4 * stored.size()));
+    writeMark(bytes.putLong(epoch), forgotten);
     for (Entry entry : stored) {
       writeMark(bytes.putLong(entry.id.sender()).putLong(entry.id.serial()), entry.mark);
     }

@@ -39,7 +39,7 @@ public final class Region {
     this.spec = spec;
     this.schema = spec.schema();
     this.folder = folder;
-    recentBatches = new RecentBatches(spec.regionId(), spec.epoch());
+    recentBatches = new RecentBatches(spec.epoch());
   }
 
   public RegionSpec spec() {

@@ -15,7 +15,7 @@ class RecentBatchesTest {
   private static final TryMark FIRST_TRY = new TryMark(1, 3 * SECOND);
   private static final Change ROWS = new Change(Change.Kind.ROWS, ID, 3 * SECOND, new byte[0]);
 
-  private final RecentBatches owner = new RecentBatches(5, 1);
+  private final RecentBatches owner = new RecentBatches(1);
 
   @Test
   void aResendIsDoneOnlyOnceItsFirstTryIsDurable() {
@@ -64,7 +64,7 @@ class RecentBatchesTest {
   }
 
   private RecentBatches nextOwner() {
-    RecentBatches next = new RecentBatches(5, 2);
+    RecentBatches next = new RecentBatches(2);
     next.load(owner.toSection());
     return next;
   }

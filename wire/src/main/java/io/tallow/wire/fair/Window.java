@@ -2,6 +2,7 @@ package io.tallow.wire.fair;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each tenant has one line for each kind of work. The lines take turns, and none holds more than
  * is left free. When many lines wait, that leaves each only a place or two, and the longest would
- * catch up last. So a line may also hold half of its share of all who wait. Use it on its loop.
+ * catch up last. So a line may also hold half of its share of all who wait.
+ *
+ * <p>While at most half of the window is held, no line can be past its share. Places are then only
+ * counted, and get their lines when the window fills. Use it on its loop.
  */
 public final class Window {
   /** A line of queries that is this far behind serves its newest, since old ones get given up. */
@@ -45,16 +49,29 @@ public final class Window {
 
   /** One request's part of the window. */
   public final class Place {
-    private final Line line;
+    private final String tenant;
+    private final Kind kind;
     private final long amount;
-    private final long askedAt = loop.nanoTime();
-    private final CompletableFuture<Place> granted = new CompletableFuture<>();
+    private final CompletableFuture<Place> granted;
+    private @Nullable Line line;
+    private Chain.@Nullable Link<?> withoutLine;
+    private long askedAt;
     private boolean waited;
     private boolean taken;
 
-    private Place(Line line, long amount) {
-      this.line = line;
+    private Place(String tenant, Kind kind, long amount, boolean taken) {
+      this.tenant = tenant;
+      this.kind = kind;
       this.amount = amount;
+      this.taken = taken;
+      granted = taken ? CompletableFuture.completedFuture(this) : new CompletableFuture<>();
+    }
+
+    private Line line() {
+      if (line == null) {
+        line = lines.computeIfAbsent(new LineName(tenant, kind), Line::new);
+      }
+      return line;
     }
 
     /** Whether there was no room for it at first. */
@@ -67,9 +84,11 @@ public final class Window {
       if (taken) {
         taken = false;
         held -= amount;
-        line.held -= amount;
-        forgetIfIdle(line);
-        dispatch();
+        if (withoutLine == null || !withoutLine.remove()) {
+          line().held -= amount;
+          forgetIfIdle(line());
+          dispatch();
+        }
       }
     }
   }
@@ -93,6 +112,9 @@ public final class Window {
   /** The lines in which someone waits, the next to be served first. */
   private final SequencedSet<Line> round = new LinkedHashSet<>();
 
+  /** It is empty while anybody waits. */
+  private final Chain<Place> placesWithoutLine = new Chain<>();
+
   private long capacity;
   private long held;
   private int waiters;
@@ -110,13 +132,27 @@ public final class Window {
    * OVERLOADED after the longest wait. Cancelling the future leaves the line.
    */
   public CompletableFuture<Place> enter(Job job, Kind kind, long amount, Duration longestWait) {
-    Line line = lines.computeIfAbsent(new LineName(job.tenant(), kind), Line::new);
-    Place place = new Place(line, amount);
+    boolean isRoomy = waiters == 0 && !dispatching && held + amount <= capacity / 2;
+    Place place = new Place(job.tenant(), kind, amount, isRoomy);
+    if (isRoomy) {
+      held += amount;
+      place.withoutLine = placesWithoutLine.add(place);
+      return place.granted;
+    }
+    for (Place earlier; (earlier = placesWithoutLine.poll()) != null; ) {
+      earlier.line().held += earlier.amount;
+    }
+    return enterLine(place, job, longestWait);
+  }
+
+  private CompletableFuture<Place> enterLine(Place place, Job job, Duration longestWait) {
+    Line line = place.line();
     if (!dispatching && line.waiting.isEmpty() && fits(place)) {
       grant(place);
       return place.granted;
     }
     place.waited = true;
+    place.askedAt = loop.nanoTime();
     line.waiting.add(place);
     waiters++;
     round.add(line);
@@ -194,7 +230,7 @@ public final class Window {
     }
     dispatching = true;
     for (Place next; (next = next()) != null; ) {
-      round.addLast(next.line);
+      round.addLast(next.line());
       leaveLine(next);
       grant(next);
     }
@@ -221,7 +257,7 @@ public final class Window {
 
   private boolean fits(Place place) {
     long left = capacity - held - place.amount;
-    Line line = place.line;
+    Line line = place.line();
     return left >= 0
         && (line.held == 0 || line.held + place.amount <= Math.max(left, shareOf(line)));
   }
@@ -233,14 +269,14 @@ public final class Window {
   private void grant(Place place) {
     place.taken = true;
     held += place.amount;
-    place.line.held += place.amount;
+    place.line().held += place.amount;
     place.granted.complete(place);
   }
 
   private void leaveLine(Place place) {
-    waiters -= place.line.waiting.remove(place) ? 1 : 0;
-    if (place.line.waiting.isEmpty()) {
-      round.remove(place.line);
+    waiters -= place.line().waiting.remove(place) ? 1 : 0;
+    if (place.line().waiting.isEmpty()) {
+      round.remove(place.line());
     }
   }
 

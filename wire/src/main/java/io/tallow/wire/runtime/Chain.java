@@ -44,6 +44,13 @@ public final class Chain<T> {
     return link;
   }
 
+  /** Removes the oldest element, and gives it. */
+  public @Nullable T poll() {
+    Link<T> oldest = ends.next;
+    oldest.remove();
+    return oldest.element;
+  }
+
   public boolean isEmpty() {
     return ends.next.element == null;
   }

@@ -3,7 +3,9 @@ package io.tallow.wire.simulated;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.CoreTimes;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -218,6 +220,16 @@ final class SimulatedProcess implements Loop, Network {
     return call.reply;
   }
 
+  /** A real connection delivers a request once. A batch with an id must not depend on that. */
+  private static boolean mayArriveTwice(Request<?> request) {
+    return switch (request) {
+      case StorageRequest.Write write ->
+          write.batches().stream().allMatch(batch -> batch.id() != null);
+      case PeerRequest.Relay relay -> mayArriveTwice(relay.request());
+      default -> request.repeatable();
+    };
+  }
+
   private final class Call<R> {
     final Address to;
     final Request<R> request;
@@ -243,8 +255,7 @@ final class SimulatedProcess implements Loop, Network {
       if (refused || target == null || !target.isPowered()) {
         return;
       }
-      // A real connection delivers a request once, so only repeatable ones are repeated.
-      if (arrived && !request.repeatable()) {
+      if (arrived && !mayArriveTwice(request)) {
         return;
       }
       SimulatedProcess server = target.process();

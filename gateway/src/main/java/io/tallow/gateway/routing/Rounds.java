@@ -1,7 +1,6 @@
-package io.tallow.gateway.ingest;
+package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
-import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
 import java.util.ArrayList;
@@ -19,34 +18,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A round has at most one batch of a region, and must end before the next, so later rows win.
  */
 final class Rounds {
-  /** The weight at which a batch ends, and past which an owner gets no further batch in a round. */
-  static final long MOST_WEIGHT = 4 << 20;
+  private Rounds() {}
 
-  private final CatalogMirror mirror;
-  private List<RegionBatch> unsent;
-
-  Rounds(List<RegionBatch> batches, CatalogMirror mirror) {
-    this.unsent = batches;
-    this.mirror = mirror;
-  }
-
-  boolean hasNext() {
-    return !unsent.isEmpty();
-  }
-
-  List<RegionBatch> next() {
+  /** Gives the first round of these batches, and adds the others to {@code later}. */
+  static List<RegionBatch> first(
+      List<RegionBatch> unsent, List<RegionBatch> later, CatalogMirror mirror) {
     long weight = 0;
     for (RegionBatch batch : unsent) {
       weight += batch.weight();
     }
     // A region has a second batch only after a full one.
-    if (weight < MOST_WEIGHT) {
-      List<RegionBatch> all = unsent;
-      unsent = List.of();
-      return all;
+    if (weight < RegionBatch.MOST_WEIGHT) {
+      return unsent;
     }
     List<RegionBatch> round = new ArrayList<>(unsent.size());
-    List<RegionBatch> later = new ArrayList<>(0);
+
     Set<Long> regions = new HashSet<>();
     Map<@Nullable NodeIdentity, Long> weights = new HashMap<>();
     for (RegionBatch batch : unsent) {
@@ -54,18 +40,14 @@ final class Rounds {
       NodeIdentity owner = route == null ? null : route.owner();
       long before = weights.getOrDefault(owner, 0L);
       if (regions.add(batch.regionId())
-          && (before == 0 || before + batch.weight() <= MOST_WEIGHT)) {
+          && (before == 0 || before + batch.weight() <= RegionBatch.MOST_WEIGHT)) {
         weights.put(owner, before + batch.weight());
         round.add(batch);
       } else {
         later.add(batch);
       }
     }
-    unsent = later;
-    return round;
-  }
 
-  void dropTables(Set<Long> tableIds) {
-    unsent = unsent.stream().filter(batch -> !tableIds.contains(batch.tableId())).toList();
+    return round;
   }
 }

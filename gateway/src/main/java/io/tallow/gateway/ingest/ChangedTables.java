@@ -4,22 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.catalog.TableView;
-import io.tallow.gateway.routing.Delivered;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.batch.RowBatchReader;
-import io.tallow.model.batch.RowBatchWriter;
-import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest.Target;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Decides what becomes of a plan's batches when their table changes on the way (S5).
@@ -28,27 +24,18 @@ import java.util.TreeMap;
  * request then counts as older than the change. Batches name columns by id, so the rest are sent on
  * as they are. A table that no region has taken is withdrawn, and planned again.
  */
-final class Shipment {
+final class ChangedTables {
   private final WritePlan plan;
   private final CatalogMirror mirror;
-  private final Rounds rounds;
+
   private final boolean mayOutliveTruncation;
-  private final List<Delivered> ended = new ArrayList<>(1);
+
   private final Set<Long> withdrawn = new HashSet<>();
 
-  Shipment(WritePlan plan, CatalogMirror mirror, boolean mayOutliveTruncation) {
+  ChangedTables(WritePlan plan, CatalogMirror mirror, boolean mayOutliveTruncation) {
     this.mayOutliveTruncation = mayOutliveTruncation;
     this.plan = plan;
     this.mirror = mirror;
-    this.rounds = new Rounds(plan.batches(), mirror);
-  }
-
-  Rounds rounds() {
-    return rounds;
-  }
-
-  void noteStored(Delivered delivered) {
-    ended.add(delivered);
   }
 
   WritePlan plan() {
@@ -61,15 +48,15 @@ final class Shipment {
   }
 
   /** Gives what is left of a round. The mirror must have been confirmed since the refusals. */
-  List<RegionBatch> remainderOf(Delivered delivered) {
+  List<RegionBatch> remainderOf(List<RegionBatch> refused, List<Target> stored) {
     Map<Long, TableSchema> planned = plan.schemasById();
     Set<Long> taken = new HashSet<>();
-    ended.forEach(round -> round.stored().forEach(target -> taken.add(target.tableId())));
+    stored.forEach(target -> taken.add(target.tableId()));
     List<RegionBatch> remainder = new ArrayList<>();
-    for (RegionBatch batch : delivered.refused()) {
+    for (RegionBatch batch : refused) {
       remainder.addAll(sendOn(batch, requireNonNull(planned.get(batch.tableId())), taken));
     }
-    rounds.dropTables(withdrawn);
+
     return remainder;
   }
 
@@ -106,24 +93,9 @@ final class Shipment {
   }
 
   private List<RegionBatch> addressedTo(TableView table, RegionBatch batch) {
-    long version = table.schema().version();
-    if (hasItsRegion(batch)) {
-      return List.of(new RegionBatch(batch.regionId(), batch.tableId(), version, batch.rows()));
-    }
-    Map<Long, RowBatchWriter> writers = new TreeMap<>();
-    RowBuilder row = new RowBuilder();
-    RowBatchReader rows = new RowBatchReader(batch.rows());
-    while (rows.next()) {
-      rows.copyTo(row);
-      long regionId = table.routes().get(table.indexOf(row.key(rows.firstTagId()))).regionId();
-      writers
-          .computeIfAbsent(regionId, _ -> new RowBatchWriter(rows.firstTagId(), 256))
-          .append(row, rows.time());
-    }
-    List<RegionBatch> parts = new ArrayList<>();
-    writers.forEach((regionId, writer) ->
-        parts.add(new RegionBatch(regionId, batch.tableId(), version, writer.toBytes())));
-    return parts;
+    var renewed =
+        new RegionBatch(batch.regionId(), batch.tableId(), table.schema().version(), batch.rows());
+    return hasItsRegion(batch) ? List.of(renewed) : renewed.dealTo(table);
   }
 
   private static TallowException undecided(TableSchema planned) {

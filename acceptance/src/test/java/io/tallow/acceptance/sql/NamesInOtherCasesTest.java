@@ -54,6 +54,7 @@ class NamesInOtherCasesTest extends InDatabase {
           SELECT DISTINCT -power AS "Power" FROM turbines ORDER BY power LIMIT 1 | [[-900.0]]
           SELECT -a.power AS "Power" FROM turbines a, turbines b ORDER BY power LIMIT 1 | [[-900.0]]
           SELECT lower(farm) AS farm, sum(kwh) FROM meters GROUP BY farm ORDER BY 2 | [[marge, 3.0]]
+          SELECT lower(farm) AS farm, grouping(farm) FROM meters GROUP BY ROLLUP (farm) ORDER BY 2 | [[marge, 0], [null, 1]]
           SELECT turbine FROM turbines WHERE turbine IN (SELECT a.turbine FROM alarms a) | [[t02]]
           SELECT "Meters".kwh FROM Meters WHERE farm = 'Marge' | [[1.0]]
           """)

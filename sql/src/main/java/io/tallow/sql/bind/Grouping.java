@@ -48,6 +48,7 @@ final class Grouping {
   private final List<Set<Column>> sets = new ArrayList<>();
   private final Map<Reduction, Column> reductions = new LinkedHashMap<>();
   private final Map<List<Expression>, Column> setCalls = new LinkedHashMap<>();
+  private final Map<Expression, Expression> keysHidingInputs = new HashMap<>();
   private final GapFilling gaps;
   private final RandomCalls randomCalls;
 
@@ -148,7 +149,12 @@ final class Grouping {
             .allMatch(key -> key != null && sets.stream().allMatch(set -> set.contains(key)));
   }
 
-  boolean hasKey(Expression value) {
+  boolean asksForSets() { return !setCalls.isEmpty(); }
+
+/** A name that GROUP BY takes for an output means that key in GROUPING too, and not these inputs. */
+void noteHidden(List<Expression> inputs, Expression key) { inputs.forEach(input -> keysHidingInputs.put(input, key)); }
+
+boolean hasKey(Expression value) {
     return keys.containsKey(Calendar.asKey(value));
   }
 
@@ -195,7 +201,7 @@ final class Grouping {
   }
 
   private Column keyOf(Expression asked) {
-    Column key = keys.get(Calendar.asKey(asked));
+    Column key = keys.get(Calendar.asKey(hasKey(asked) ? asked : keysHidingInputs.getOrDefault(asked, asked)));
     if (key == null) {
       throw error("arguments to GROUPING must be grouping expressions of the query");
     }

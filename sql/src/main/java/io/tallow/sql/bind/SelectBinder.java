@@ -80,7 +80,9 @@ final class SelectBinder {
             : binder.bind(written.having(), ValueType.BOOLEAN, "HAVING");
     List<RowOrder> named = query.orderBy().stream().map(select::sortKey).toList();
     for (List<Syntax> set : written.groupingSets()) {
-      grouping.addSet(set.stream().map(select::groupKey).toList());
+      List<Expression> keys = set.stream().map(select::groupKey).toList();
+grouping.addSet(keys);
+for (int i = 0; i < keys.size() && grouping.asksForSets(); i++) { grouping.noteHidden(select.inputsNamedLike(set.get(i)), keys.get(i)); }
     }
     List<RowOrder> order =
         IntStream.range(0, named.size())

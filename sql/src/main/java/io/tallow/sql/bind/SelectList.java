@@ -114,6 +114,13 @@ final class SelectList {
     return valueOf(syntax, output == null ? outputInGroupBy(syntax) : output);
   }
 
+  /** The inputs that have the name of a key of GROUP BY in any case. */
+  List<Expression> inputsNamedLike(Syntax key) {
+    return key instanceof Syntax.ColumnName name && name.table() == null
+        ? scope.relation().columns().stream().filter(input -> input.name().equalsIgnoreCase(name.column().text())).map(Relation.Named::value).toList()
+        : List.of();
+  }
+
   /** In GROUP BY a bare name is an input column if there is one, and else an output. */
   private int outputInGroupBy(Syntax syntax) {
     boolean namesInput =

@@ -52,7 +52,7 @@ class LimitsTest {
         "SELECT " + "*, ".repeat(2000) + "1 FROM fleet",
         "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
         "SELECT time, power FROM fleet ORDER BY power",
-        "SELECT median(power) FROM fleet",
+        "SELECT mode() WITHIN GROUP (ORDER BY power) FROM fleet",
         "SELECT 1"
             + IntStream.range(0, 2000)
                 .mapToObj(", rank() OVER (ORDER BY power + %d)"::formatted)

@@ -23,8 +23,7 @@ abstract sealed class Accumulator
         CovarianceAccumulator,
         BitAccumulator,
         SketchAccumulator,
-        SpanAccumulator,
-        ValuesAccumulator,
+        SpanAccumulator, ListAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -60,7 +59,7 @@ abstract sealed class Accumulator
       case SKETCH -> new SketchAccumulator(aggregate);
       case HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> new SpanAccumulator(aggregate);
       case ALL_VALUES -> new ValuesAccumulator(aggregate);
-      case CO_MOMENT -> new CovarianceAccumulator(aggregate);
+      case SAMPLE -> new SampleAccumulator(aggregate); case BRACKET -> new BracketAccumulator(aggregate); case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
       case VAR_SAMP, VAR_POP, WEIGHTED_SQUARES -> new VarianceAccumulator(aggregate);

@@ -51,8 +51,11 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
      * Squared distances of doubles from their mean, each counted as often as its second input says.
      */
     @Since(5)
-    WEIGHTED_SQUARES
-  }
+    WEIGHTED_SQUARES,
+/** A packed {@link Sample} of doubles. */
+@Since(5) SAMPLE,
+/** A packed {@link Bracket} of doubles, within the plan's {@link GroupBounds}. */
+@Since(5) BRACKET }
 
   public ValueType inputType() {
     return input == null ? ValueType.BIGINT : input.type();
@@ -68,7 +71,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
             case BIGINT, UNSIGNED -> ValueType.NUMERIC;
             default -> inputType();
           };
-      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES -> ValueType.TEXT;
+      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES, SAMPLE, BRACKET -> ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
       case VAR_SAMP, VAR_POP, CO_MOMENT, WEIGHTED_SQUARES -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();

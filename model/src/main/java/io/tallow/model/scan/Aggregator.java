@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import java.util.Iterator;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -44,11 +45,27 @@ public final class Aggregator {
     if (plan.keys().isEmpty()) {
       // Without GROUP BY there is one group, even over no rows.
       groups.numberOf(keyOf(new Vector[0]), 0);
-      reserve();
+      reserve(); }
+if (plan.bounds() != null) { startWith(plan.bounds()); }
+}
+
+  private void startWith(GroupBounds bounds) {
+    List<Vector> plain = new ArrayList<>(bounds.keys());
+    long[] buckets = bucketIndex < 0 ? null : ((Vector.Longs) plain.remove(bucketIndex)).values();
+    int[] numbers = keys.numbersOf(plain.toArray(Vector[]::new), bounds.size());
+    for (int group = 0; group < numbers.length; group++) {
+      groups.numberOf(numbers[group], buckets == null ? 0 : buckets[group]);
+    }
+    reserve();
+    Iterator<GroupBounds.Range> ranges = bounds.ranges().iterator();
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator instanceof BracketAccumulator bracket) {
+        bracket.setBounds(ranges.next());
+      }
     }
   }
 
-  private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
+private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
     for (int i = 0; i < plan.keys().size(); i++) {
       if (plan.keys().get(i) instanceof Expression.Bucket key
           && key.input() instanceof Expression.Column column

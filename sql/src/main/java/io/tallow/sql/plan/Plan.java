@@ -40,7 +40,15 @@ public sealed interface Plan {
   record GroupWithScan(Group group, Scan scan) implements Plan {}
 
   /**
-   * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
+   * Groups with exact percentiles, which storage nodes find in two scans.
+   *
+   * @param samples its groups have a SAMPLE in the place of each percentile
+   * @param onGateway gives the same rows, where storage nodes cannot
+   */
+  record Percentiles(Scan samples, List<Reduction> reductions, Group onGateway) implements Plan {}
+
+/**
+ * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
    *
    * @param time the position of the time
    */
@@ -204,7 +212,7 @@ public sealed interface Plan {
       case Project project -> typesOf(List.of(), project.outputs(), Expression::type);
       case Group group -> typesOf(group.keys(), group.reductions(), Reduction::type);
       case GroupWithScan both -> both.group().types();
-      case Weigh weigh -> typesOf(weigh.then());
+      case Percentiles groups -> groups.onGateway().types(); case Weigh weigh -> typesOf(weigh.then());
       case Nearest nearest -> nearest.types();
       case Values values -> values.types();
       case Filter filter -> filter.input().types();

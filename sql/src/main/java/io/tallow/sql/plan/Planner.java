@@ -1,5 +1,6 @@
 package io.tallow.sql.plan;
 
+import static java.util.Objects.requireNonNull;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -183,7 +184,15 @@ public final class Planner {
               List.copyOf(split.keys().values()),
               List.copyOf(split.reductions().values()));
     }
-    return onStorage == null ? groupOnGateway(input, keys, reductions) : onStorage;
+    if (onStorage != null) { return onStorage; }
+    Plan.Group onGateway = groupOnGateway(input, keys, reductions);
+    List<Reduction> sampled = sendsNewSteps ? Reduction.sampled(reductions) : null;
+    return table == null || sampled == null
+        ? onGateway
+        : new Plan.Percentiles(
+            (Plan.Scan) requireNonNull(new ScanPlanner(table, Nodes.conditionsOf(input)).groups(keys, sampled, null, limits)),
+            reductions,
+            onGateway);
   }
 
   private @Nullable Plan overWholeSeries(

@@ -132,4 +132,18 @@ public sealed interface Reduction {
     }
     return aggregates;
   }
+
+
+  /**
+   * The reductions with a SAMPLE in the place of each percentile of doubles, or null if storage
+   * nodes cannot compute the others.
+   */
+  static @Nullable List<Reduction> sampled(List<Reduction> reductions) {
+    List<Reduction> sampled = new ArrayList<>(reductions);
+    sampled.replaceAll(each ->
+        each instanceof Percentile && each.type() == ValueType.DOUBLE
+            ? new Plain(Aggregate.Function.SAMPLE, each.inputs(), false)
+            : each);
+    return mergeable(sampled) == null ? null : sampled;
+  }
 }

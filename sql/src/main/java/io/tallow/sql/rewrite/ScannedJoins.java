@@ -78,7 +78,7 @@ final class ScannedJoins {
   private static boolean canRunOnStorage(Node.Group group) {
     return group.reductions().values().stream()
         .allMatch(each ->
-            each instanceof Reduction.TimeWeighted || Reduction.mergeable(List.of(each)) != null);
+            each instanceof Reduction.TimeWeighted || Reduction.sampled(List.of(each)) != null);
   }
 
   /** The same rows from only a table, filters and computed columns; or null. */

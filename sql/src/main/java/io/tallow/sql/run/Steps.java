@@ -42,6 +42,7 @@ record Steps(Execution execution) {
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group, null);
       case Plan.GroupWithScan both -> group(both.group(), both.scan());
+      case Plan.Percentiles groups -> PercentilePages.of(execution, groups);
       case Plan.Weigh weigh ->
           whole(
               weigh.input(),

@@ -168,9 +168,11 @@ final class TextClient {
         cells.add(
             column.isNull(row)
                 ? null
-                : column instanceof Vector.Texts texts
-                    ? texts.get(row)
-                    : (Object) ((Vector.Longs) column).values()[row]);
+                : switch (column) {
+                  case Vector.Texts texts -> texts.get(row);
+                  case Vector.Longs longs -> longs.values()[row];
+                  case Vector.Doubles doubles -> doubles.values()[row];
+                });
       }
       rows.add(cells);
     }

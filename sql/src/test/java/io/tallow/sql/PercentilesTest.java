@@ -1,16 +1,18 @@
 package io.tallow.sql;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import io.tallow.model.ErrorCode;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.TallowException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Before cluster version 5 the gateway sorts all values, which gives the expected answers. */
 class PercentilesTest {
   private final Client client = new Client();
@@ -44,13 +46,16 @@ class PercentilesTest {
       })
   void twoScansFindThemAndNoRowTravels(String query) {
     List<String> found = client.run(query);
-    assertThat(client.backend.scans).hasSize(2).allMatch(scan -> scan.output() instanceof ScanPlan.Groups);
+    assertThat(client.backend.scans)
+        .hasSize(2)
+        .allMatch(scan -> scan.output() instanceof ScanPlan.Groups);
     assertThat(found).containsExactlyInAnyOrderElementsOf(sorted(query));
   }
 
   @Test
   void smallGroupsNeedOneScan() {
-    assertThat(client.run("SELECT median(power) FROM fleet WHERE farm = 'absent'")).containsExactly("null");
+    assertThat(client.run("SELECT median(power) FROM fleet WHERE farm = 'absent'"))
+        .containsExactly("null");
     String query = "SELECT median(power) FROM fleet GROUP BY time_bucket('1 hour', time)";
     List<String> found = client.run(query);
     assertThat(client.backend.scans).hasSize(2);
@@ -77,10 +82,15 @@ class PercentilesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aScanThatOutgrowsItsNodeIsDoneAnotherWay(int refused) {
-    client.backend.refusal = _ -> client.backend.scans.size() == refused ? new TallowException(ErrorCode.LIMIT_EXCEEDED, "too large")
+    client.backend.refusal =
+        _ ->
+            client.backend.scans.size() == refused
+                ? new TallowException(ErrorCode.LIMIT_EXCEEDED, "too large")
                 : null;
     String query = "SELECT farm, median(power) FROM fleet GROUP BY 1";
-    List<String> found = client.run(query); assertThat(client.backend.scans).hasSizeGreaterThanOrEqualTo(2 * refused); assertThat(found).containsExactlyInAnyOrderElementsOf(sorted(query));
+    List<String> found = client.run(query);
+    assertThat(client.backend.scans).hasSizeGreaterThanOrEqualTo(2 * refused);
+    assertThat(found).containsExactlyInAnyOrderElementsOf(sorted(query));
   }
 
   private List<String> sorted(String query) {

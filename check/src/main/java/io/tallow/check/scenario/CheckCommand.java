@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       StalledNode.class,
       LostReplies.class,
       Truncations.class,
+      ControlRoom.class,
       PendingLimits.class,
       LostRegion.class,
       CoordinatorBurst.class,

@@ -1,10 +1,11 @@
 package io.tallow.model.expression;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.function.LongUnaryOperator;
 import io.tallow.model.memory.Scratch;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+
 /** Exact percentiles of doubles, and the form in which many doubles are packed as a text. */
 public final class Percentiles {
   private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
@@ -25,7 +26,10 @@ public final class Percentiles {
     return numbers;
   }
 
-  /** A double's key is a long in the same order. NaN comes last, and no key is the least or the greatest long. */
+  /**
+   * A double's key is a long in the same order. NaN comes last, and no key is the least or the
+   * greatest long.
+   */
   public static long keyOf(long bits) {
     return (bits & Long.MAX_VALUE) > INFINITY_BITS ? NAN_BITS : bits ^ ((bits >> 63) >>> 1);
   }
@@ -36,7 +40,9 @@ public final class Percentiles {
 
   /** Where a percentile lies among so many sorted values, counted from 0. */
   public static double position(long count, double fraction, boolean continuous) {
-    return continuous ? fraction * (double) (count - 1) : Math.max(1, Math.ceil(fraction * (double) count)) - 1;
+    return continuous
+        ? fraction * (double) (count - 1)
+        : Math.max(1, Math.ceil(fraction * (double) count)) - 1;
   }
 
   /** The value at a position, given the key at each whole position. */
@@ -62,11 +68,14 @@ public final class Percentiles {
     int from = 0;
     int last = keys.length - 1;
     // An order that defeats the choice of pivots is sorted after all.
-    for (int tries = 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(last)); last - from > FEW && tries > 0; tries--) {
+    for (int tries = 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(last));
+        last - from > FEW && tries > 0;
+        tries--) {
       Scratch.work(last - from);
       long one = keys[from];
       long other = keys[last];
-      long pivot = Math.clamp(keys[(from + last) >>> 1], Math.min(one, other), Math.max(one, other));
+      long pivot =
+          Math.clamp(keys[(from + last) >>> 1], Math.min(one, other), Math.max(one, other));
       int low = from;
       int high = last;
       while (low <= high) {

@@ -23,7 +23,8 @@ abstract sealed class Accumulator
         CovarianceAccumulator,
         BitAccumulator,
         SketchAccumulator,
-        SpanAccumulator, ListAccumulator,
+        SpanAccumulator,
+        ListAccumulator,
         VarianceAccumulator,
         ChoiceAccumulator {
   final Aggregate aggregate;
@@ -59,7 +60,9 @@ abstract sealed class Accumulator
       case SKETCH -> new SketchAccumulator(aggregate);
       case HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN -> new SpanAccumulator(aggregate);
       case ALL_VALUES -> new ValuesAccumulator(aggregate);
-      case SAMPLE -> new SampleAccumulator(aggregate); case BRACKET -> new BracketAccumulator(aggregate); case CO_MOMENT -> new CovarianceAccumulator(aggregate);
+      case SAMPLE -> new SampleAccumulator(aggregate);
+      case BRACKET -> new BracketAccumulator(aggregate);
+      case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
       case VAR_SAMP, VAR_POP, WEIGHTED_SQUARES -> new VarianceAccumulator(aggregate);

@@ -52,10 +52,13 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
      */
     @Since(5)
     WEIGHTED_SQUARES,
-/** A packed {@link Sample} of doubles. */
-@Since(5) SAMPLE,
-/** A packed {@link Bracket} of doubles, within the plan's {@link GroupBounds}. */
-@Since(5) BRACKET }
+    /** A packed {@link Sample} of doubles. */
+    @Since(5)
+    SAMPLE,
+    /** A packed {@link Bracket} of doubles, within the plan's {@link GroupBounds}. */
+    @Since(5)
+    BRACKET
+  }
 
   public ValueType inputType() {
     return input == null ? ValueType.BIGINT : input.type();
@@ -71,7 +74,8 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
             case BIGINT, UNSIGNED -> ValueType.NUMERIC;
             default -> inputType();
           };
-      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES, SAMPLE, BRACKET -> ValueType.TEXT;
+      case SKETCH, HELD_SPAN, LINEAR_SPAN, COUNTER_SPAN, ALL_VALUES, SAMPLE, BRACKET ->
+          ValueType.TEXT;
       case SUM_OF_SQUARES -> ValueType.NUMERIC;
       case VAR_SAMP, VAR_POP, CO_MOMENT, WEIGHTED_SQUARES -> ValueType.DOUBLE;
       case MIN, MAX, FIRST, LAST, BIT_AND, BIT_OR, BIT_XOR -> inputType();

@@ -1,6 +1,5 @@
 package io.tallow.model.scan;
 
-import java.util.Iterator;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -8,6 +7,7 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +45,12 @@ public final class Aggregator {
     if (plan.keys().isEmpty()) {
       // Without GROUP BY there is one group, even over no rows.
       groups.numberOf(keyOf(new Vector[0]), 0);
-      reserve(); }
-if (plan.bounds() != null) { startWith(plan.bounds()); }
-}
+      reserve();
+    }
+    if (plan.bounds() != null) {
+      startWith(plan.bounds());
+    }
+  }
 
   private void startWith(GroupBounds bounds) {
     List<Vector> plain = new ArrayList<>(bounds.keys());
@@ -65,7 +68,7 @@ if (plan.bounds() != null) { startWith(plan.bounds()); }
     }
   }
 
-private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
+  private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
     for (int i = 0; i < plan.keys().size(); i++) {
       if (plan.keys().get(i) instanceof Expression.Bucket key
           && key.input() instanceof Expression.Column column

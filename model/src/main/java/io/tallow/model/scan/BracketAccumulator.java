@@ -1,6 +1,7 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
+
 /** BRACKET. The cells and the list are the components of a {@link Bracket}. */
 final class BracketAccumulator extends ListAccumulator {
   private static final int BELOW = 1;

@@ -1,10 +1,11 @@
 package io.tallow.model.scan;
 
-import java.util.List;
 import io.tallow.model.expression.Vector;
+import java.util.List;
+
 /**
- * The bounds of a scan's BRACKET aggregates, for groups that an earlier scan has found. Those groups
- * come first in the answer, in this order, even if they have no rows.
+ * The bounds of a scan's BRACKET aggregates, for groups that an earlier scan has found. Those
+ * groups come first in the answer, in this order, even if they have no rows.
  *
  * @param keys a column for each of the plan's keys, in which no row repeats
  * @param ranges one for each BRACKET, in their order

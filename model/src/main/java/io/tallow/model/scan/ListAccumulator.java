@@ -1,15 +1,18 @@
 package io.tallow.model.scan;
 
-import java.util.Arrays;
-import io.tallow.model.expression.Percentiles;
-import io.tallow.model.memory.Scratch;
-import io.tallow.model.expression.VectorBuilder;
 import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.expression.Percentiles;
+import io.tallow.model.expression.VectorBuilder;
+import io.tallow.model.memory.Scratch;
+import java.util.Arrays;
+
 /**
  * Keeps a list of numbers for each group. The last cell is its length. The list is packed into the
  * text only to travel, and the result is a text of the other cells and then the list.
  */
-abstract sealed class ListAccumulator extends Accumulator permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
+abstract sealed class ListAccumulator extends Accumulator
+    permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
 
   private long[][] lists = {};
@@ -67,7 +70,8 @@ abstract sealed class ListAccumulator extends Accumulator permits ValuesAccumula
   @Override
   final ScanResult.State state(int groupCount) {
     for (int group = 0; group < groupCount; group++) {
-      texts[group] = cells[group * width] == 0 ? null : Percentiles.pack(listOf(group, 0), lengthOf(group));
+      texts[group] =
+          cells[group * width] == 0 ? null : Percentiles.pack(listOf(group, 0), lengthOf(group));
     }
     return super.state(groupCount);
   }

@@ -1,7 +1,8 @@
 package io.tallow.model.scan;
 
-import java.util.Arrays;
 import io.tallow.model.expression.Percentiles;
+import java.util.Arrays;
+
 /**
  * The result of SAMPLE: how many values a group has, and the {@linkplain Percentiles#keyOf keys} of
  * some that were drawn at random.
@@ -18,6 +19,8 @@ public record Sample(long count, long[] keys) {
 
   /** The key at a position of the sorted sample, or the least or greatest long beyond its ends. */
   public long keyAt(long position) {
-    return position < 0 ? Long.MIN_VALUE : position >= keys.length ? Long.MAX_VALUE : Percentiles.select(keys, (int) position);
+    return position < 0
+        ? Long.MIN_VALUE
+        : position >= keys.length ? Long.MAX_VALUE : Percentiles.select(keys, (int) position);
   }
 }

@@ -2,6 +2,7 @@ package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
 import java.util.SplittableRandom;
+
 /**
  * SAMPLE. Each value is in the list with the same chance, which is halved whenever the list has
  * grown too long. The cells are the count of all values and the number of halvings.
@@ -12,7 +13,9 @@ final class SampleAccumulator extends ListAccumulator {
   /** A group of no more values is kept whole. */
   private static final int LEAST_LENGTH = 256;
 
-  /** The seed is fixed so that simulations repeat. An unlucky sample costs time, never an answer. */
+  /**
+   * The seed is fixed so that simulations repeat. An unlucky sample costs time, never an answer.
+   */
   private final SplittableRandom random = new SplittableRandom(1);
 
   SampleAccumulator(Aggregate aggregate) {
@@ -51,8 +54,8 @@ final class SampleAccumulator extends ListAccumulator {
   }
 
   /**
-   * How many halvings a list of this length needs. A longer sample makes a narrower {@link Bracket},
-   * and the two together are shortest at about this length.
+   * How many halvings a list of this length needs. A longer sample makes a narrower {@link
+   * Bracket}, and the two together are shortest at about this length.
    */
   private int excessOf(int group, long length) {
     if (length <= LEAST_LENGTH) {
@@ -61,7 +64,9 @@ final class SampleAccumulator extends ListAccumulator {
     double count = (double) cells[group * width];
     int excess = 0;
     // The length is at most twice the count to the power of two thirds.
-    for (double left = (double) length; left > LEAST_LENGTH && left * left * left > 8 * count * count; left /= 2) {
+    for (double left = (double) length;
+        left > LEAST_LENGTH && left * left * left > 8 * count * count;
+        left /= 2) {
       excess++;
     }
     return excess;

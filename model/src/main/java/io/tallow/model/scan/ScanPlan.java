@@ -123,9 +123,16 @@ public record ScanPlan(
       List<Expression> keys,
       List<Aggregate> aggregates,
       int maxGroups,
-      @Nullable FirstBuckets firstBuckets, @Since(5) @Nullable GroupBounds bounds) implements Output {
-public Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups, @Nullable FirstBuckets firstBuckets) { this(keys, aggregates, maxGroups, firstBuckets, null); }
-
+      @Nullable FirstBuckets firstBuckets,
+      @Since(5) @Nullable GroupBounds bounds)
+      implements Output {
+    public Groups(
+        List<Expression> keys,
+        List<Aggregate> aggregates,
+        int maxGroups,
+        @Nullable FirstBuckets firstBuckets) {
+      this(keys, aggregates, maxGroups, firstBuckets, null);
+    }
 
     public Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups) {
       this(keys, aggregates, maxGroups, null);

@@ -149,12 +149,18 @@ final class Grouping {
             .allMatch(key -> key != null && sets.stream().allMatch(set -> set.contains(key)));
   }
 
-  boolean asksForSets() { return !setCalls.isEmpty(); }
+  boolean asksForSets() {
+    return !setCalls.isEmpty();
+  }
 
-/** A name that GROUP BY takes for an output means that key in GROUPING too, and not these inputs. */
-void noteHidden(List<Expression> inputs, Expression key) { inputs.forEach(input -> keysHidingInputs.put(input, key)); }
+  /**
+   * A name that GROUP BY takes for an output means that key in GROUPING too, and not these inputs.
+   */
+  void noteHidden(List<Expression> inputs, Expression key) {
+    inputs.forEach(input -> keysHidingInputs.put(input, key));
+  }
 
-boolean hasKey(Expression value) {
+  boolean hasKey(Expression value) {
     return keys.containsKey(Calendar.asKey(value));
   }
 
@@ -201,7 +207,9 @@ boolean hasKey(Expression value) {
   }
 
   private Column keyOf(Expression asked) {
-    Column key = keys.get(Calendar.asKey(hasKey(asked) ? asked : keysHidingInputs.getOrDefault(asked, asked)));
+    Column key =
+        keys.get(
+            Calendar.asKey(hasKey(asked) ? asked : keysHidingInputs.getOrDefault(asked, asked)));
     if (key == null) {
       throw error("arguments to GROUPING must be grouping expressions of the query");
     }

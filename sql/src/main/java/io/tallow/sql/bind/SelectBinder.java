@@ -81,8 +81,10 @@ final class SelectBinder {
     List<RowOrder> named = query.orderBy().stream().map(select::sortKey).toList();
     for (List<Syntax> set : written.groupingSets()) {
       List<Expression> keys = set.stream().map(select::groupKey).toList();
-grouping.addSet(keys);
-for (int i = 0; i < keys.size() && grouping.asksForSets(); i++) { grouping.noteHidden(select.inputsNamedLike(set.get(i)), keys.get(i)); }
+      grouping.addSet(keys);
+      for (int i = 0; i < keys.size() && grouping.asksForSets(); i++) {
+        grouping.noteHidden(select.inputsNamedLike(set.get(i)), keys.get(i));
+      }
     }
     List<RowOrder> order =
         IntStream.range(0, named.size())

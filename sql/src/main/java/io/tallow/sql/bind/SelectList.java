@@ -117,7 +117,10 @@ final class SelectList {
   /** The inputs that have the name of a key of GROUP BY in any case. */
   List<Expression> inputsNamedLike(Syntax key) {
     return key instanceof Syntax.ColumnName name && name.table() == null
-        ? scope.relation().columns().stream().filter(input -> input.name().equalsIgnoreCase(name.column().text())).map(Relation.Named::value).toList()
+        ? scope.relation().columns().stream()
+            .filter(input -> input.name().equalsIgnoreCase(name.column().text()))
+            .map(Relation.Named::value)
+            .toList()
         : List.of();
   }
 

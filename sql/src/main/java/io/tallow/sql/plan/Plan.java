@@ -47,8 +47,8 @@ public sealed interface Plan {
    */
   record Percentiles(Scan samples, List<Reduction> reductions, Group onGateway) implements Plan {}
 
-/**
- * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
+  /**
+   * Follows each series through time, and groups the rows that a {@link Weigher} makes of that.
    *
    * @param time the position of the time
    */
@@ -212,7 +212,8 @@ public sealed interface Plan {
       case Project project -> typesOf(List.of(), project.outputs(), Expression::type);
       case Group group -> typesOf(group.keys(), group.reductions(), Reduction::type);
       case GroupWithScan both -> both.group().types();
-      case Percentiles groups -> groups.onGateway().types(); case Weigh weigh -> typesOf(weigh.then());
+      case Percentiles groups -> groups.onGateway().types();
+      case Weigh weigh -> typesOf(weigh.then());
       case Nearest nearest -> nearest.types();
       case Values values -> values.types();
       case Filter filter -> filter.input().types();

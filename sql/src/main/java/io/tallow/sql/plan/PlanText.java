@@ -51,7 +51,12 @@ public final class PlanText {
         add("Merge groups", both.group(), indent);
         add(both.scan(), indent + "  ");
       }
-      case Plan.Percentiles groups -> add("Exact percentiles, from a sample and then a scan for the values near each", groups.samples(), indent); case Plan.Weigh weigh ->
+      case Plan.Percentiles groups ->
+          add(
+              "Exact percentiles, from a sample and then a scan for the values near each",
+              groups.samples(),
+              indent);
+      case Plan.Weigh weigh ->
           add(
               "Weigh by time on the gateway, in series (" + order(weigh.series()) + ")",
               weigh.input(),

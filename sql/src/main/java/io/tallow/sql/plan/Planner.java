@@ -1,6 +1,7 @@
 package io.tallow.sql.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -184,13 +185,18 @@ public final class Planner {
               List.copyOf(split.keys().values()),
               List.copyOf(split.reductions().values()));
     }
-    if (onStorage != null) { return onStorage; }
+    if (onStorage != null) {
+      return onStorage;
+    }
     Plan.Group onGateway = groupOnGateway(input, keys, reductions);
     List<Reduction> sampled = sendsNewSteps ? Reduction.sampled(reductions) : null;
     return table == null || sampled == null
         ? onGateway
         : new Plan.Percentiles(
-            (Plan.Scan) requireNonNull(new ScanPlanner(table, Nodes.conditionsOf(input)).groups(keys, sampled, null, limits)),
+            (Plan.Scan)
+                requireNonNull(
+                    new ScanPlanner(table, Nodes.conditionsOf(input))
+                        .groups(keys, sampled, null, limits)),
             reductions,
             onGateway);
   }

@@ -133,7 +133,6 @@ public sealed interface Reduction {
     return aggregates;
   }
 
-
   /**
    * The reductions with a SAMPLE in the place of each percentile of doubles, or null if storage
    * nodes cannot compute the others.

@@ -21,7 +21,8 @@ public final class TimesRead {
       case Plan.Project project -> boundedScan(project.input());
       case Plan.Filter filter -> boundedScan(filter.input());
       case Plan.Group group -> boundedScan(group.input());
-      case Plan.Percentiles groups -> boundedScan(groups.samples()); case Plan.Sort sort -> boundedScan(sort.input());
+      case Plan.Percentiles groups -> boundedScan(groups.samples());
+      case Plan.Sort sort -> boundedScan(sort.input());
       case Plan.Limit limit -> boundedScan(limit.input());
       case Plan.Window window -> boundedScan(window.input());
       case Plan.FillGaps fill -> boundedScan(fill.input());

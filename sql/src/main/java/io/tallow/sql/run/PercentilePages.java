@@ -1,29 +1,30 @@
 package io.tallow.sql.run;
 
-import io.tallow.model.scan.Aggregate;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import io.tallow.model.scan.Bracket;
-import java.util.concurrent.CompletableFuture;
-import io.tallow.model.scan.GroupBounds;
-import java.util.IdentityHashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
-import io.tallow.sql.api.Page;
-import io.tallow.sql.api.Pages;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.tallow.model.expression.Percentiles;
-import io.tallow.sql.plan.Plan;
-import io.tallow.sql.plan.Reduction;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.memory.Scratch;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import io.tallow.model.memory.Scratch;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Bracket;
+import io.tallow.model.scan.GroupBounds;
 import io.tallow.model.scan.Sample;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Reduction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds exact percentiles of groups that span series, without bringing their values here.
@@ -35,7 +36,9 @@ import io.tallow.model.scan.Sample;
  * many values would come at once, the group waits for a further scan. Each scan gives one page.
  */
 final class PercentilePages implements Pages {
-  /** About how many values one scan brings back, which a small storage node must be able to hold. */
+  /**
+   * About how many values one scan brings back, which a small storage node must be able to hold.
+   */
   private static final long MOST_VALUES_IN_A_SCAN = 4 << 20;
 
   /** About one query in so many needs a third scan through bad luck. */
@@ -55,7 +58,9 @@ final class PercentilePages implements Pages {
   /** By group, how many standard deviations of the sample its bounds lie from the percentile. */
   private double[] margins = {};
 
-  private long sampledValues; private long mostValues; private long valuesAsked;
+  private long sampledValues;
+  private long mostValues;
+  private long valuesAsked;
   private boolean hasTakenNewGroups;
   private Pages next = this::sample;
 
@@ -76,9 +81,12 @@ final class PercentilePages implements Pages {
     }
 
     double valueAmong(long count, LongUnaryOperator keyAt) {
-      return Percentiles.at(position(count), rank -> keyAt.applyAsLong(ascending(count, rank))); }
+      return Percentiles.at(position(count), rank -> keyAt.applyAsLong(ascending(count, rank)));
+    }
 
-long ascending(long count, long rank) { return percentile.descending() ? count - 1 - rank : rank; }
+    long ascending(long count, long rank) {
+      return percentile.descending() ? count - 1 - rank : rank;
+    }
 
     /** Returns about how many values lie between the bounds. */
     long setBounds(int group) {
@@ -86,8 +94,12 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
       int length = sample == null ? 0 : sample.keys().length;
       double share = percentile.descending() ? 1 - percentile.fraction() : percentile.fraction();
       double margin = margins[group] * (1 + Math.sqrt(length * share * (1 - share)));
-      long low = sample == null ? Long.MIN_VALUE : sample.keyAt((long) Math.floor(length * share - margin));
-      long high = sample == null ? Long.MAX_VALUE : sample.keyAt((long) Math.ceil(length * share + margin));
+      long low =
+          sample == null
+              ? Long.MIN_VALUE
+              : sample.keyAt((long) Math.floor(length * share - margin));
+      long high =
+          sample == null ? Long.MAX_VALUE : sample.keyAt((long) Math.ceil(length * share + margin));
       range.lows()[group] = low;
       range.highs()[group] = high;
       long inside = 1;
@@ -106,7 +118,9 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
       }
       Bracket bracket = Bracket.unpack(packed);
       double position = position(bracket.count());
-      boolean isHeld = bracket.holds(ascending(bracket.count(), (long) position)) && bracket.holds(ascending(bracket.count(), (long) Math.ceil(position)));
+      boolean isHeld =
+          bracket.holds(ascending(bracket.count(), (long) position))
+              && bracket.holds(ascending(bracket.count(), (long) Math.ceil(position)));
       long low = group < size ? range.lows()[group] : Long.MIN_VALUE;
       long high = group < size ? range.highs()[group] : Long.MAX_VALUE;
       values.addDouble(valueAmong(bracket.count(), rank -> bracket.keyAt(rank, low, high)));
@@ -141,14 +155,18 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
 
   private CompletableFuture<Page> scan(List<Aggregate> aggregates, @Nullable GroupBounds bounds) {
     var output = new ScanPlan.Groups(groups.keys(), aggregates, groups.maxGroups(), null, bounds);
-    return new ScanPages(execution, new Plan.Scan(plan.samples().table(), plan.samples().scan().giving(output))).next();
+    return new ScanPages(
+            execution, new Plan.Scan(plan.samples().table(), plan.samples().scan().giving(output)))
+        .next();
   }
 
   private CompletableFuture<Page> sample() {
     // Several percentiles of one input share a sample.
     List<Aggregate> distinct = groups.aggregates().stream().distinct().toList();
     return scan(distinct, null)
-        .thenCompose(found -> execution.work(HeldRows.valuesIn(found) * wanted.size(), () -> takeSamples(found, distinct)))
+        .thenCompose(found ->
+            execution.work(
+                HeldRows.valuesIn(found) * wanted.size(), () -> takeSamples(found, distinct)))
         .exceptionallyCompose(failure -> {
           if (!ScanPages.isTooLarge(failure) || Scratch.isTooSlow(failure)) {
             return failedFuture(failure);
@@ -159,30 +177,40 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
   }
 
   private Page takeSamples(Page found, List<Aggregate> distinct) {
-    sampledValues = HeldRows.valuesIn(found); execution.keep(sampledValues);
+    sampledValues = HeldRows.valuesIn(found);
+    execution.keep(sampledValues);
     size = found.size();
     keys = List.copyOf(found.columns().subList(0, keyCount));
     List<Vector> columns = new ArrayList<>(keys);
-    groups.aggregates().forEach(each -> columns.add(found.column(keyCount + distinct.indexOf(each))));
+    groups
+        .aggregates()
+        .forEach(each -> columns.add(found.column(keyCount + distinct.indexOf(each))));
     IdentityHashMap<Vector, @Nullable Sample[]> unpacked = new IdentityHashMap<>();
     for (Wanted each : wanted) {
       each.samples = unpacked.computeIfAbsent(columns.get(each.column), this::samplesIn);
       VectorBuilder values = new VectorBuilder(ValueType.DOUBLE, size);
       for (Sample sample : each.samples) {
-        values.addValue(sample != null && sample.isWhole() ? (Object) each.valueAmong(sample.count(), sample::keyAt) : null);
+        values.addValue(
+            sample != null && sample.isWhole()
+                ? (Object) each.valueAmong(sample.count(), sample::keyAt)
+                : null);
       }
       columns.set(each.column, values.build());
     }
     margins = new double[size];
-    Arrays.fill(margins, Math.sqrt(2 * Math.log(QUERIES_PER_MISS * wanted.size() * (1 + pending.cardinality()))));
+    Arrays.fill(
+        margins,
+        Math.sqrt(2 * Math.log(QUERIES_PER_MISS * wanted.size() * (1 + pending.cardinality()))));
     next = this::narrow;
-    return new Page(columns, size, pending.isEmpty()).take(IntStream.range(0, size).filter(group -> !pending.get(group)).toArray());
+    return new Page(columns, size, pending.isEmpty())
+        .take(IntStream.range(0, size).filter(group -> !pending.get(group)).toArray());
   }
 
   private @Nullable Sample[] samplesIn(Vector packed) {
     @Nullable Sample[] samples = new Sample[size];
     for (int group = 0; group < size; group++) {
-      Sample sample = packed.isNull(group) ? null : Sample.unpack(((Vector.Texts) packed).get(group));
+      Sample sample =
+          packed.isNull(group) ? null : Sample.unpack(((Vector.Texts) packed).get(group));
       samples[group] = sample;
       if (sample != null && !sample.isWhole()) {
         pending.set(group);
@@ -194,7 +222,9 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
   private CompletableFuture<Page> narrow() {
     List<Aggregate> aggregates = new ArrayList<>(groups.aggregates());
     aggregates.replaceAll(each ->
-        each.function() == Aggregate.Function.SAMPLE ? new Aggregate(Aggregate.Function.BRACKET, each.input(), null) : each);
+        each.function() == Aggregate.Function.SAMPLE
+            ? new Aggregate(Aggregate.Function.BRACKET, each.input(), null)
+            : each);
     // A group may have lost all its rows since it was sampled.
     aggregates.add(new Aggregate(Aggregate.Function.COUNT, null, null));
     BitSet asked = new BitSet();
@@ -205,7 +235,9 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
           if (failure == null) {
             return execution.work(HeldRows.valuesIn(found), () -> takeBrackets(found, asked));
           }
-          if (!ScanPages.isTooLarge(failure) || Scratch.isTooSlow(failure) || asked.cardinality() <= 1) {
+          if (!ScanPages.isTooLarge(failure)
+              || Scratch.isTooSlow(failure)
+              || asked.cardinality() <= 1) {
             return CompletableFuture.<Page>failedFuture(failure);
           }
           mostValues = valuesAsked / WIDENING;
@@ -214,11 +246,15 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
         .thenCompose(page -> page);
   }
 
-  /** Chooses the groups for the next scan. The others get equal bounds, between which nothing lies. */
+  /**
+   * Chooses the groups for the next scan. The others get equal bounds, between which nothing lies.
+   */
   private GroupBounds boundsOf(BitSet asked) {
     wanted.forEach(each -> each.range = new GroupBounds.Range(new long[size], new long[size]));
     valuesAsked = 0;
-    for (int group = pending.nextSetBit(0); group >= 0 && valuesAsked <= mostValues; group = pending.nextSetBit(group + 1)) {
+    for (int group = pending.nextSetBit(0);
+        group >= 0 && valuesAsked <= mostValues;
+        group = pending.nextSetBit(group + 1)) {
       asked.set(group);
       for (Wanted each : wanted) {
         valuesAsked += 1 + each.setBounds(group);
@@ -249,6 +285,9 @@ long ascending(long count, long rank) { return percentile.descending() ? count -
     pending.or(missed);
     missed.stream().forEach(group -> margins[group] *= WIDENING);
     return new Page(columns, rows.length, pending.isEmpty())
-        .take(IntStream.range(0, rows.length).filter(i -> !missed.get(rows[i]) && (counts[i] > 0 || keyCount == 0)).toArray());
+        .take(
+            IntStream.range(0, rows.length)
+                .filter(i -> !missed.get(rows[i]) && (counts[i] > 0 || keyCount == 0))
+                .toArray());
   }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Knows whether the disk is failing, full or slow. All writes go through it. */
+/** Knows whether the disk is failing, full or slow. Both of the node's loops use it. */
 public final class DiskCondition {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCondition.class);
   private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
@@ -49,40 +49,46 @@ public final class DiskCondition {
   public <T> CompletableFuture<T> write(Callable<T> work) {
     return loop.offload(work)
         .exceptionally(failure -> {
-          Throwable cause = TallowException.unwrap(failure);
-          if (cause instanceof TallowException refusal) {
-            throw refusal;
-          }
-          if (cause instanceof FileLostException lost) {
-            giveUp(lost);
-          } else if (!failing) {
-            LOG.error("the disk is out of use until a write succeeds: {}", cause.toString());
-          }
-          failing = true;
-          throw new TallowException(ErrorCode.UNAVAILABLE, "a disk write failed: " + cause);
+          throw failed(failure);
         });
   }
 
-  /** Runs the journal's one outstanding write, by which the disk's speed is judged. */
-  public <T> CompletableFuture<T> writeJournal(Callable<T> work) {
+  /** Takes the disk out of use if a write's failure was its fault. Gives what the caller hears. */
+  public synchronized TallowException failed(Throwable failure) {
+    Throwable cause = TallowException.unwrap(failure);
+    if (cause instanceof TallowException refusal) {
+      return refusal;
+    }
+    if (cause instanceof FileLostException lost) {
+      giveUp(lost);
+    } else if (!failing) {
+      LOG.error("the disk is out of use until a write succeeds: {}", cause.toString());
+    }
+    failing = true;
+    return new TallowException(ErrorCode.UNAVAILABLE, "a disk write failed: " + cause);
+  }
+
+  /** The journal has one write under way at most, by which the disk's speed is judged. */
+  public synchronized void journalWriteBegan() {
     syncing = true;
     syncStartedAt = loop.nanoTime();
-    return write(work)
-        .whenComplete((_, failure) -> {
-          if (syncIsLate()) {
-            slowUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
-          }
-          if (loop.nanoTime() - syncStartedAt > SyncTimer.SLOW.toNanos()) {
-            doubtfulUntil = loop.nanoTime() + SLOW_MEMORY.toNanos();
-          }
-          syncing = false;
-          journalSyncs++;
-          journalNanos += loop.nanoTime() - syncStartedAt;
-          if (failing && failure == null) {
-            LOG.info("the disk takes writes again");
-            failing = false;
-          }
-        });
+  }
+
+  public synchronized void journalWriteEnded(boolean succeeded) {
+    long now = loop.nanoTime();
+    if (now - syncStartedAt > SLOW_SYNC.toNanos()) {
+      slowUntil = now + SLOW_MEMORY.toNanos();
+    }
+    if (now - syncStartedAt > SyncTimer.SLOW.toNanos()) {
+      doubtfulUntil = now + SLOW_MEMORY.toNanos();
+    }
+    syncing = false;
+    journalSyncs++;
+    journalNanos += now - syncStartedAt;
+    if (failing && succeeded) {
+      LOG.info("the disk takes writes again");
+      failing = false;
+    }
   }
 
   /** This life of the node has promised entries that it no longer holds, so it is over (S12). */
@@ -94,24 +100,25 @@ public final class DiskCondition {
     return loss;
   }
 
-  public void measureFreeSpace() {
+  public synchronized void measureFreeSpace() {
     if (!measuring) {
       measuring = true;
       loop.offload(volume::freeBytes)
-          .whenComplete((free, failure) -> {
-            measuring = false;
-
-            freeBytes = failure == null ? free : 0;
-            tailCrowdsObjects &= isTightForManifests();
-            if (isFull() && !measuredFull) {
-              LOG.error("the disk is full: {} bytes are free", freeBytes);
-            }
-            measuredFull = isFull();
-          });
+          .whenComplete((free, failure) -> measured(failure == null ? free : 0));
     }
   }
 
-  public void claimRoomForLog(int bytes) {
+  private synchronized void measured(long free) {
+    measuring = false;
+    freeBytes = free;
+    tailCrowdsObjects &= isTightForManifests();
+    if (isFull() && !measuredFull) {
+      LOG.error("the disk is full: {} bytes are free", freeBytes);
+    }
+    measuredFull = isFull();
+  }
+
+  public synchronized void claimRoomForLog(int bytes) {
     claim(bytes, reserveBytes);
   }
 
@@ -120,19 +127,19 @@ public final class DiskCondition {
    * smaller they are the deeper they may go, which leaves room for a manifest that drops others.
    * They leave room for a log's tail, but one that has come must not keep space from being freed.
    */
-  public void claimRoomForObject(int bytes) {
+  public synchronized void claimRoomForObject(int bytes) {
     long deepest = tailCrowdsObjects ? reserveBytes / 32 : reserveBytes / 8;
     claim(bytes, Math.min(reserveBytes / 4, deepest + 128L * bytes));
   }
 
   /** The tail of a sealed log goes deeper than objects can, as all else waits for its failover. */
-  public void claimRoomForLogTail(int bytes) {
+  public synchronized void claimRoomForLogTail(int bytes) {
     claim(bytes, reserveBytes / 16);
     tailCrowdsObjects = isTightForManifests();
   }
 
   /** Whether writes could take these bytes, and as much as the reserve, before it is full. */
-  public boolean hasRoomToSpare(long bytes) {
+  public synchronized boolean hasRoomToSpare(long bytes) {
     return freeBytes >= 2 * reserveBytes + bytes;
   }
 
@@ -149,36 +156,36 @@ public final class DiskCondition {
     freeBytes -= bytes;
   }
 
-  public boolean isFailing() {
+  public synchronized boolean isFailing() {
     return failing;
   }
 
-  public boolean isHealthy() {
+  public synchronized boolean isHealthy() {
     return !failing && !isFull() && !loss.isDone();
   }
 
-  public boolean isSlow() {
+  public synchronized boolean isSlow() {
     return syncIsLate() || loop.nanoTime() - slowUntil < 0;
   }
 
   /** Whether a sync has lately been slow enough to make the disk worth timing. */
-  public boolean mayBeSlow() {
+  public synchronized boolean mayBeSlow() {
     return loop.nanoTime() - doubtfulUntil < 0;
   }
 
-  public boolean isIdle() {
+  public synchronized boolean isIdle() {
     return loop.nanoTime() - syncStartedAt > SLOW_MEMORY.toNanos();
   }
 
-  public long freeBytes() {
+  public synchronized long freeBytes() {
     return freeBytes;
   }
 
-  public double journalSyncs() {
+  public synchronized double journalSyncs() {
     return (double) journalSyncs;
   }
 
-  public double journalSeconds() {
+  public synchronized double journalSeconds() {
     return journalNanos / 1e9;
   }
 

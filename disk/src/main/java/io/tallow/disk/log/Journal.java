@@ -1,5 +1,10 @@
 package io.tallow.disk.log;
 
+import io.tallow.wire.Done;
+import io.tallow.disk.io.DamageException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Callable;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.FileHeader;
@@ -22,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries of all logs on a node, in one sequence of files. Whatever arrives during one sync
  * shares the next.
+ *
+ * <p>It runs on a loop of its own, which reads the writers' appends, syncs them and replies without
+ * waking another thread. The node's main loop, which answers probes and queries' confirmations,
+ * therefore never waits for the disk. That loop learns of synced entries through {@link
+ * #takeSynced}.
  */
 final class Journal {
 
@@ -34,10 +44,22 @@ final class Journal {
    */
   private static final int TICKS_UNTIL_OLD = 30;
 
-  /** A verified entry, on its way to the disk. */
-  record Entry(Directory directory, byte[] bytes) {}
+  /** A larger group is written by another thread, so that the next one is read meanwhile. */
+  private static final int MOST_BYTES_ON_LOOP = 512 << 10;
 
-  private record Write(List<Entry> entries, CompletableFuture<List<Location>> synced) {}
+  /** An entry that the index has yet to take. It counts among its file's live entries. */
+  record Synced(Directory directory, Location location) {}
+
+  /** A verified entry, on its way to the disk. */
+  private record Entry(Directory directory, byte[] bytes) {}
+
+  /** What one sync covers. */
+  private static final class Group {
+    final List<Entry> entries = new ArrayList<>();
+    final List<CompletableFuture<Done>> waiting = new ArrayList<>();
+    long bytes;
+    boolean marking;
+  }
 
   private final Loop loop;
 
@@ -49,7 +71,8 @@ final class Journal {
   private final ByteBuffer staging;
   private final byte[] zeros;
 
-  private List<Write> queued = new ArrayList<>();
+  private final Queue<Synced> synced = new ConcurrentLinkedQueue<>();
+  private Group queued = new Group();
   private long queuedBytes;
   private boolean committing;
   private @Nullable JournalFile active;
@@ -68,24 +91,74 @@ final class Journal {
     this.zeros = new byte[staging.capacity()];
   }
 
-  /** Writes complete in order. When one fails, so do all that were queued behind it. */
-  CompletableFuture<List<Location>> append(List<Entry> entries) {
-    if (queuedBytes > mostQueuedBytes && !entries.isEmpty()) {
+  /**
+   * Verifies consecutive entries, and completes once they are synced. Appends complete in order.
+   * When one fails, so do all that were queued behind it.
+   *
+   * @param urgent a failover waits for them, and so does all that could free space
+   */
+  CompletableFuture<Done> append(long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
+    if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }
-    Write write = new Write(entries, new CompletableFuture<>());
-    queued.add(write);
-    entries.forEach(entry -> queuedBytes += entry.bytes().length);
-    if (!committing) {
-      committing = true;
-      loop.execute(this::commit);
+    List<Entry> verified = new ArrayList<>(entries.size());
+    long bytes = 0;
+    for (byte[] entry : entries) {
+      verified.add(verify(entry, lease, firstEntry + verified.size()));
+      bytes += entry.length;
+      if (urgent) {
+        condition.claimRoomForLogTail(entry.length);
+      } else {
+        condition.claimRoomForLog(entry.length);
+      }
     }
-    return write.synced();
+    queued.entries.addAll(verified);
+    queued.bytes += bytes;
+    queuedBytes += bytes;
+    return nextSync();
+  }
+
+  /** Also waits for a synced mark, after which damage to the entries cannot pass for a tear. */
+  CompletableFuture<Done> appendAndMark(long lease, long firstEntry, List<byte[]> entries) {
+    CompletableFuture<Done> stored = append(lease, firstEntry, entries, false);
+    // These entries may write over the marks of earlier ones, so their group repeats those.
+    queued.marking = true;
+    return stored.thenCompose(_ -> mark());
+  }
+
+  /** Gives the oldest entry that was synced and not yet taken. Any thread may ask. */
+  @Nullable Synced takeSynced() {
+    return synced.poll();
+  }
+
+  private static Entry verify(byte[] bytes, long lease, long entry) {
+    try {
+      Directory directory = EntryFormat.verify(bytes);
+      directory.requireIdentity(lease, entry);
+      return new Entry(directory, bytes);
+    } catch (DamageException damage) {
+      throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);
+    }
   }
 
   /** Writes a mark for the last entry of each log that is synced by now. */
-  CompletableFuture<?> mark() {
-    return append(List.of());
+  private CompletableFuture<Done> mark() {
+    queued.marking = true;
+    return nextSync();
+  }
+
+  private CompletableFuture<Done> nextSync() {
+    CompletableFuture<Done> done = new CompletableFuture<>();
+    queued.waiting.add(done);
+    commitAfterThisTurn();
+    return done;
+  }
+
+  private void commitAfterThisTurn() {
+    if (!committing && !queued.waiting.isEmpty()) {
+      committing = true;
+      loop.execute(this::commit);
+    }
   }
 
   /** Frees files, tries a failed disk again, and marks the latest entries as synced. */
@@ -93,7 +166,7 @@ final class Journal {
     idleTicks++;
     activeTicks++;
     boolean busy = committing || idleTicks < TICKS_UNTIL_IDLE;
-    if (!busy && active != null && active.liveEntries == 0) {
+    if (!busy && active != null && !active.isNeeded()) {
       active = null;
     }
     files.collect(active, busy && !isOld());
@@ -104,40 +177,38 @@ final class Journal {
   }
 
   private void commit() {
-    List<Write> group = queued;
-    queued = new ArrayList<>();
-    List<Entry> entries = new ArrayList<>();
-    group.forEach(write -> entries.addAll(write.entries()));
-    endsWithEntries = !entries.isEmpty();
+    Group group = queued;
+    queued = new Group();
+    endsWithEntries = !group.entries.isEmpty();
     idleTicks = 0;
     boolean fresh = active == null || (isComplete() && endsWithEntries);
     JournalFile file = fresh ? startFile() : Objects.requireNonNull(active);
     int start = activeEnd;
-    boolean marking = group.stream().anyMatch(write -> write.entries().isEmpty());
-    List<Mark> due = marking ? marks.due() : List.of();
-    condition
-        .writeJournal(() -> {
+    List<Mark> due = group.marking ? marks.due() : List.of();
+    Callable<List<Frame>> write =
+        () -> {
           if (fresh) {
             files.prepare(file);
           }
           // A write would hide that the file was cut short or written over.
           files.requireInPlace(file);
-          return writeAndSync(file, start, entries, due);
-        })
+          return writeAndSync(file, start, group.entries, due);
+        };
+    condition.journalWriteBegan();
+    (group.bytes > MOST_BYTES_ON_LOOP ? loop.offload(write) : loop.block(write))
         .whenComplete((frames, failure) -> {
-          entries.forEach(entry -> queuedBytes -= entry.bytes().length);
+          queuedBytes -= group.bytes;
+          condition.journalWriteEnded(failure == null);
           if (failure == null) {
-            if (marking) {
+            if (group.marking) {
               marks.written(file, start);
             }
             succeed(group, file, frames);
           } else {
-            fail(group, file, failure);
+            fail(group, file, condition.failed(failure));
           }
-          committing = !queued.isEmpty();
-          if (committing) {
-            commit();
-          }
+          committing = false;
+          commitAfterThisTurn();
         });
   }
 
@@ -157,28 +228,26 @@ final class Journal {
     return file;
   }
 
-  private void succeed(List<Write> group, JournalFile file, List<Frame> frames) {
+  private void succeed(Group group, JournalFile file, List<Frame> frames) {
     activeEnd = frames.getLast().end();
-    Iterator<Frame> next = frames.iterator();
-    for (Write write : group) {
-      List<Location> locations = new ArrayList<>(write.entries().size());
-      while (locations.size() < write.entries().size()) {
-        Frame frame = next.next();
-        locations.add(new Location(file, frame.entryPosition(), frame.length()));
-        marks.synced(frame.lease(), frame.entry(), locations.getLast());
-      }
-      write.synced().complete(locations);
+    for (int i = 0; i < group.entries.size(); i++) {
+      Frame frame = frames.get(i);
+      Location location = new Location(file, frame.entryPosition(), frame.length());
+      marks.synced(frame.lease(), frame.entry(), location);
+      file.retain();
+      synced.add(new Synced(group.entries.get(i).directory(), location));
     }
+    group.waiting.forEach(append -> append.complete(Done.DONE));
   }
 
   /** After a failed sync nothing is known of the file's end, so it is never written again. */
-  private void fail(List<Write> group, JournalFile file, Throwable failure) {
+  private void fail(Group group, JournalFile file, Throwable failure) {
     file.length = 0;
     active = null;
     queuedBytes = 0;
-    group.addAll(queued);
-    queued = new ArrayList<>();
-    group.forEach(write -> write.synced().completeExceptionally(failure));
+    group.waiting.addAll(queued.waiting);
+    queued = new Group();
+    group.waiting.forEach(append -> append.completeExceptionally(failure));
   }
 
   private List<Frame> writeAndSync(JournalFile file, int start, List<Entry> entries, List<Mark> due)

@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
@@ -58,8 +59,8 @@ final class JournalFile {
   private volatile long syncedBytes;
   private volatile @Nullable Frame lastFrame;
 
-  /** The entries here that the index points to. Only the loop touches it. */
-  int liveEntries;
+  /** The entries here that the index points to, or has yet to take. */
+  private final AtomicInteger liveEntries = new AtomicInteger();
 
   /** How far this boot has written, zeros included. It is 0 after a failed write. */
   long length;
@@ -79,6 +80,18 @@ final class JournalFile {
             new JournalFile(
                 Long.parseLong(parts.group(1)), Long.parseUnsignedLong(parts.group(2), 16), null))
         : Optional.empty();
+  }
+
+  void retain() {
+    liveEntries.incrementAndGet();
+  }
+
+  void release() {
+    liveEntries.decrementAndGet();
+  }
+
+  boolean isNeeded() {
+    return liveEntries.get() > 0;
   }
 
   long number() {

@@ -78,7 +78,7 @@ final class JournalFiles {
 
   /** Looks whether the files that hold entries are still there. */
   void check() {
-    List<JournalFile> needed = used.stream().filter(file -> file.liveEntries > 0).toList();
+    List<JournalFile> needed = used.stream().filter(JournalFile::isNeeded).toList();
     if (checking || needed.isEmpty()) {
       return;
     }
@@ -87,7 +87,7 @@ final class JournalFiles {
         .thenAccept(lost ->
             lost.forEach((file, loss) -> {
               // Otherwise it was freed meanwhile.
-              if (file.liveEntries > 0) {
+              if (file.isNeeded()) {
                 condition.giveUp(loss);
               }
             }))
@@ -109,7 +109,7 @@ final class JournalFiles {
 
   void collect(@Nullable JournalFile active, boolean fillingQuickly) {
     List<JournalFile> unused =
-        used.stream().filter(file -> file.liveEntries == 0 && !file.equals(active)).toList();
+        used.stream().filter(file -> !file.isNeeded() && !file.equals(active)).toList();
     used.removeAll(unused);
     for (JournalFile file : unused) {
       if (file.length >= fileBytes) {

@@ -31,7 +31,7 @@ final class LogCopy {
     if (entry < trimmedBefore) {
       return;
     }
-    location.file().liveEntries++;
+    location.file().retain();
     release(locations.put(entry, location));
     present.add(entry);
     damaged.remove(entry);
@@ -115,7 +115,7 @@ final class LogCopy {
 
   private static void release(@Nullable Location location) {
     if (location != null) {
-      location.file().liveEntries--;
+      location.file().release();
     }
   }
 }

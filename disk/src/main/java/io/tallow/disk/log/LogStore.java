@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import java.util.function.Supplier;
 import io.tallow.disk.DiskSettings;
 import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
@@ -52,22 +53,22 @@ public final class LogStore {
   private record Reading(Page page, @Nullable Wanted damaged) {}
 
   private final Loop loop;
-  private final DiskCondition condition;
+  private final Loop journalLoop;
   private final Journal journal;
   private final NavigableMap<Long, LogCopy> copies;
   private final WorkLimit reads;
 
   private LogStore(
-      Loop loop, DiskCondition condition, Journal journal, NavigableMap<Long, LogCopy> copies) {
+      Loop loop, Loop journalLoop, Journal journal, NavigableMap<Long, LogCopy> copies) {
     this.loop = loop;
-    this.condition = condition;
+    this.journalLoop = journalLoop;
     this.journal = journal;
     this.copies = copies;
     this.reads = new WorkLimit(loop, MOST_READS, MOST_WAITING_READS);
   }
 
   public static CompletableFuture<LogStore> open(
-      Loop loop, Volume volume, DiskCondition condition, DiskSettings settings) {
+      Loop loop, Loop journalLoop, Volume volume, DiskCondition condition, DiskSettings settings) {
     NavigableMap<Long, LogCopy> copies = new TreeMap<>();
     JournalScan.Findings findings =
         new JournalScan.Findings() {
@@ -83,9 +84,9 @@ public final class LogStore {
         };
     return loop.offload(() -> JournalFiles.recover(volume, findings))
         .thenApply(
-            found -> new JournalFiles(loop, volume, condition, settings.journalFileBytes(), found))
-        .thenApply(files -> new Journal(loop, condition, settings, files))
-        .thenApply(journal -> new LogStore(loop, condition, journal, copies));
+            found -> new JournalFiles(journalLoop, volume, condition, settings.journalFileBytes(), found))
+        .thenApply(files -> new Journal(journalLoop, condition, settings, files))
+        .thenApply(journal -> new LogStore(loop, journalLoop, journal, copies));
   }
 
   private static LogCopy copyIn(Map<Long, LogCopy> copies, long lease) {
@@ -103,38 +104,27 @@ public final class LogStore {
    */
   public CompletableFuture<Done> store(
       long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
-    List<Journal.Entry> verified = new ArrayList<>(entries.size());
-    for (byte[] bytes : entries) {
-      try {
-        Directory directory = EntryFormat.verify(bytes);
-        directory.requireIdentity(lease, firstEntry + verified.size());
-        if (urgent) {
-          condition.claimRoomForLogTail(bytes.length);
-        } else {
-          condition.claimRoomForLog(bytes.length);
-        }
-        verified.add(new Journal.Entry(directory, bytes));
-      } catch (DamageException damage) {
-        throw new TallowException(ErrorCode.CORRUPT, "an entry arrived damaged: " + damage);
-      }
-    }
-    return journal
-        .append(verified)
-        .thenApply(locations -> {
-          LogCopy copy = copy(lease);
-          for (int i = 0; i < locations.size(); i++) {
-            copy.add(verified.get(i).directory(), locations.get(i));
-          }
-          return Done.DONE;
-        });
+    return onJournalLoop(() -> journal.append(lease, firstEntry, entries, urgent));
   }
 
-  /** Also waits for a synced mark, after which damage to the entries cannot pass for a tear. */
-  public CompletableFuture<Done> storeAndMark(long lease, long firstEntry, List<byte[]> entries) {
-    CompletableFuture<Done> stored = store(lease, firstEntry, entries, false);
-    // These entries may write over the marks of earlier ones, so their group repeats those.
-    journal.mark();
-    return stored.thenCompose(_ -> journal.mark()).thenApply(_ -> Done.DONE);
+  /** Use it only on its own loop. */
+  Journal journal() {
+    return journal;
+  }
+
+  /** Runs work on the journal's loop. The result completes on the node's main loop. */
+  public <T> CompletableFuture<T> onJournalLoop(Supplier<CompletableFuture<T>> work) {
+    return CompletableFuture.supplyAsync(work, journalLoop)
+        .thenCompose(result -> result)
+        .whenCompleteAsync((_, _) -> {}, loop);
+  }
+
+  /** Every use of the index begins with this, and so sees all entries that were acknowledged. */
+  private void indexSynced() {
+    for (Journal.Synced entry; (entry = journal.takeSynced()) != null; ) {
+      copy(entry.directory().lease()).add(entry.directory(), entry.location());
+      entry.location().file().release();
+    }
   }
 
   public CompletableFuture<Page> read(ReadRecords request) {
@@ -143,6 +133,7 @@ public final class LogStore {
 
   /** Gives the pages of the first requests, as far as they are about one page's work together. */
   public CompletableFuture<List<Page>> read(List<ReadRecords> requests) {
+    indexSynced();
     return reads.run(() -> {
       var reader =
           new RecordReader(
@@ -158,6 +149,7 @@ public final class LogStore {
 
   public CompletableFuture<Page> read(ReadEntries request) {
     long lease = request.lease();
+    indexSynced();
     return reads.run(() -> {
       long end = servableEnd(lease, request.firstEntry(), request.endEntry());
       PagePlan plan =
@@ -270,16 +262,19 @@ public final class LogStore {
   }
 
   public List<Long> leases() {
+    indexSynced();
     return List.copyOf(copies.keySet());
   }
 
   /** Returns the first entry from one on that is absent or damaged, and not trimmed. */
   public long intactEnd(long lease, long from) {
+    indexSynced();
     LogCopy copy = copy(lease);
     return copy.intactEnd(Math.max(from, copy.trimmedBefore()));
   }
 
   public HeldLog held(long lease) {
+    indexSynced();
     LogCopy copy = copy(lease);
     List<HeldEntries> runs = new ArrayList<>();
     long first = copy.nextPresent(0);
@@ -292,15 +287,18 @@ public final class LogStore {
 
   /** Returns the first entry held from one on, or {@code Long.MAX_VALUE}. */
   public long nextHeld(long lease, long from) {
+    indexSynced();
     return copy(lease).nextPresent(from);
   }
 
   /** Returns one past the last entry that this disk is known to have synced. */
   public long endEntry(long lease) {
+    indexSynced();
     return copy(lease).endEntry();
   }
 
   public void trim(long lease, long beforeEntry) {
+    indexSynced();
     copy(lease).trim(beforeEntry);
   }
 
@@ -312,6 +310,7 @@ public final class LogStore {
   /** Does the journal's housekeeping. Call it about once a second. */
   public void tick() {
 
-    journal.tick();
+    indexSynced();
+    journalLoop.execute(journal::tick);
   }
 }

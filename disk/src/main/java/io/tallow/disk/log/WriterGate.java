@@ -1,5 +1,6 @@
 package io.tallow.disk.log;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.tallow.wire.DiskRequest.AppendEntries;
 import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>None of this is stored. A restart changes the boot id, which shuts out every earlier segment,
  * and a revoked lease can open no later one.
+ *
+ * <p>{@link #append} runs on the journal's loop, which owns the writers' progress. Everything else
+ * is called on the node's main loop.
  */
 public final class WriterGate {
   /** How far a lease's writer has got, in this boot. */
@@ -30,11 +34,11 @@ public final class WriterGate {
   private final LogStore store;
   private final long bootId;
   private final List<Long> earlierBoots;
-  private final Set<Long> fenced = new HashSet<>();
+  private final Set<Long> fenced = ConcurrentHashMap.newKeySet();
   private final Map<Long, Progress> writers = new HashMap<>();
-  private Set<Long> misplaced = Set.of();
-  private boolean draining;
-  private boolean standingAside;
+  private volatile Set<Long> misplaced = Set.of();
+  private volatile boolean draining;
+  private volatile boolean standingAside;
 
   public WriterGate(LogStore store, long bootId, List<Long> earlierBoots) {
     this.store = store;
@@ -63,8 +67,8 @@ public final class WriterGate {
       List<byte[]> unseen = entries.subList((int) (firstNew - first), entries.size());
       CompletableFuture<Done> write =
           request.onlyCopy()
-              ? store.storeAndMark(request.lease(), firstNew, unseen)
-              : store.store(request.lease(), firstNew, unseen, false);
+              ? store.journal().appendAndMark(request.lease(), firstNew, unseen)
+              : store.journal().append(request.lease(), firstNew, unseen, false);
       writer.acceptedEnd = end;
       writer.lastWrite =
           write.whenComplete((_, failure) -> {
@@ -84,8 +88,13 @@ public final class WriterGate {
   public CompletableFuture<Tail> fence(FenceLog request) {
     long lease = request.lease();
     fenced.add(lease);
-    Progress writer = writers.computeIfAbsent(lease, _ -> new Progress());
-    return writer.lastWrite.handle((_, _) -> tail(lease, request.firstEntry()));
+    return store
+        .onJournalLoop(() -> acceptedAppendsEnded(lease))
+        .thenApply(_ -> tail(lease, request.firstEntry()));
+  }
+
+  private CompletableFuture<Done> acceptedAppendsEnded(long lease) {
+    return writers.getOrDefault(lease, new Progress()).lastWrite.handle((_, _) -> Done.DONE);
   }
 
   private Tail tail(long lease, long firstEntry) {
@@ -110,7 +119,7 @@ public final class WriterGate {
   /** Drops a log that nobody needs. Its fence stays, since its writer may yet wake. */
   public void forget(long lease) {
     fenced.add(lease);
-    writers.remove(lease);
+    store.onJournalLoop(() -> acceptedAppendsEnded(lease).thenRun(() -> writers.remove(lease)));
     store.forget(lease);
   }
 

@@ -54,6 +54,7 @@ public final class DiskNode {
   private final CoordinatorClient coordinator;
   private final DiskSettings settings;
   private final DiskCondition condition;
+  private final Loop journalLoop;
   private @Nullable Service service;
 
   public DiskNode(
@@ -65,6 +66,7 @@ public final class DiskNode {
     this.self = self;
     this.coordinator = coordinator;
     this.settings = settings;
+    this.journalLoop = environment.loop().newBlockingLoop("journal");
     this.condition =
         new DiskCondition(environment.loop(), environment.volume(), settings.reserveBytes());
   }
@@ -74,7 +76,7 @@ public final class DiskNode {
     Loop loop = environment.loop();
     Volume volume = environment.volume();
     condition.measureFreeSpace();
-    return LogStore.open(loop, volume, condition, settings)
+    return LogStore.open(loop, journalLoop, volume, condition, settings)
         .thenCombine(
             ObjectFolders.open(loop, volume, condition, settings.queueBytes()), Service::new)
         .thenApply(Service::start);
@@ -156,6 +158,7 @@ public final class DiskNode {
 
     Done start() {
       service = this;
+      environment.network().serveAppends(journalLoop, this::append);
       environment.network().serve(this::handle);
       presence.register(self);
       upkeep.start();
@@ -208,11 +211,21 @@ public final class DiskNode {
           || (amongOthers && condition.isIdle());
     }
 
-    CompletableFuture<?> serve(DiskRequest<?> request) {
+    /** Runs on the journal's loop. */
+    CompletableFuture<DiskRequest.AppendStatus> append(Request<?> request) {
+      requireLogFiles();
+      return gate.append((AppendEntries) request);
+    }
+
+    void requireLogFiles() {
       if (loss().isDone()) {
         throw new TallowException(
             ErrorCode.UNAVAILABLE, self.name() + " has lost files of its log");
       }
+    }
+
+    CompletableFuture<?> serve(DiskRequest<?> request) {
+      requireLogFiles();
       if (request instanceof DiskRequest.Addressed named
           && named.to() != null
           && !self.name().equals(named.to())) {
@@ -220,7 +233,8 @@ public final class DiskNode {
             ErrorCode.UNAVAILABLE, self.name() + " has the address of " + named.to());
       }
       return switch (request) {
-        case AppendEntries append -> gate.append(append);
+        // Release 0.4.0 sends appends on the same connection as its other calls.
+        case AppendEntries append -> journalLoop.equals(environment.loop()) ? append(append) : logs.onJournalLoop(() -> append(append));
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);

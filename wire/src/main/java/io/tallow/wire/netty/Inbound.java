@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -65,6 +66,32 @@ final class Inbound extends Link {
 
   private void greet(ChannelHandlerContext context, Hello theirs) {
     boolean accepted = transport.accepts(peer(context), theirs) && network.isServing();
+    NettyNetwork forAppends = network.forAppends();
+    if (accepted && !theirs.serving() && forAppends != null) {
+      state = State.REFUSED;
+      context.deregister().addListener(_ -> moveTo(forAppends, context.channel()));
+    } else {
+      answerHello(context, accepted);
+    }
+  }
+
+  /** The caller sends nothing more until its hello is answered, so no frame is left behind. */
+  private void moveTo(NettyNetwork other, Channel channel) {
+    channel.pipeline().remove(this);
+    channel.config().setAllocator(other.loop().buffers);
+    other
+        .loop()
+        .eventLoop()
+        .register(channel)
+        .addListener(registered -> other.loop().execute(() -> {
+          if (registered.isSuccess() && channel.isActive()) {
+            var successor = new Inbound(transport, other);
+            successor.answerHello(channel.pipeline().addLast(successor).context(successor), true);
+          }
+        }));
+  }
+
+  private void answerHello(ChannelHandlerContext context, boolean accepted) {
     state = accepted ? State.ACCEPTED : State.REFUSED;
     var sent = context.writeAndFlush(transport.hello(accepted).toFrame(context.alloc()));
     if (accepted) {

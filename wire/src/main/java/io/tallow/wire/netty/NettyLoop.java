@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,7 +33,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
 
+  private final boolean mayBlock;
+  private final List<NettyLoop> dependents = new CopyOnWriteArrayList<>();
+
   public NettyLoop(String name) {
+    this(name, false);
+  }
+
+  private NettyLoop(String name, boolean mayBlock) {
+    this.mayBlock = mayBlock;
     var threads = new DefaultThreadFactory(name, true);
     IoHandlerFactory pollers = thread -> new PlainSockets(Sockets.ioHandlers().newHandler(thread));
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, pollers).next();
@@ -102,6 +112,22 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return runOn(Pools.of(place), work);
   }
 
+  @Override
+  public Loop newBlockingLoop(String name) {
+    var started = new NettyLoop(name, true);
+    dependents.add(started);
+    return started;
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> block(Callable<T> work) {
+    try {
+      return mayBlock ? CompletableFuture.completedFuture(work.call()) : offload(work);
+    } catch (Exception | Error failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
   private <T extends @Nullable Object> CompletableFuture<T> runOn(Executor pool, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pool.execute(() -> {
@@ -118,6 +144,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Stops the thread and closes its sockets. */
   @Override
   public void close() {
+    dependents.forEach(NettyLoop::close);
     var stopped = eventLoop.parent().shutdownGracefully(0, 1, SECONDS);
     if (!eventLoop.inEventLoop()) {
       stopped.awaitUninterruptibly();

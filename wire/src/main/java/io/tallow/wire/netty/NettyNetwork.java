@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import java.util.EnumMap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -47,17 +48,18 @@ public final class NettyNetwork implements Network {
   private long lookedForIdleAt = System.nanoTime();
 
   private volatile @Nullable Handler handler;
+  private volatile @Nullable NettyNetwork forAppends;
 
   /** It spells its comparison out for the same reason as {@link Address}. */
-  private record Lane(Address to, boolean bulk) {
+  private record Lane(Address to, Traffic traffic) {
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Lane lane && bulk == lane.bulk && to.equals(lane.to);
+      return other instanceof Lane lane && traffic == lane.traffic && to.equals(lane.to);
     }
 
     @Override
     public int hashCode() {
-      return 2 * to.hashCode() + (bulk ? 1 : 0);
+      return 31 * to.hashCode() + traffic.hashCode();
     }
   }
 
@@ -115,10 +117,22 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void serveAppends(Loop appendLoop, Handler appendHandler) {
+    NettyNetwork apart = transport.network((NettyLoop) appendLoop, address);
+    apart.handler = appendHandler;
+    forAppends = apart;
+  }
+
+  @Nullable NettyNetwork forAppends() {
+    return forAppends;
+  }
+
+  @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     NettyNetwork neighbour = transport.neighbour(to);
     if (neighbour != null) {
-      return handOver(neighbour, request, timeout);
+      NettyNetwork apart = Traffic.of(request) == Traffic.APPENDS ? neighbour.forAppends : null;
+      return handOver(apart == null ? neighbour : apart, request, timeout);
     }
     if (to.host().equals(Transport.IN_PROCESS)) {
       CompletableFuture<R> reply = new CompletableFuture<>();
@@ -128,7 +142,7 @@ public final class NettyNetwork implements Network {
     long now = loop.nanoTime();
     Reply<R> reply = new Reply<>();
     Destination.Sent sent =
-        connection(new Lane(to, request.bulk()))
+        connection(new Lane(to, Traffic.of(request)))
             .call(request, now, Destination.deadline(now, timeout), reply);
     reply.cancellable = request.cancellable() ? sent : null;
     return reply;
@@ -161,18 +175,18 @@ public final class NettyNetwork implements Network {
   public Destination destination(Address to) {
     Destination inProcess = Network.super.destination(to);
     return new Destination() {
-      private @Nullable Outbound usual;
+      private final Map<Traffic, Outbound> open = new EnumMap<>(Traffic.class);
 
       @Override
       public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
-        boolean bulk = request.bulk();
-        Outbound connection = usual;
-        if (bulk || connection == null || connection.isClosed()) {
+        Traffic traffic = Traffic.of(request);
+        Outbound connection = open.get(traffic);
+        if (connection == null || connection.isClosed()) {
           if (isInProcess(to)) {
             return inProcess.send(request, now, deadline, receiver);
           }
-          connection = connection(new Lane(to, bulk));
-          usual = bulk ? usual : connection;
+          connection = connection(new Lane(to, traffic));
+          open.put(traffic, connection);
         }
         return connection.call(request, now, deadline, receiver);
       }
@@ -186,7 +200,7 @@ public final class NettyNetwork implements Network {
   @Override
   public void connect(Address to) {
     if (!isInProcess(to)) {
-      connection(new Lane(to, false));
+      connection(new Lane(to, Traffic.USUAL));
     }
   }
 
@@ -197,7 +211,7 @@ public final class NettyNetwork implements Network {
         closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
       }
       connection =
-          new Outbound(transport, loop, timeouts, lane.to(), () -> connections.remove(lane));
+          new Outbound(transport, loop, timeouts, lane.to(), lane.traffic(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }
@@ -222,7 +236,7 @@ public final class NettyNetwork implements Network {
 
   /** Asks a node of any cluster, and of any release, what it says of itself. */
   public CompletableFuture<Hello> greet(Address of) {
-    var connection = new Outbound(transport, loop, timeouts, of, () -> {});
+    var connection = new Outbound(transport, loop, timeouts, of, Traffic.USUAL, () -> {});
     return connection.open().whenComplete((_, _) -> connection.disconnect());
   }
 

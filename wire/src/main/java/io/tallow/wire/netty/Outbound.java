@@ -32,6 +32,7 @@ final class Outbound extends Link {
   private final NettyLoop loop;
   private final CallTimeouts timeouts;
   private final Address peer;
+  private final Traffic traffic;
   private final Runnable onClose;
   private final CompletableFuture<Hello> greeting = new CompletableFuture<>();
   private final LongObjectMap<Call<?>> calls = new LongObjectHashMap<>();
@@ -116,12 +117,13 @@ final class Outbound extends Link {
   }
 
   Outbound(
-      Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Runnable onClose) {
+      Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Traffic traffic, Runnable onClose) {
 
     this.timeouts = timeouts;
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;
+    this.traffic = traffic;
     this.onClose = onClose;
   }
 
@@ -191,7 +193,7 @@ final class Outbound extends Link {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    context.writeAndFlush(transport.hello(true).toFrame(context.alloc()));
+    context.writeAndFlush(transport.hello(traffic != Traffic.APPENDS).toFrame(context.alloc()));
     Loop.Timer limit = loop.schedule(GREETING_LIMIT, context::close);
     greeting.whenComplete((_, _) -> limit.cancel());
   }

@@ -92,6 +92,11 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public void serveAppends(Loop appendLoop, Handler handler) {
+    direct.serveAppends(appendLoop, handler);
+  }
+
+  @Override
   public void connect(Address to) {
     direct.connect(to);
   }

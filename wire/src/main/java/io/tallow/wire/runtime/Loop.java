@@ -46,6 +46,19 @@ public interface Loop extends Executor {
     return offload(work);
   }
 
+  /**
+   * Starts another loop, which ends with this one, for a part of the node that may wait for its
+   * disk. Where no threads are to be had, that is this same loop.
+   */
+  default Loop newBlockingLoop(String name) {
+    return this;
+  }
+
+  /** Like {@link #offload}, but a {@linkplain #newBlockingLoop blocking loop} runs the work itself. */
+  default <T extends @Nullable Object> CompletableFuture<T> block(Callable<T> work) {
+    return offload(work);
+  }
+
   default CompletableFuture<@Nullable Void> sleep(Duration delay) {
     CompletableFuture<@Nullable Void> woken = new CompletableFuture<>();
     schedule(delay, () -> woken.complete(null));

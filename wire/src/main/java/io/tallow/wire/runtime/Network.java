@@ -39,6 +39,12 @@ public interface Network {
   /** Starts answering at this node's address. */
   void serve(Handler handler);
 
+  /**
+   * Has the appends to logs that arrive on connections of their own read and answered by another
+   * loop. Any others still go to the handler of {@link #serve}. Call this first.
+   */
+  default void serveAppends(Loop loop, Handler handler) {}
+
   /** Opens the connection that a later call would need, where that takes time. */
   default void connect(Address to) {}
 

@@ -18,4 +18,9 @@ The deadline adds no assumption. A try that is held up in the network is already
 **A second way to the same result,** found by reading: when one owner answered with a final error, the gateway failed the write at once, while its calls to other owners
 were still under way. It now waits for them.
 
+**The first fix stopped queries on full disks.** A write that full disks refuse stayed in the log until there was room, and reads waited with it. `DiskRepairTest` showed it.
+Taking the entry back is safe only if every replica has refused every try, but disks fill one after another, so usually some have it. Instead, an owner whose disks
+refuse entries takes no new writes, and marks those in its log as overdue once their deadline has passed. A disk stores overdue entries in its reserve.
+An empty append asks whether there is room again.
+
 **Tests.** The invariant `FAILED_WRITES_ARE_SETTLED` runs in every simulation. It caught the old code in three of three seeds of `HeldWriteTest`, as did the two direct tests there.

@@ -19,6 +19,12 @@ public interface LogWriter {
   /** Returns the bytes that are appended and not yet acknowledged. The caller bounds them. */
   long pendingBytes();
 
+  /**
+   * Whether too many disks are full or failing. The caller must then append nothing, since what is
+   * in the log is stored in the disks' reserve after a few seconds, so that reads can go on (S9).
+   */
+  boolean lacksRoom();
+
   /** Returns false while too few disk nodes have answered for about a second. */
   boolean reachesDisks();
 

@@ -11,8 +11,8 @@ import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.Tail;
 import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.Role;
 import io.tallow.wire.Request;
+import io.tallow.wire.Role;
 import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.FreePorts;
 import io.tallow.wire.netty.NettyLoop;
@@ -105,7 +105,7 @@ class JournalLoopTest {
 
   private CompletableFuture<AppendStatus> append(long lease, long entry) {
     byte[] bytes = EntryFormat.encode(lease, entry, List.of(new LogRecord(1, 1, new byte[100])));
-    return call(new AppendEntries(lease, BOOT, 0, entry, List.of(bytes), false));
+    return call(new AppendEntries(lease, BOOT, 0, entry, List.of(bytes), false, false));
   }
 
   private <R> CompletableFuture<R> call(Request<R> request) {

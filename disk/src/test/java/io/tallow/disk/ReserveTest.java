@@ -1,11 +1,14 @@
 package io.tallow.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +24,7 @@ class ReserveTest {
   @Test
   void aFailoversCopyLeavesRoomForAManifestThatDropsObjects() {
     measure(62);
-    condition.claimRoomForLogTail(48 << 20);
+    condition.claimRoomForLog(48 << 20, Need.FAILOVER);
     measure(14);
 
     assertThatCode(() -> condition.claimRoomForObject(MANIFEST)).doesNotThrowAnyException();
@@ -31,12 +34,31 @@ class ReserveTest {
   @Test
   void smallObjectsLeaveRoomForTheNextFailover() {
     measure(62);
-    condition.claimRoomForLogTail(48 << 20);
+    condition.claimRoomForLog(48 << 20, Need.FAILOVER);
     measure(62);
     measure(30);
 
     assertThatThrownBy(() -> condition.claimRoomForObject(MANIFEST)).hasMessageContaining("full");
-    assertThatCode(() -> condition.claimRoomForLogTail(1 << 20)).doesNotThrowAnyException();
+    assertThatCode(() -> condition.claimRoomForLog(1 << 20, Need.FAILOVER))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void overdueEntriesGetTheReservedFilesRoomAndNoMore() throws IOException {
+    measure(1000);
+    measure(0);
+    condition.makeClaimedRoom();
+    assertThat(machine.volume().paths()).containsExactly("spare-room");
+
+    condition.claimRoomForLog(3 << 20, Need.OVERDUE);
+    condition.makeClaimedRoom();
+
+    assertThat(machine.volume().paths()).isEmpty();
+    assertThatThrownBy(() -> condition.claimRoomForLog(3 << 20, Need.OVERDUE))
+        .hasMessageContaining("full");
+    measure(1000);
+    condition.makeClaimedRoom();
+    assertThat(machine.volume().paths()).containsExactly("spare-room");
   }
 
   private void measure(long freeMegabytes) {

@@ -256,6 +256,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   }
 
   @Override
+  public boolean lacksRoom() {
+    return false;
+  }
+
+  @Override
   public boolean reachesDisks() {
     return true;
   }

@@ -36,7 +36,9 @@ public sealed interface DiskRequest<R> extends Request<R> {
    *
    * @param bootId the replica's boot id when the segment was made (S12)
    * @param runStart the entry from which this replica gets every one; it refuses a gap after that
+   * @param entries none asks only whether the disk would take some
    * @param onlyCopy no other replica could show that these entries were lost
+   * @param overdue reads wait for these entries, so a full disk takes them from its reserve
    */
   record AppendEntries(
       long lease,
@@ -44,7 +46,8 @@ public sealed interface DiskRequest<R> extends Request<R> {
       long runStart,
       long firstEntry,
       List<byte[]> entries,
-      @Since(value = 4, hint = true) boolean onlyCopy)
+      @Since(value = 4, hint = true) boolean onlyCopy,
+      @Since(value = 5, hint = true) boolean overdue)
       implements DiskRequest<AppendStatus> {}
 
   /** Asks whether the replica would still take the writer's appends (S13). */

@@ -22,6 +22,17 @@ record Ensemble(Segment segment, List<ReplicaStream> streams) {
     return reachedBy(segment.syncsNeeded(), stream -> stream.isWorking() ? 1 : 0) == 1;
   }
 
+  /** Whether full or failing disks keep a quorum from taking entries. */
+  boolean lacksRoom() {
+    int outOfUse = 0;
+    int working = 0;
+    for (int i = 0; i < streams.size(); i++) {
+      outOfUse += streams.get(i).isOutOfUse() ? 1 : 0;
+      working += streams.get(i).isWorking() ? 1 : 0;
+    }
+    return outOfUse > 0 && working < segment.syncsNeeded();
+  }
+
   List<NodeIdentity> replicasWhere(Predicate<ReplicaStream> condition) {
     return streams.stream().filter(condition).map(ReplicaStream::replica).toList();
   }

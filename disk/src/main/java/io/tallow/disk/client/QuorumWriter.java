@@ -29,6 +29,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
   private static final Duration LONGEST_WAIT_FOR_QUORUM = Duration.ofMillis(400);
 
+  /** Just over a gateway's patience. Until then, other disks may be found. */
+  private static final Duration OVERDUE_AFTER = Duration.ofMillis(3600);
+
   private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
   private record Round(long number, long since, CompletableFuture<Done> result) {}
@@ -48,6 +51,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private final UsualDelay appendDelay = waitOfAtLeast(Duration.ofMillis(8));
 
   private final List<LogRecord> gathered = new ArrayList<>();
+  private final Runnable sendWhenDue = this::sendDue;
   private long gatheredBytes;
   private boolean gathering;
   private boolean sendDue;
@@ -124,11 +128,13 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     boolean underWay = acknowledgedEnd < backlog.endEntry();
     if (gathering && !sendDue && (!underWay || gatheredBytes >= FEW_BYTES)) {
       sendDue = true;
-      loop.execute(() -> {
-        sendDue = false;
-        sendGathered();
-      });
+      loop.execute(sendWhenDue);
     }
+  }
+
+  private void sendDue() {
+    sendDue = false;
+    sendGathered();
   }
 
   private void sendGathered() {
@@ -234,6 +240,18 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   @Override
   public long pendingBytes() {
     return gatheredBytes + backlog.bytesFrom(acknowledgedEnd);
+  }
+
+  @Override
+  public boolean lacksRoom() {
+    return segments.lacksRoom();
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return lacksRoom()
+        && !appends.isEmpty()
+        && loop.nanoTime() - appends.element().since() > OVERDUE_AFTER.toNanos();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -26,6 +27,9 @@ final class ReplicaStream {
     long round();
 
     boolean wasAnyPromptSince(long time);
+
+    /** Whether entries have waited past their writes' deadlines for disks that refuse them. */
+    boolean isOverdue();
 
     void streamChanged();
 
@@ -53,7 +57,7 @@ final class ReplicaStream {
   private static final long SLOW_MEMORY_NANOS = TIMEOUT.toNanos() * 4;
 
   private final Loop loop;
-  private final Network network;
+  private final Destination destination;
   private final Owner owner;
   private final Backlog backlog;
   private final long lease;
@@ -91,6 +95,9 @@ final class ReplicaStream {
   /** Whether it has let a request time out while another replica was prompt. */
   private boolean outrun;
 
+  /** Whether its disk has said that it is full or failing, and has not since taken an append. */
+  private boolean outOfUse;
+
   private boolean pausing;
   private boolean leaving;
   private boolean abandoned;
@@ -103,7 +110,7 @@ final class ReplicaStream {
       Segment segment,
       NodeIdentity replica) {
     this.loop = loop;
-    this.network = network;
+    this.destination = network.destination(replica.address());
     this.owner = owner;
     this.backlog = backlog;
     this.lease = segment.lease();
@@ -155,6 +162,10 @@ final class ReplicaStream {
     return !abandoned && !isSuspect() && timeouts == 0;
   }
 
+  boolean isOutOfUse() {
+    return outOfUse;
+  }
+
   boolean isLeaving() {
     return leaving;
   }
@@ -193,13 +204,18 @@ final class ReplicaStream {
     long end = resting ? dueEnd : backlog.endEntry();
     int window = failures == 0 && refusals == 0 ? WINDOW : 1;
     while (!abandoned && !pausing && appendsInFlight < window && sentEnd < end) {
-      List<byte[]> entries = backlog.from(sentEnd, REQUEST_BYTES);
-      AppendEntries request =
-          new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries, onlyCopy);
-      sentEnd += entries.size();
-      appendsInFlight++;
-      send(request, sentEnd, () -> appendsInFlight--);
+      sendAppend(backlog.from(sentEnd, REQUEST_BYTES));
     }
+  }
+
+  private void sendAppend(List<byte[]> entries) {
+    boolean overdue = outOfUse && !entries.isEmpty() && owner.isOverdue();
+    AppendEntries request =
+        new AppendEntries(lease, replica.bootId(), runStart, sentEnd, entries, onlyCopy, overdue);
+    sentEnd += entries.size();
+    appendsInFlight++;
+    new Call(overdue ? Kind.OVERDUE_APPEND : Kind.APPEND, entries.isEmpty() ? syncedEnd : sentEnd)
+        .send(request, timeouts == 0 ? TIMEOUT : TIMEOUTS.after(timeouts + 1));
   }
 
   /** Asks the replica to vouch for the latest round, unless it is being asked already. */
@@ -212,7 +228,9 @@ final class ReplicaStream {
   /** Keeps an idle writer aware of failed, restarted and fenced replicas (S11). */
   void checkIfIdle() {
     catchUp();
-    if (!sentLately) {
+    if (outOfUse && !abandoned && appendsInFlight == 0 && sentEnd == backlog.endEntry()) {
+      sendAppend(List.of());
+    } else if (!sentLately) {
       sendConfirmation();
     }
     sentLately = false;
@@ -222,55 +240,86 @@ final class ReplicaStream {
     if (!abandoned && !confirming) {
       confirming = true;
       askedRound = owner.round();
-      send(new ConfirmOpen(lease, replica.bootId()), syncedEnd, () -> confirming = false);
+      new Call(Kind.CONFIRMATION, syncedEnd)
+          .send(new ConfirmOpen(lease, replica.bootId()), TIMEOUT);
     }
   }
 
-  private void send(DiskRequest<AppendStatus> request, long endEntry, Runnable whenOver) {
-    int sentInAttempt = attempt;
-    long round = owner.round();
-    long sentAt = loop.nanoTime();
-    sentLately = true;
-    Duration timeout = TIMEOUTS.after(timeouts + 1);
-    network
-        .call(replica.address(), request, request instanceof ConfirmOpen ? TIMEOUT : timeout)
-        .whenComplete((verdict, failure) -> {
-          if (abandoned) {
-            return;
-          }
-          if (loop.nanoTime() - sentAt > PROMPT_NANOS) {
-            slowUntil = loop.nanoTime() + SLOW_MEMORY_NANOS;
-          }
-          boolean current = sentInAttempt == attempt;
-          if (current) {
-            whenOver.run();
-          }
-          if (failure == null) {
-            answered(verdict, endEntry, round, sentAt, current);
-          } else if (current) {
-            failed(TallowException.unwrap(failure), sentAt);
-          }
-          owner.streamChanged();
-        });
+  private enum Kind {
+    CONFIRMATION,
+    APPEND,
+    OVERDUE_APPEND
   }
 
-  private void answered(
-      AppendStatus verdict, long endEntry, long round, long sentAt, boolean current) {
+  /** One request under way, and what its acceptance would show. */
+  private final class Call implements Destination.Receiver<AppendStatus> {
+    final Kind kind;
+    final long endEntry;
+    final int sentInAttempt = attempt;
+    final long round = owner.round();
+    final long sentAt = loop.nanoTime();
+
+    Call(Kind kind, long endEntry) {
+      this.kind = kind;
+      this.endEntry = endEntry;
+    }
+
+    void send(DiskRequest<AppendStatus> request, Duration timeout) {
+      sentLately = true;
+      destination.send(request, sentAt, sentAt + timeout.toNanos(), this);
+    }
+
+    @Override
+    public void answered(AppendStatus status) {
+      if (!abandoned) {
+        take(status, this, end());
+        owner.streamChanged();
+      }
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+      if (!abandoned) {
+        if (end()) {
+          retry(cause, sentAt);
+        }
+        owner.streamChanged();
+      }
+    }
+
+    /** Gives false if the stream has started again since this was sent. */
+    private boolean end() {
+      long now = loop.nanoTime();
+      if (now - sentAt > PROMPT_NANOS) {
+        slowUntil = now + SLOW_MEMORY_NANOS;
+      }
+      boolean current = sentInAttempt == attempt;
+      if (current && kind == Kind.CONFIRMATION) {
+        confirming = false;
+      } else if (current) {
+        appendsInFlight--;
+      }
+      return current;
+    }
+  }
+
+  private void take(AppendStatus verdict, Call call, boolean current) {
     switch (verdict) {
       case ACCEPTED, ACCEPTED_LEAVING -> {
+        outOfUse &= call.kind != Kind.APPEND;
         // A node whose disk hangs still confirms, so only progress clears it of suspicion.
-        if (endEntry > syncedEnd || syncedEnd == backlog.endEntry()) {
-          progressAt = sentAt;
+        if (!outOfUse && (call.endEntry > syncedEnd || syncedEnd == backlog.endEntry())) {
+          progressAt = call.sentAt;
           outrun = false;
           failures = 0;
           timeouts = 0;
           refusals = 0;
         }
         leaving = verdict == AppendStatus.ACCEPTED_LEAVING;
-        syncedEnd = Math.max(syncedEnd, endEntry);
+        syncedEnd = Math.max(syncedEnd, call.endEntry);
         sentEnd = Math.max(sentEnd, syncedEnd);
         // An append counts as a round too (S13).
-        vouchedRound = Math.max(vouchedRound, round);
+        vouchedRound = Math.max(vouchedRound, call.round);
       }
       case GAP -> {
         if (current) {
@@ -283,12 +332,13 @@ final class ReplicaStream {
     resume();
   }
 
-  private void failed(Throwable cause, long sentAt) {
+  private void retry(Throwable cause, long sentAt) {
     boolean busy = cause instanceof TallowException error && error.code() == ErrorCode.OVERLOADED;
     if (busy) {
       refusals++;
     } else {
       failures++;
+      outOfUse |= cause instanceof TallowException;
     }
     if (cause instanceof CallFailure failure && failure.kind() == CallFailure.Kind.TIMED_OUT) {
       timeouts++;

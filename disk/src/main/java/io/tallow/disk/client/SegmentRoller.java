@@ -88,6 +88,10 @@ final class SegmentRoller {
     return committed.streams().isEmpty() ? !searchFailed : committed.hasWorkingQuorum();
   }
 
+  boolean lacksRoom() {
+    return committed.lacksRoom() || (proposed != null && proposed.lacksRoom());
+  }
+
   void close() {
     closed = true;
     streams.forEach(ReplicaStream::abandon);

@@ -5,6 +5,7 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +18,22 @@ public final class DiskCondition {
   private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
   private static final Duration SLOW_MEMORY = Duration.ofSeconds(5);
 
+  /** Why log entries need room. The more urgent they are, the more of the reserve they may use. */
+  public enum Need {
+    USUAL,
+    /** All else waits for the failover of a sealed log, so its tail goes deeper than objects. */
+    FAILOVER,
+    /** Reads wait for them. They are few, since their writer takes no more writes. */
+    OVERDUE
+  }
+
   private final Loop loop;
   private final Volume volume;
   private final long reserveBytes;
   private final CompletableFuture<FileLostException> loss = new CompletableFuture<>();
+  private final ReservedFile reservedFile;
+  private final int reservedFileBytes;
+  private long claimedFromReservedFile;
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuring;
   private boolean measuredFull;
@@ -40,6 +53,8 @@ public final class DiskCondition {
     this.loop = loop;
     this.volume = volume;
     this.reserveBytes = reserveBytes;
+    this.reservedFileBytes = Math.toIntExact(reserveBytes / 64);
+    this.reservedFile = new ReservedFile(volume, reservedFileBytes);
     this.slowUntil = loop.nanoTime();
     this.doubtfulUntil = slowUntil;
     this.syncStartedAt = slowUntil;
@@ -103,12 +118,36 @@ public final class DiskCondition {
   public synchronized void measureFreeSpace() {
     if (!measuring) {
       measuring = true;
-      loop.offload(volume::freeBytes)
+      loop.offload(this::readFreeBytes)
           .whenComplete((free, failure) -> measured(failure == null ? free : 0));
     }
   }
 
+  private long readFreeBytes() throws IOException {
+    long free = volume.freeBytes();
+    try {
+      if (free >= 2 * reserveBytes) {
+        reservedFile.take();
+      }
+    } catch (IOException failure) {
+      LOG.debug("cannot reserve room: {}", failure.toString());
+    }
+    return free;
+  }
+
+  /** Frees the room that overdue entries have claimed. It blocks. */
+  public void makeClaimedRoom() throws IOException {
+    if (needsReservedFile()) {
+      reservedFile.release();
+    }
+  }
+
+  private synchronized boolean needsReservedFile() {
+    return claimedFromReservedFile > 0;
+  }
+
   private synchronized void measured(long free) {
+    claimedFromReservedFile = free >= reserveBytes ? 0 : claimedFromReservedFile;
     measuring = false;
     freeBytes = free;
     tailCrowdsObjects &= isTightForManifests();
@@ -118,8 +157,18 @@ public final class DiskCondition {
     measuredFull = isFull();
   }
 
-  public synchronized void claimRoomForLog(int bytes) {
-    claim(bytes, reserveBytes);
+  public synchronized void claimRoomForLog(int bytes, Need need) {
+    long deepest = reserveBytes / 16;
+    if (need == Need.USUAL) {
+      claim(bytes, reserveBytes);
+    } else if (need == Need.OVERDUE
+        && (failing || freeBytes < deepest)
+        && claimedFromReservedFile + bytes <= reservedFileBytes) {
+      claimedFromReservedFile += bytes;
+    } else {
+      claim(bytes, deepest);
+      tailCrowdsObjects = isTightForManifests();
+    }
   }
 
   /**
@@ -130,12 +179,6 @@ public final class DiskCondition {
   public synchronized void claimRoomForObject(int bytes) {
     long deepest = tailCrowdsObjects ? reserveBytes / 32 : reserveBytes / 8;
     claim(bytes, Math.min(reserveBytes / 4, deepest + 128L * bytes));
-  }
-
-  /** The tail of a sealed log goes deeper than objects can, as all else waits for its failover. */
-  public synchronized void claimRoomForLogTail(int bytes) {
-    claim(bytes, reserveBytes / 16);
-    tailCrowdsObjects = isTightForManifests();
   }
 
   /** Whether writes could take these bytes, and as much as the reserve, before it is full. */

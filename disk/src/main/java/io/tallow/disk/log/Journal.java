@@ -1,27 +1,27 @@
 package io.tallow.disk.log;
 
-import io.tallow.wire.Done;
-import io.tallow.disk.io.DamageException;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Callable;
 import io.tallow.disk.DiskSettings;
+import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.disk.io.FileHeader;
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.JournalFile.Frame;
 import io.tallow.disk.log.Marks.Mark;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,10 +94,8 @@ final class Journal {
   /**
    * Verifies consecutive entries, and completes once they are synced. Appends complete in order.
    * When one fails, so do all that were queued behind it.
-   *
-   * @param urgent a failover waits for them, and so does all that could free space
    */
-  CompletableFuture<Done> append(long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
+  CompletableFuture<Done> append(long lease, long firstEntry, List<byte[]> entries, Need need) {
     if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }
@@ -106,11 +104,7 @@ final class Journal {
     for (byte[] entry : entries) {
       verified.add(verify(entry, lease, firstEntry + verified.size()));
       bytes += entry.length;
-      if (urgent) {
-        condition.claimRoomForLogTail(entry.length);
-      } else {
-        condition.claimRoomForLog(entry.length);
-      }
+      condition.claimRoomForLog(entry.length, need);
     }
     queued.entries.addAll(verified);
     queued.bytes += bytes;
@@ -119,11 +113,17 @@ final class Journal {
   }
 
   /** Also waits for a synced mark, after which damage to the entries cannot pass for a tear. */
-  CompletableFuture<Done> appendAndMark(long lease, long firstEntry, List<byte[]> entries) {
-    CompletableFuture<Done> stored = append(lease, firstEntry, entries, false);
+  CompletableFuture<Done> appendAndMark(
+      long lease, long firstEntry, List<byte[]> entries, Need need) {
+    CompletableFuture<Done> stored = append(lease, firstEntry, entries, need);
     // These entries may write over the marks of earlier ones, so their group repeats those.
     queued.marking = true;
     return stored.thenCompose(_ -> mark());
+  }
+
+  /** Throws if the disk is full or failing. */
+  void requireRoom() {
+    condition.claimRoomForLog(0, Need.USUAL);
   }
 
   /** Gives the oldest entry that was synced and not yet taken. Any thread may ask. */
@@ -187,6 +187,7 @@ final class Journal {
     List<Mark> due = group.marking ? marks.due() : List.of();
     Callable<List<Frame>> write =
         () -> {
+          condition.makeClaimedRoom();
           if (fresh) {
             files.prepare(file);
           }

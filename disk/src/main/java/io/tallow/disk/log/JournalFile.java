@@ -1,6 +1,5 @@
 package io.tallow.disk.log;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tallow.disk.io.Checksums;
 import io.tallow.disk.io.FileBytes;
 import io.tallow.disk.io.FileHeader;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;

@@ -1,9 +1,8 @@
 package io.tallow.disk.log;
 
-import java.util.function.Supplier;
 import io.tallow.disk.DiskSettings;
-import io.tallow.disk.io.DamageException;
 import io.tallow.disk.io.DiskCondition;
+import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.disk.io.WorkLimit;
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.model.ErrorCode;
@@ -26,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +83,8 @@ public final class LogStore {
           }
         };
     return loop.offload(() -> JournalFiles.recover(volume, findings))
-        .thenApply(
-            found -> new JournalFiles(journalLoop, volume, condition, settings.journalFileBytes(), found))
+        .thenApply(found ->
+            new JournalFiles(journalLoop, volume, condition, settings.journalFileBytes(), found))
         .thenApply(files -> new Journal(journalLoop, condition, settings, files))
         .thenApply(journal -> new LogStore(loop, journalLoop, journal, copies));
   }
@@ -104,7 +104,8 @@ public final class LogStore {
    */
   public CompletableFuture<Done> store(
       long lease, long firstEntry, List<byte[]> entries, boolean urgent) {
-    return onJournalLoop(() -> journal.append(lease, firstEntry, entries, urgent));
+    return onJournalLoop(
+        () -> journal.append(lease, firstEntry, entries, urgent ? Need.FAILOVER : Need.USUAL));
   }
 
   /** Use it only on its own loop. */

@@ -1,6 +1,6 @@
 package io.tallow.disk.log;
 
-import java.util.concurrent.ConcurrentHashMap;
+import io.tallow.disk.io.DiskCondition.Need;
 import io.tallow.wire.DiskRequest.AppendEntries;
 import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
@@ -8,11 +8,11 @@ import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.Tail;
 import io.tallow.wire.Done;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Decides which writers this node still serves (S10, S12, S13).
@@ -55,6 +55,10 @@ public final class WriterGate {
     if (verdict == AppendStatus.FENCED || verdict == AppendStatus.RESTARTED) {
       return CompletableFuture.completedFuture(verdict);
     }
+    if (request.entries().isEmpty()) {
+      store.journal().requireRoom();
+      return CompletableFuture.completedFuture(verdict);
+    }
     Progress writer = writers.computeIfAbsent(request.lease(), _ -> new Progress());
     long first = request.firstEntry();
     if (first > writer.acceptedEnd && first != request.runStart()) {
@@ -65,10 +69,11 @@ public final class WriterGate {
     if (end > writer.acceptedEnd) {
       long firstNew = Math.max(first, writer.acceptedEnd);
       List<byte[]> unseen = entries.subList((int) (firstNew - first), entries.size());
+      Need need = request.overdue() ? Need.OVERDUE : Need.USUAL;
       CompletableFuture<Done> write =
           request.onlyCopy()
-              ? store.journal().appendAndMark(request.lease(), firstNew, unseen)
-              : store.journal().append(request.lease(), firstNew, unseen, false);
+              ? store.journal().appendAndMark(request.lease(), firstNew, unseen, need)
+              : store.journal().append(request.lease(), firstNew, unseen, need);
       writer.acceptedEnd = end;
       writer.lastWrite =
           write.whenComplete((_, failure) -> {

@@ -234,7 +234,10 @@ public final class DiskNode {
       }
       return switch (request) {
         // Release 0.4.0 sends appends on the same connection as its other calls.
-        case AppendEntries append -> journalLoop.equals(environment.loop()) ? append(append) : logs.onJournalLoop(() -> append(append));
+        case AppendEntries append ->
+            journalLoop.equals(environment.loop())
+                ? append(append)
+                : logs.onJournalLoop(() -> append(append));
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);

@@ -33,6 +33,10 @@ public final class ChangeLog {
     this.briefer = briefer;
   }
 
+  boolean lacksRoom() {
+    return log.lacksRoom();
+  }
+
   /**
    * Logs the changes in one entry, and gives true once they are durable and applied (S10). False
    * means that the lease has ended, and that they may or may not be in its log.

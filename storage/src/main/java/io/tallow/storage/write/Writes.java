@@ -14,6 +14,7 @@ import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.ChangeId;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -216,9 +217,17 @@ public final class Writes {
       if (dictated != null) {
         return dictated;
       }
+      // The table may have come to be held while the version was checked (S19).
+      RegionSpec spec = region.spec();
+      if (spec.mark() == RegionSpec.Mark.HELD
+          && batch.target().version() != RegionSpec.passFor(spec.schema().version())) {
+        return Outcome.NOT_SERVING;
+      }
       boolean isTaken = ofVersion == Outcome.DONE;
       if (isTaken
-          && !(housekeeper.hasRoomFor(region) && region.sealedTimes().admits(batch.rows()))) {
+          && (log.lacksRoom()
+              || !housekeeper.hasRoomFor(region)
+              || !region.sealedTimes().admits(batch.rows()))) {
         return Outcome.BUSY;
       }
       long notAfter = Objects.requireNonNullElse(request.notAfter(), now);

@@ -13,8 +13,8 @@ import java.util.Optional;
  * The first frame each way on a connection. Its layout never changes.
  *
  * @param clusterId empty while the sender has not learned it
- * @param serving in an answer, whether its sender takes requests yet. The caller sends false
- *     on a connection that will carry only appends, which release 0.4.0 ignores.
+ * @param serving in an answer, whether its sender takes requests yet. The caller sends false on a
+ *     connection that will carry only appends, which release 0.4.0 ignores.
  */
 public record Hello(VersionRange versions, String clusterId, boolean serving) {
   private static final int MAGIC = 0x54414c57; // "TALW"

@@ -83,12 +83,16 @@ final class Inbound extends Link {
         .loop()
         .eventLoop()
         .register(channel)
-        .addListener(registered -> other.loop().execute(() -> {
-          if (registered.isSuccess() && channel.isActive()) {
-            var successor = new Inbound(transport, other);
-            successor.answerHello(channel.pipeline().addLast(successor).context(successor), true);
-          }
-        }));
+        .addListener(registered ->
+            other
+                .loop()
+                .execute(() -> {
+                  if (registered.isSuccess() && channel.isActive()) {
+                    var successor = new Inbound(transport, other);
+                    successor.answerHello(
+                        channel.pipeline().addLast(successor).context(successor), true);
+                  }
+                }));
   }
 
   private void answerHello(ChannelHandlerContext context, boolean accepted) {

@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import java.util.EnumMap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -16,6 +15,7 @@ import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,7 +211,8 @@ public final class NettyNetwork implements Network {
         closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
       }
       connection =
-          new Outbound(transport, loop, timeouts, lane.to(), lane.traffic(), () -> connections.remove(lane));
+          new Outbound(
+              transport, loop, timeouts, lane.to(), lane.traffic(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }

@@ -117,7 +117,12 @@ final class Outbound extends Link {
   }
 
   Outbound(
-      Transport transport, NettyLoop loop, CallTimeouts timeouts, Address peer, Traffic traffic, Runnable onClose) {
+      Transport transport,
+      NettyLoop loop,
+      CallTimeouts timeouts,
+      Address peer,
+      Traffic traffic,
+      Runnable onClose) {
 
     this.timeouts = timeouts;
     this.transport = transport;

@@ -54,7 +54,9 @@ public interface Loop extends Executor {
     return this;
   }
 
-  /** Like {@link #offload}, but a {@linkplain #newBlockingLoop blocking loop} runs the work itself. */
+  /**
+   * Like {@link #offload}, but a {@linkplain #newBlockingLoop blocking loop} runs the work itself.
+   */
   default <T extends @Nullable Object> CompletableFuture<T> block(Callable<T> work) {
     return offload(work);
   }

@@ -57,7 +57,7 @@ final class Choices extends Layout {
   }
 
   @Override
-  void write(Sink out, Object value) {
+  public void write(Sink out, Object value) {
     Object key =
         isEnum
             ? value
@@ -70,7 +70,7 @@ final class Choices extends Layout {
   }
 
   @Override
-  Object read(Source in) {
+  public Object read(Source in) {
     long tag = in.number();
     Choice choice = byTag.get((int) tag);
     if (choice == null || choice.tag != tag) {

@@ -25,7 +25,7 @@ public abstract class Layout {
             return new RepeatedLayout(type);
           }
           if (type.isRecord()) {
-            return new RecordLayout(type);
+            return RecordCodec.layoutOf(type);
           }
           return type.isEnum() || type.isSealed() ? new Choices(type) : ValueLayouts.of(type);
         }
@@ -61,9 +61,9 @@ public abstract class Layout {
     return read(new Source(message));
   }
 
-  abstract void write(Sink out, Object value);
+  public abstract void write(Sink out, Object value);
 
-  abstract Object read(Source in);
+  public abstract Object read(Source in);
 
   final void writeNullable(Sink out, @Nullable Object value) {
     out.number(value == null ? 0 : 1);

@@ -1,11 +1,12 @@
 package io.tallow.wire.layout;
 
+import io.tallow.model.version.Tagged;
+import java.util.ArrayList;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
-
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -17,113 +18,171 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import static java.lang.constant.ConstantDescs.CD_Double;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_double;
+import static java.lang.constant.ConstantDescs.CD_long;
 
 /**
- * Moves the components of one type of record straight between its fields and a {@link
- * RecordLayout}, with no array or boxes on the way. Each type gets a small generated class. For
- * {@code record Example(long id, String name)}, it amounts to this:
+ * Generates the {@link RecordLayout} of one type of record. Its tags are constants in the code, and
+ * each component's layout is called from a place of its own, so the JVM calls it directly. For
+ * {@code record Example(long id, String name)}, the code amounts to this:
  *
  * <pre>
- * write: layout.put(out, 0, example.id());
- *        layout.put(out, 1, example.name());
+ * write: put(out, ID, example.id());
+ *        if (example.name() != null) { begin(out, NAME); name.write(out, example.name()); }
+ *        begin(out, END);
+ *
  * read:  long id = 0;
  *        String name = null;
- *        for (int at = -1; ; ) switch (at = layout.next(in, at)) {
- *          case 0: id = layout.getLong(in, 0); continue;
- *          case 1: name = (String) layout.getObject(in, 1); continue;
- *          default: return new Example(id, name);
+ *        for (;;) switch (tag = nextTag(in)) {
+ *          case ID: id = number(in); continue;
+ *          case NAME: name = (String) this.name.read(in); continue;
+ *          case END: return new Example(id, name);
+ *          default: skipUnknown(in, tag, "Example");
  *        }
  * </pre>
  */
-public interface RecordCodec {
-  void write(RecordLayout layout, Sink out, Object record);
+final class RecordCodec {
+  private static final ClassDesc BASE = named(RecordLayout.class);
+  private static final ClassDesc LAYOUT = named(Layout.class);
+  private static final ClassDesc SINK = named(Sink.class);
+  private static final ClassDesc SOURCE = named(Source.class);
+  private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, SINK, CD_Object);
+  private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, SOURCE);
 
-  Object read(RecordLayout layout, Source in);
+  /** The slot of the sink or the source. */
+  private static final int STREAM = 1;
 
-  static RecordCodec of(Class<?> type) {
+  private record Component(String name, Class<?> type, int tag, Layout layout) {
+    /** Other components go through their layouts. */
+    boolean isWhole() {
+      return type.isPrimitive() && type != double.class;
+    }
+  }
+
+  private final Class<?> type;
+  private final ClassDesc generated;
+  private final List<Component> components = new ArrayList<>();
+
+  private RecordCodec(Class<?> type) {
+    this.type = type;
+    generated = ClassDesc.of(type.getName() + "$Codec");
+    for (RecordComponent each : type.getRecordComponents()) {
+      int tag = RecordLayout.tagOf(Tagged.of(each));
+      components.add(new Component(each.getName(), each.getType(), tag, Layout.of(each.getGenericType())));
+    }
+    if (components.stream().map(Component::tag).distinct().count() < components.size()) {
+      throw new IllegalArgumentException("two components of " + type + " have the same tag");
+    }
+  }
+
+  static Layout layoutOf(Class<?> type) {
+    var codec = new RecordCodec(type);
+    Layout[] layouts = codec.components.stream().map(Component::layout).toArray(Layout[]::new);
     try {
-      Class<?> generated =
+      return (Layout)
           MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .defineHiddenClass(generate(type), true, ClassOption.NESTMATE)
-              .lookupClass();
-      return (RecordCodec) generated.getConstructor().newInstance();
+              .defineHiddenClass(codec.generate(), true, ClassOption.NESTMATE)
+              .lookupClass()
+              .getConstructor(Layout[].class)
+              .newInstance((Object) layouts);
     } catch (ReflectiveOperationException hidden) {
       throw new IllegalArgumentException("a message cannot hold a " + type, hidden);
     }
   }
 
-  private static byte[] generate(Class<?> type) {
-    ClassDesc layout = named(RecordLayout.class);
+  private byte[] generate() {
     return ClassFile.of()
         .build(
-            ClassDesc.of(type.getName() + "$Codec"),
-            codec ->
-                codec
-                    .withInterfaceSymbols(named(RecordCodec.class))
-                    .withMethodBody(
-                        INIT_NAME,
-                        MTD_void,
-                        ClassFile.ACC_PUBLIC,
-                        code ->
-                            code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
-                    .withMethodBody(
-                        "write",
-                        MethodTypeDesc.of(CD_void, layout, named(Sink.class), CD_Object),
-                        ClassFile.ACC_PUBLIC,
-                        code -> generateWrite(code, type))
-                    .withMethodBody(
-                        "read",
-                        MethodTypeDesc.of(CD_Object, layout, named(Source.class)),
-                        ClassFile.ACC_PUBLIC,
-                        code -> generateRead(code, type)));
+            generated,
+            codec -> {
+              components.forEach(each -> codec.withField(each.name, LAYOUT, ClassFile.ACC_FINAL));
+              codec
+                  .withSuperclass(BASE)
+                  .withMethodBody(INIT_NAME, MethodTypeDesc.of(CD_void, LAYOUT.arrayType()), ClassFile.ACC_PUBLIC, this::generateConstructor)
+                  .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::generateWrite)
+                  .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::generateRead);
+            });
   }
 
-  private static void generateWrite(CodeBuilder code, Class<?> type) {
-    RecordComponent[] components = type.getRecordComponents();
-    int record = code.parameterSlot(2);
-    code.aload(record).checkcast(named(type)).astore(record);
-    for (int i = 0; i < components.length; i++) {
-      Class<?> held = components[i].getType();
-      loadLayoutAndStream(code).loadConstant(i).aload(record);
-      code.invokevirtual(named(type), components[i].getName(), MethodTypeDesc.of(named(held)));
-      callLayout(code, "put", CD_void, named(Sink.class), CD_int, named(erased(held)));
+  private void generateConstructor(CodeBuilder code) {
+    code.aload(0).invokespecial(BASE, INIT_NAME, MTD_void);
+    for (int i = 0; i < components.size(); i++) {
+      code.aload(0).aload(1).loadConstant(i).aaload().putfield(generated, components.get(i).name, LAYOUT);
     }
     code.return_();
   }
 
-  private static void generateRead(CodeBuilder code, Class<?> type) {
-    List<Class<?>> held =
-        Stream.of(type.getRecordComponents()).<Class<?>>map(RecordComponent::getType).toList();
-    int[] slots = held.stream().mapToInt(each -> zeroedLocal(code, TypeKind.from(each))).toArray();
-    int at = code.allocateLocal(TypeKind.INT);
-    code.iconst_m1().istore(at);
-
-    Label next = code.newBoundLabel();
-    Label end = code.newLabel();
-    List<SwitchCase> cases =
-        IntStream.range(0, slots.length).mapToObj(i -> SwitchCase.of(i, code.newLabel())).toList();
-    callLayout(loadLayoutAndStream(code).iload(at), "next", CD_int, named(Source.class), CD_int);
-    code.dup().istore(at).lookupswitch(end, cases);
-    for (int i = 0; i < slots.length; i++) {
-      Class<?> erased = erased(held.get(i));
-      String name = erased.getSimpleName();
-      String getter = "get" + Character.toUpperCase(name.charAt(0)) + name.substring(1);
-      loadLayoutAndStream(code.labelBinding(cases.get(i).target())).loadConstant(i);
-      callLayout(code, getter, named(erased), named(Source.class), CD_int);
-      if (!erased.isPrimitive()) {
-        code.checkcast(named(held.get(i)));
+  private void generateWrite(CodeBuilder code) {
+    int record = code.parameterSlot(1);
+    code.aload(record).checkcast(named(type)).astore(record);
+    for (Component component : components) {
+      if (component.isWhole()) {
+        code.aload(STREAM).loadConstant(component.tag);
       }
-      code.storeLocal(TypeKind.from(erased), slots[i]).goto_(next);
+      code.aload(record).invokevirtual(named(type), component.name, MethodTypeDesc.of(named(component.type)));
+      if (component.isWhole()) {
+        code.conversion(TypeKind.from(component.type), TypeKind.LONG);
+        call(code, "put", CD_void, SINK, CD_int, CD_long);
+      } else {
+        writeThroughLayout(code, component);
+      }
     }
+    call(code.aload(STREAM).loadConstant(RecordLayout.END), "begin", CD_int, SINK, CD_int).return_();
+  }
 
-    code.labelBinding(end).new_(named(type)).dup();
-    for (int i = 0; i < slots.length; i++) {
-      code.loadLocal(TypeKind.from(held.get(i)), slots[i]);
+  /** Takes the component's value from the stack. */
+  private void writeThroughLayout(CodeBuilder code, Component component) {
+    if (component.type == double.class) {
+      call(code, "unlessZero", CD_Double, CD_double);
     }
-    var parameters = held.stream().map(RecordCodec::named).toList();
+    int value = code.allocateLocal(TypeKind.REFERENCE);
+    Label absent = code.newLabel();
+    code.dup().astore(value).ifnull(absent);
+    call(code.aload(STREAM).dup().loadConstant(component.tag), "begin", CD_int, SINK, CD_int);
+    loadLayoutAndStream(code, component).aload(value).invokevirtual(LAYOUT, "write", WRITE);
+    call(code, "end", CD_void, SINK, CD_int).labelBinding(absent);
+  }
+
+  private void generateRead(CodeBuilder code) {
+    int[] slots = components.stream().mapToInt(each -> zeroedLocal(code, TypeKind.from(each.type))).toArray();
+    int tag = code.allocateLocal(TypeKind.INT);
+    Label next = code.newBoundLabel();
+    Label unknown = code.newLabel();
+    List<SwitchCase> cases = new ArrayList<>();
+    components.forEach(each -> cases.add(SwitchCase.of(each.tag, code.newLabel())));
+    cases.add(SwitchCase.of(RecordLayout.END, code.newLabel()));
+    call(code.aload(STREAM), "nextTag", CD_int, SOURCE).dup().istore(tag).lookupswitch(unknown, cases);
+    for (int i = 0; i < slots.length; i++) {
+      readValue(code.labelBinding(cases.get(i).target()), components.get(i));
+      code.storeLocal(TypeKind.from(components.get(i).type), slots[i]).goto_(next);
+    }
+    code.labelBinding(unknown).aload(STREAM).iload(tag).ldc(type.getSimpleName());
+    call(code, "skipUnknown", CD_void, SOURCE, CD_int, CD_String).goto_(next);
+    code.labelBinding(cases.getLast().target()).new_(named(type)).dup();
+    for (int i = 0; i < slots.length; i++) {
+      code.loadLocal(TypeKind.from(components.get(i).type), slots[i]);
+    }
+    var parameters = components.stream().map(each -> named(each.type)).toList();
     code.invokespecial(named(type), INIT_NAME, MethodTypeDesc.of(CD_void, parameters)).areturn();
+  }
+
+  /** Leaves the component's value on the stack. */
+  private void readValue(CodeBuilder code, Component component) {
+    if (RecordLayout.isHint(component.tag)) {
+      call(code.aload(STREAM), "enterHint", CD_void, SOURCE);
+    }
+    if (component.isWhole()) {
+      call(code.aload(STREAM), "number", CD_long, SOURCE).conversion(TypeKind.LONG, TypeKind.from(component.type));
+      return;
+    }
+    loadLayoutAndStream(code, component).invokevirtual(LAYOUT, "read", READ);
+    if (component.type == double.class) {
+      code.checkcast(CD_Double).invokevirtual(CD_Double, "doubleValue", MethodTypeDesc.of(CD_double));
+    } else {
+      code.checkcast(named(component.type));
+    }
   }
 
   private static int zeroedLocal(CodeBuilder code, TypeKind kind) {
@@ -138,17 +197,12 @@ public interface RecordCodec {
     return slot;
   }
 
-  private static CodeBuilder loadLayoutAndStream(CodeBuilder code) {
-    return code.aload(code.parameterSlot(0)).aload(code.parameterSlot(1));
+  private CodeBuilder loadLayoutAndStream(CodeBuilder code, Component component) {
+    return code.aload(0).getfield(generated, component.name, LAYOUT).aload(STREAM);
   }
 
-  private static void callLayout(
-      CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
-    code.invokevirtual(named(RecordLayout.class), method, MethodTypeDesc.of(result, parameters));
-  }
-
-  private static Class<?> erased(Class<?> type) {
-    return type.isPrimitive() ? type : Object.class;
+  private static CodeBuilder call(CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
+    return code.invokestatic(BASE, method, MethodTypeDesc.of(result, parameters));
   }
 
   private static ClassDesc named(Class<?> type) {

@@ -30,12 +30,12 @@ final class RepeatedLayout extends Layout {
   private final AtomicInteger nextSlot = new AtomicInteger();
 
   RepeatedLayout(Class<?> type) {
-    record = new RecordLayout(type);
+    record = RecordCodec.layoutOf(type);
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Comparing the contents costs as much as writing them.
-  void write(Sink out, Object value) {
+  public void write(Sink out, Object value) {
     int slot = System.identityHashCode(value) & (SENT - 1);
     Known known = sent.get(slot);
     if (known != null && known.value == value) {
@@ -51,7 +51,7 @@ final class RepeatedLayout extends Layout {
   }
 
   @Override
-  Object read(Source in) {
+  public Object read(Source in) {
     ByteBuffer next = in.take(0);
     int start = next.position();
     byte[] bytes = next.array();

@@ -13,11 +13,11 @@ import java.util.WeakHashMap;
 final class SchemaLayout extends Layout {
   private static final int FOLLOWS = -1;
 
-  private final Layout record = new RecordLayout(TableSchema.class);
+  private final Layout record = RecordCodec.layoutOf(TableSchema.class);
   private final Map<Object, WeakReference<Object>> inUse = new WeakHashMap<>();
 
   @Override
-  void write(Sink out, Object value) {
+  public void write(Sink out, Object value) {
     Integer earlier = out.schemas().putIfAbsent(value, out.schemas().size());
     out.number(earlier == null ? FOLLOWS : earlier);
     if (earlier == null) {
@@ -26,7 +26,7 @@ final class SchemaLayout extends Layout {
   }
 
   @Override
-  Object read(Source in) {
+  public Object read(Source in) {
     long earlier = in.number();
     if (earlier != FOLLOWS) {
       return in.schemas().get(Math.toIntExact(earlier));

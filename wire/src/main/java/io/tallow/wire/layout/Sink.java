@@ -50,7 +50,9 @@ public final class Sink {
     bytes[size++] = (byte) rest;
   }
 
-  void inline(byte[] array) {
+  void fixed(int length, long value) { makeRoom(length); fill(size, length, value); size += length; }
+
+void inline(byte[] array) {
     number(array.length);
     makeRoom(array.length);
     System.arraycopy(array, 0, bytes, size, array.length);
@@ -78,8 +80,7 @@ public final class Sink {
 
   /** Leaves room for the length of what follows, and returns a mark for {@link #endSpan}. */
   int beginSpan() {
-    makeRoom(Integer.BYTES);
-    size += Integer.BYTES;
+    fixed(Integer.BYTES, 0);
     return size;
   }
 

@@ -21,7 +21,7 @@ public final class Source {
     byte[] copy(int offset, int length);
 
     default int firstInt() {
-      return lengthAt(copy(0, Integer.BYTES), 0);
+      return (int) numberAt(copy(0, Integer.BYTES), 0, Integer.BYTES);
     }
   }
 
@@ -66,19 +66,22 @@ public final class Source {
 
   /** Reads a span's length, and returns where it ends. */
   int beginSpan() {
-    int length = lengthAt(bytes, skip(Integer.BYTES));
+    int length = (int) fixed(Integer.BYTES);
     return Objects.checkFromIndexSize(position, length, bytes.length) + length;
   }
 
-  private static int lengthAt(byte[] bytes, int start) {
-    int length = 0;
-    for (int i = start; i < start + Integer.BYTES; i++) {
-      length = (length << Byte.SIZE) | (bytes[i] & 0xff);
+  long fixed(int length) { return numberAt(bytes, skip(length), length); }
+
+  /** Reads an unsigned number, highest byte first. */
+  public static long numberAt(byte[] bytes, int start, int length) {
+    long number = 0;
+    for (int i = start; i < start + length; i++) {
+      number = (number << Byte.SIZE) | (bytes[i] & 0xff);
     }
-    return length;
+    return number;
   }
 
-  boolean isBefore(int end) {
+boolean isBefore(int end) {
     return position < end;
   }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers, strings, arrays and lists. */
 final class ValueLayouts {
-  private static final Layout TEXT =
+  /** So few elements are quicker one by one than through the views of a buffer. */
+private static final int FEW = 8;
+
+private static final Layout TEXT =
       layout(String.class, (out, text) -> out.inline(text.getBytes(UTF_8)), Source::text);
 
   private static final Map<Class<?>, Layout> ALL =
@@ -65,12 +68,12 @@ final class ValueLayouts {
   static Layout listOf(Layout element) {
     return new Layout() {
       @Override
-      void write(Sink out, Object value) {
+      public void write(Sink out, Object value) {
         writeAll(out, element, (List<?>) value);
       }
 
       @Override
-      Object read(Source in) {
+      public Object read(Source in) {
         return readAll(in, element);
       }
     };
@@ -85,12 +88,12 @@ final class ValueLayouts {
     }
 
     @Override
-    void write(Sink out, Object value) {
+    public void write(Sink out, Object value) {
       out.number(narrow ? (int) value : (long) value);
     }
 
     @Override
-    Object read(Source in) {
+    public Object read(Source in) {
       return narrow ? (Object) (int) in.number() : (Object) in.number();
     }
   }
@@ -99,12 +102,12 @@ final class ValueLayouts {
       Class<T> type, BiConsumer<Sink, T> writer, Function<Source, T> reader) {
     return new Layout() {
       @Override
-      void write(Sink out, Object value) {
+      public void write(Sink out, Object value) {
         writer.accept(out, type.cast(value));
       }
 
       @Override
-      Object read(Source in) {
+      public Object read(Source in) {
         return reader.apply(in);
       }
     };
@@ -128,23 +131,23 @@ final class ValueLayouts {
 
   private static void writeInts(Sink out, int[] values) {
     out.number(values.length);
-    out.reserve(values.length * Integer.BYTES).asIntBuffer().put(values);
+    if (values.length > FEW) { out.reserve(values.length * Integer.BYTES).asIntBuffer().put(values); return; } for (int value : values) { out.fixed(Integer.BYTES, value); }
   }
 
   private static int[] readInts(Source in) {
     int[] values = new int[in.count()];
-    in.take(values.length * Integer.BYTES).asIntBuffer().get(values);
+    if (values.length > FEW) { in.take(values.length * Integer.BYTES).asIntBuffer().get(values); return values; } for (int i = 0; i < values.length; i++) { values[i] = (int) in.fixed(Integer.BYTES); }
     return values;
   }
 
   private static void writeLongs(Sink out, long[] values) {
     out.number(values.length);
-    out.reserve(values.length * Long.BYTES).asLongBuffer().put(values);
+    if (values.length > FEW) { out.reserve(values.length * Long.BYTES).asLongBuffer().put(values); return; } for (long value : values) { out.fixed(Long.BYTES, value); }
   }
 
   private static long[] readLongs(Source in) {
     long[] values = new long[in.count()];
-    in.take(values.length * Long.BYTES).asLongBuffer().get(values);
+    if (values.length > FEW) { in.take(values.length * Long.BYTES).asLongBuffer().get(values); return values; } for (int i = 0; i < values.length; i++) { values[i] = in.fixed(Long.BYTES); }
     return values;
   }
 

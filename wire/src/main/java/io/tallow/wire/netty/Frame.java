@@ -70,15 +70,7 @@ final class Frame implements Source.Message {
   }
 
   private long number(int offset, int size) {
-    return numberAt(bytes, start + Objects.checkFromIndexSize(offset, size, length), size);
+    return Source.numberAt(bytes, start + Objects.checkFromIndexSize(offset, size, length), size);
   }
 
-  /** Reads an unsigned number, highest byte first. */
-  static long numberAt(byte[] bytes, int start, int size) {
-    long number = 0;
-    for (int i = start; i < start + size; i++) {
-      number = (number << Byte.SIZE) | (bytes[i] & 0xff);
-    }
-    return number;
   }
-}

@@ -1,5 +1,6 @@
 package io.tallow.wire.netty;
 
+import io.tallow.wire.layout.Source;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -168,7 +169,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
     ChannelHandlerContext from = requireNonNull(context);
     int next = 0;
     while (length - next >= Integer.BYTES) {
-      long size = Frame.numberAt(bytes, next, Integer.BYTES);
+      long size = Source.numberAt(bytes, next, Integer.BYTES);
       if (size > length - next - Integer.BYTES) {
         break;
       }

@@ -3,6 +3,7 @@ package io.tallow.gateway.ingest;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.wire.Metric;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +18,7 @@ public final class IngestCounts {
     long failedWrites;
   }
 
-  private final Map<String, Totals> totals = new TreeMap<>();
+  private final Map<String, Totals> totals = new HashMap<>();
   private ObjLongConsumer<String> listener = (_, _) -> {};
 
   /** Says who hears how many samples each write stored, and in which database. */
@@ -45,21 +46,25 @@ public final class IngestCounts {
 
   public List<Metric> metrics() {
     List<Metric> metrics = new ArrayList<>();
-    totals.forEach((database, own) -> {
-      Map<String, String> labels = Map.of("database", database);
-      metrics.add(
-          new Metric(
-              "tallow_samples_stored_total", "Samples made durable.", labels, own.storedSamples));
-      metrics.add(
-          new Metric(
-              "tallow_lines_refused_total", "Lines refused as bad.", labels, own.refusedLines));
-      metrics.add(
-          new Metric(
-              "tallow_writes_failed_total",
-              "Writes that failed as a whole.",
-              labels,
-              own.failedWrites));
-    });
+    new TreeMap<>(totals)
+        .forEach((database, own) -> {
+          Map<String, String> labels = Map.of("database", database);
+          metrics.add(
+              new Metric(
+                  "tallow_samples_stored_total",
+                  "Samples made durable.",
+                  labels,
+                  own.storedSamples));
+          metrics.add(
+              new Metric(
+                  "tallow_lines_refused_total", "Lines refused as bad.", labels, own.refusedLines));
+          metrics.add(
+              new Metric(
+                  "tallow_writes_failed_total",
+                  "Writes that failed as a whole.",
+                  labels,
+                  own.failedWrites));
+        });
     return metrics;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One gateway's requests of the last 15 minutes, by interval, database and kind. */
 final class RecentTraffic {
@@ -23,7 +24,18 @@ final class RecentTraffic {
   static final long NO_DATABASE = -1;
 
   /** The group is a database's id, or an interval's age. */
-  record Key(long group, String kind) {}
+  record Key(long group, String kind) {
+    /** Every request looks one up, and a record's own methods are slow until fully optimized. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && group == key.group && kind.equals(key.kind);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(group) + kind.hashCode();
+    }
+  }
 
   private static final class Interval {
     final long number;

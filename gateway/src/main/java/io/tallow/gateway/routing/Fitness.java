@@ -13,6 +13,7 @@ import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class Fitness {
   /** Long enough to find a way around a cut. */
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
 
+  private static final long OWNERS_KEPT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int MOST_HOSTS_TRIED = 8;
   private static final int MOST_ROUTES_READ = 2000;
 
@@ -47,6 +49,11 @@ final class Fitness {
   private long newestEvidenceAt;
   private boolean letsOneGo;
   private boolean trying;
+
+  /** Those to try. Finding them reads many routes, so they are kept for a while if all answer. */
+  private List<Address> owners = List.of();
+
+  private long ownersFoundAt;
   private boolean reachesFew;
   private @Nullable String trouble;
 
@@ -96,7 +103,10 @@ final class Fitness {
   private void tryOtherHosts() {
     long began = loop.nanoTime();
     trying = true;
-    Collection<Address> owners = ownersOnOtherHosts();
+    if (owners.isEmpty() || began - ownersFoundAt > OWNERS_KEPT_NANOS) {
+      owners = List.copyOf(ownersOnOtherHosts());
+      ownersFoundAt = began;
+    }
     CompletableFuture<Integer> reached = CompletableFuture.completedFuture(0);
     for (Address owner : owners) {
       reached = reached.thenCombine(ping(owner), Integer::sum);
@@ -108,6 +118,7 @@ final class Fitness {
         reachesFew = 2 * count < owners.size();
         judge();
       }
+      owners = count == owners.size() ? owners : List.of();
     });
   }
 

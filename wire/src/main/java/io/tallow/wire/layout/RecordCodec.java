@@ -1,12 +1,16 @@
 package io.tallow.wire.layout;
 
-import io.tallow.model.version.Tagged;
-import java.util.ArrayList;
+import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+
+import io.tallow.model.version.Tagged;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -17,11 +21,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.List;
-import static java.lang.constant.ConstantDescs.CD_Double;
-import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_double;
-import static java.lang.constant.ConstantDescs.CD_long;
 
 /**
  * Generates the {@link RecordLayout} of one type of record. Its tags are constants in the code, and
@@ -70,7 +71,8 @@ final class RecordCodec {
     generated = ClassDesc.of(type.getName() + "$Codec");
     for (RecordComponent each : type.getRecordComponents()) {
       int tag = RecordLayout.tagOf(Tagged.of(each));
-      components.add(new Component(each.getName(), each.getType(), tag, Layout.of(each.getGenericType())));
+      components.add(
+          new Component(each.getName(), each.getType(), tag, Layout.of(each.getGenericType())));
     }
     if (components.stream().map(Component::tag).distinct().count() < components.size()) {
       throw new IllegalArgumentException("two components of " + type + " have the same tag");
@@ -100,7 +102,11 @@ final class RecordCodec {
               components.forEach(each -> codec.withField(each.name, LAYOUT, ClassFile.ACC_FINAL));
               codec
                   .withSuperclass(BASE)
-                  .withMethodBody(INIT_NAME, MethodTypeDesc.of(CD_void, LAYOUT.arrayType()), ClassFile.ACC_PUBLIC, this::generateConstructor)
+                  .withMethodBody(
+                      INIT_NAME,
+                      MethodTypeDesc.of(CD_void, LAYOUT.arrayType()),
+                      ClassFile.ACC_PUBLIC,
+                      this::generateConstructor)
                   .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::generateWrite)
                   .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::generateRead);
             });
@@ -109,7 +115,11 @@ final class RecordCodec {
   private void generateConstructor(CodeBuilder code) {
     code.aload(0).invokespecial(BASE, INIT_NAME, MTD_void);
     for (int i = 0; i < components.size(); i++) {
-      code.aload(0).aload(1).loadConstant(i).aaload().putfield(generated, components.get(i).name, LAYOUT);
+      code.aload(0)
+          .aload(1)
+          .loadConstant(i)
+          .aaload()
+          .putfield(generated, components.get(i).name, LAYOUT);
     }
     code.return_();
   }
@@ -121,7 +131,8 @@ final class RecordCodec {
       if (component.isWhole()) {
         code.aload(STREAM).loadConstant(component.tag);
       }
-      code.aload(record).invokevirtual(named(type), component.name, MethodTypeDesc.of(named(component.type)));
+      code.aload(record)
+          .invokevirtual(named(type), component.name, MethodTypeDesc.of(named(component.type)));
       if (component.isWhole()) {
         code.conversion(TypeKind.from(component.type), TypeKind.LONG);
         call(code, "put", CD_void, SINK, CD_int, CD_long);
@@ -129,7 +140,8 @@ final class RecordCodec {
         writeThroughLayout(code, component);
       }
     }
-    call(code.aload(STREAM).loadConstant(RecordLayout.END), "begin", CD_int, SINK, CD_int).return_();
+    call(code.aload(STREAM).loadConstant(RecordLayout.END), "begin", CD_int, SINK, CD_int)
+        .return_();
   }
 
   /** Takes the component's value from the stack. */
@@ -146,14 +158,18 @@ final class RecordCodec {
   }
 
   private void generateRead(CodeBuilder code) {
-    int[] slots = components.stream().mapToInt(each -> zeroedLocal(code, TypeKind.from(each.type))).toArray();
+    int[] slots =
+        components.stream().mapToInt(each -> zeroedLocal(code, TypeKind.from(each.type))).toArray();
     int tag = code.allocateLocal(TypeKind.INT);
     Label next = code.newBoundLabel();
     Label unknown = code.newLabel();
     List<SwitchCase> cases = new ArrayList<>();
     components.forEach(each -> cases.add(SwitchCase.of(each.tag, code.newLabel())));
     cases.add(SwitchCase.of(RecordLayout.END, code.newLabel()));
-    call(code.aload(STREAM), "nextTag", CD_int, SOURCE).dup().istore(tag).lookupswitch(unknown, cases);
+    call(code.aload(STREAM), "nextTag", CD_int, SOURCE)
+        .dup()
+        .istore(tag)
+        .lookupswitch(unknown, cases);
     for (int i = 0; i < slots.length; i++) {
       readValue(code.labelBinding(cases.get(i).target()), components.get(i));
       code.storeLocal(TypeKind.from(components.get(i).type), slots[i]).goto_(next);
@@ -174,12 +190,14 @@ final class RecordCodec {
       call(code.aload(STREAM), "enterHint", CD_void, SOURCE);
     }
     if (component.isWhole()) {
-      call(code.aload(STREAM), "number", CD_long, SOURCE).conversion(TypeKind.LONG, TypeKind.from(component.type));
+      call(code.aload(STREAM), "number", CD_long, SOURCE)
+          .conversion(TypeKind.LONG, TypeKind.from(component.type));
       return;
     }
     loadLayoutAndStream(code, component).invokevirtual(LAYOUT, "read", READ);
     if (component.type == double.class) {
-      code.checkcast(CD_Double).invokevirtual(CD_Double, "doubleValue", MethodTypeDesc.of(CD_double));
+      code.checkcast(CD_Double)
+          .invokevirtual(CD_Double, "doubleValue", MethodTypeDesc.of(CD_double));
     } else {
       code.checkcast(named(component.type));
     }
@@ -201,7 +219,8 @@ final class RecordCodec {
     return code.aload(0).getfield(generated, component.name, LAYOUT).aload(STREAM);
   }
 
-  private static CodeBuilder call(CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
+  private static CodeBuilder call(
+      CodeBuilder code, String method, ClassDesc result, ClassDesc... parameters) {
     return code.invokestatic(BASE, method, MethodTypeDesc.of(result, parameters));
   }
 

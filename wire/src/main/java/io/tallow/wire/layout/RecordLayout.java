@@ -2,6 +2,7 @@ package io.tallow.wire.layout;
 
 import io.tallow.model.version.Tagged;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A record: a tag and a value for each component that is not null, zero or false, and then a zero.
  * A reader refuses a tag that it does not know, unless that is a hint's, so nothing is misread. A

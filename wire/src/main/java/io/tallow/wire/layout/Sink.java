@@ -50,9 +50,13 @@ public final class Sink {
     bytes[size++] = (byte) rest;
   }
 
-  void fixed(int length, long value) { makeRoom(length); fill(size, length, value); size += length; }
+  void fixed(int length, long value) {
+    makeRoom(length);
+    fill(size, length, value);
+    size += length;
+  }
 
-void inline(byte[] array) {
+  void inline(byte[] array) {
     number(array.length);
     makeRoom(array.length);
     System.arraycopy(array, 0, bytes, size, array.length);

@@ -70,7 +70,9 @@ public final class Source {
     return Objects.checkFromIndexSize(position, length, bytes.length) + length;
   }
 
-  long fixed(int length) { return numberAt(bytes, skip(length), length); }
+  long fixed(int length) {
+    return numberAt(bytes, skip(length), length);
+  }
 
   /** Reads an unsigned number, highest byte first. */
   public static long numberAt(byte[] bytes, int start, int length) {
@@ -81,7 +83,7 @@ public final class Source {
     return number;
   }
 
-boolean isBefore(int end) {
+  boolean isBefore(int end) {
     return position < end;
   }
 

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Numbers, strings, arrays and lists. */
 final class ValueLayouts {
   /** So few elements are quicker one by one than through the views of a buffer. */
-private static final int FEW = 8;
+  private static final int FEW = 8;
 
-private static final Layout TEXT =
+  private static final Layout TEXT =
       layout(String.class, (out, text) -> out.inline(text.getBytes(UTF_8)), Source::text);
 
   private static final Map<Class<?>, Layout> ALL =
@@ -131,23 +131,47 @@ private static final Layout TEXT =
 
   private static void writeInts(Sink out, int[] values) {
     out.number(values.length);
-    if (values.length > FEW) { out.reserve(values.length * Integer.BYTES).asIntBuffer().put(values); return; } for (int value : values) { out.fixed(Integer.BYTES, value); }
+    if (values.length > FEW) {
+      out.reserve(values.length * Integer.BYTES).asIntBuffer().put(values);
+      return;
+    }
+    for (int value : values) {
+      out.fixed(Integer.BYTES, value);
+    }
   }
 
   private static int[] readInts(Source in) {
     int[] values = new int[in.count()];
-    if (values.length > FEW) { in.take(values.length * Integer.BYTES).asIntBuffer().get(values); return values; } for (int i = 0; i < values.length; i++) { values[i] = (int) in.fixed(Integer.BYTES); }
+    if (values.length > FEW) {
+      in.take(values.length * Integer.BYTES).asIntBuffer().get(values);
+      return values;
+    }
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (int) in.fixed(Integer.BYTES);
+    }
     return values;
   }
 
   private static void writeLongs(Sink out, long[] values) {
     out.number(values.length);
-    if (values.length > FEW) { out.reserve(values.length * Long.BYTES).asLongBuffer().put(values); return; } for (long value : values) { out.fixed(Long.BYTES, value); }
+    if (values.length > FEW) {
+      out.reserve(values.length * Long.BYTES).asLongBuffer().put(values);
+      return;
+    }
+    for (long value : values) {
+      out.fixed(Long.BYTES, value);
+    }
   }
 
   private static long[] readLongs(Source in) {
     long[] values = new long[in.count()];
-    if (values.length > FEW) { in.take(values.length * Long.BYTES).asLongBuffer().get(values); return values; } for (int i = 0; i < values.length; i++) { values[i] = in.fixed(Long.BYTES); }
+    if (values.length > FEW) {
+      in.take(values.length * Long.BYTES).asLongBuffer().get(values);
+      return values;
+    }
+    for (int i = 0; i < values.length; i++) {
+      values[i] = in.fixed(Long.BYTES);
+    }
     return values;
   }
 

@@ -72,5 +72,4 @@ final class Frame implements Source.Message {
   private long number(int offset, int size) {
     return Source.numberAt(bytes, start + Objects.checkFromIndexSize(offset, size, length), size);
   }
-
-  }
+}

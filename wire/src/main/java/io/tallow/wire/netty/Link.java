@@ -1,6 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.tallow.wire.layout.Source;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
 import io.tallow.wire.layout.Sink;
+import io.tallow.wire.layout.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,6 @@
 package io.tallow.bench.coordinator;
+import io.tallow.wire.AdminRequest;
+import java.util.Arrays;
 
 import io.tallow.bench.load.ProcessUsage;
 import io.tallow.bench.load.TextTable;
@@ -156,7 +158,20 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     note(
         "request that a change affects p99, ms",
         fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
-  }
+note("listing all nodes, ms", medianMillis(coordinators, new AdminRequest.ListNodes()));
+note("counting all regions, ms", medianMillis(coordinators, new AdminRequest.ListRegions(null, true)));
+}
+
+private static double medianMillis(Coordinators coordinators, AdminRequest<?> request) {
+double[] millis = new double[21];
+for (int i = 0; i < millis.length; i++) {
+long start = System.nanoTime();
+coordinators.ask(request).join();
+millis[i] = 1000 * secondsSince(start);
+}
+Arrays.sort(millis);
+return millis[millis.length / 2];
+}
 
   /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
   private void measureFailures(StandInFleet fleet) throws IOException {

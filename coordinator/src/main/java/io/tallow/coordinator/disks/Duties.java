@@ -1,4 +1,7 @@
 package io.tallow.coordinator.disks;
+import io.tallow.coordinator.state.Regions;
+import java.util.TreeMap;
+import java.util.Map;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -21,35 +24,38 @@ public final class Duties {
 
   public static DiskDuties of(
       ClusterState state, SegmentDisks segments, CoordinatorRequest.FetchDuties request) {
-    Set<Long> ids = new TreeSet<>(request.leases());
-    state.leases().onDisk(request.disk()).forEach(lease -> ids.add(lease.id()));
-    List<DiskDuties.LogDuty> logs = new ArrayList<>();
+    Map<Long, Lease> leases = new TreeMap<>();
+state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
+request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
+
+List<DiskDuties.LogDuty> logs = new ArrayList<>();
     Lease surplus = segments.surplusOn(request.disk());
-    for (long id : ids) {
-      Lease lease = state.leases().find(id);
-      if (lease != null) {
-        boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
-        logs.add(
-            new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
-      }
-    }
-    Node disk = state.findNode(request.disk());
+    leases.forEach((id, lease) -> {
+boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
+logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
+});
+
+Node disk = state.findNode(request.disk());
     boolean draining = disk != null && disk.draining();
     if (request.regionIds() == null) {
       return new DiskDuties(draining, logs, List.of());
     }
     RegionDuties.Known known = stillValid(state, request.known());
-    List<DiskDuties.RegionDuty> changed = new ArrayList<>();
+    List<Long> news = new ArrayList<>();
     List<Long> unchanged = new ArrayList<>();
-    for (Region region : regions(state, request.disk(), request.regionIds())) {
-      int at = Collections.binarySearch(known.regionIds(), region.id());
-      if (at >= 0 && known.versions().get(at) == region.contents().placementVersion()) {
-        unchanged.add(region.id());
-      } else {
-        changed.add(new DiskDuties.RegionDuty(region.id(), state.placement(region)));
-      }
-    }
-    return new DiskDuties(draining, logs, changed, null, unchanged);
+    Regions.OnDisk placed = state.regions().onDisk(request.disk());
+int at = 0;
+for (int i = 0; i < placed.ids().length; i++) {
+long id = placed.ids()[i];
+while (at < known.regionIds().size() && known.regionIds().get(at) < id) { at++; }
+boolean isKnown = at < known.regionIds().size() && known.regionIds().get(at) == id && known.versions().get(at) == placed.placementVersions()[i];
+(isKnown ? unchanged : news).add(id);
+}
+// The node must also hear where the others that it holds belong, if they still exist.
+request.regionIds().stream().filter(id -> Arrays.binarySearch(placed.ids(), id) < 0).forEach(news::add);
+List<DiskDuties.RegionDuty> changed = state.regions().findAll(news).stream().map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region))).toList();
+
+return new DiskDuties(draining, logs, changed, null, unchanged);
   }
 
   /** A placement keeps its version when one of its disk nodes restarts or moves. */
@@ -61,14 +67,6 @@ public final class Duties {
         : RegionDuties.NONE.known();
   }
 
-  /** Those that are placed on the disk, and the others that it holds and that still exist. */
-  private static List<Region> regions(ClusterState state, String disk, List<Long> held) {
-    List<Region> regions = new ArrayList<>(state.regions().placedOn(disk));
-    long[] placed = regions.stream().mapToLong(Region::id).toArray();
-    regions.addAll(
-        state
-            .regions()
-            .findAll(held.stream().filter(id -> Arrays.binarySearch(placed, id) < 0).toList()));
-    return regions;
-  }
+  
+
 }

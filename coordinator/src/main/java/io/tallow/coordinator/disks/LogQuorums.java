@@ -48,12 +48,14 @@ final class LogQuorums {
   boolean shouldAskAgain(Lease writer) {
     Segment open = writer.segments().getLast();
     int wanted = replicas();
-    return (open.replicas().size() != wanted || open.quorum() != quorumOf(wanted))
+    return !isAsWanted(open)
         && !new Told(writer.id(), wanted, inForce(context))
             .equals(toldByNode.get(writer.node().name()));
   }
 
-  private int quorumOf(int replicas) {
+  boolean isAsWanted(Segment open) { return open.replicas().size() == replicas() && open.quorum() == quorumOf(replicas()); }
+
+private int quorumOf(int replicas) {
     LogQuorum rule = inForce(context);
     return rule != LogQuorum.TWO_OF_THREE && replicas >= rule.replicas ? rule.syncs : 0;
   }

@@ -77,7 +77,7 @@ final class Health {
   }
 
   /** Starts afresh with a node's new life or lease. Only its record stays. */
-  void expect(NodeIdentity identity, long dueAt) {
+  NodeWatch expect(NodeIdentity identity, long dueAt) {
     HostWatch host = hosts.computeIfAbsent(identity.host(), HostWatch::new);
     NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity, host));
     if (!node.identity.host().equals(identity.host())) {
@@ -107,6 +107,7 @@ final class Health {
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
     node.load = 0;
+return node;
   }
 
   /** The host may have failed with the last leader, which was last heard this long ago. */
@@ -126,10 +127,9 @@ final class Health {
   }
 
   /** The node has answered a probe, and will keep the next for {@code hold}. */
-  void answered(String name, Probe.Reply reply, long hold) {
-    note(
-        name,
-        node -> {
+  void answered(String name, Probe.Reply reply, long hold) { note(name, node -> answered(node, reply, hold)); }
+
+void answered(NodeWatch node, Probe.Reply reply, long hold) {
           if (node.reply != null && !node.isDead()) {
             hostOf(node).lately.note(now - node.dueAt, now);
           }
@@ -144,10 +144,7 @@ final class Health {
           if (reply.healthy() || node.identity.role() != Role.STORAGE) {
             node.uselessSince = NEVER;
           } else if (node.uselessSince == NEVER) {
-            node.uselessSince = now;
-          }
-        });
-  }
+            node.uselessSince = now; } }
 
   /** An observer has reached the node, or its process has said that it runs. */
   void seen(String name) {

@@ -25,7 +25,9 @@ final class HostWatch {
   /** When it last had no cores to spare, until that first ended after the restart. */
   long pressedAt = Health.NEVER;
 
-  /** Whether its cores are full, or much harder to get than other hosts'. */
+  long clockReadAt = Health.NEVER;
+
+/** Whether its cores are full, or much harder to get than other hosts'. */
   boolean isCrowded;
 
   /** When it last had no cause to be called starved. */

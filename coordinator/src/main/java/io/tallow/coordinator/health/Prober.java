@@ -46,12 +46,16 @@ public final class Prober {
   /** Long enough for a node that gets no probes to register by itself. */
   private static final Duration STRANGER_PAUSE = Duration.ofSeconds(5);
 
-  private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
+  /** A host's nodes share its clock, so not every answer need be read for it. */
+private static final Duration CLOCK_PERIOD = Duration.ofMillis(200);
+
+private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
 
   /** The probes of one life or lease. An answer on an earlier line says nothing about it. */
   private static final class Line {
     final String node;
-    int failuresInARow;
+final NodeWatch watch;
+int failuresInARow;
     boolean ended;
 
     /** The node and its live lease, as they were committed at this topology. */
@@ -60,9 +64,7 @@ public final class Prober {
     @Nullable Node known;
     long lease;
 
-    Line(String node) {
-      this.node = node;
-    }
+    Line(NodeWatch watch) { this.node = watch.identity.name(); this.watch = watch; }
   }
 
   private final Term term;
@@ -96,15 +98,12 @@ public final class Prober {
     Deque<Runnable> firstProbes = new ArrayDeque<>();
     Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
     for (Node node : committed.nodes()) {
-      Line line = new Line(node.name());
-      lines.put(node.name(), line);
-      if (predecessor != null && node.identity().host().equals(predecessor.host())) {
-        health.expect(node.identity(), now);
+      if (predecessor != null && node.identity().host().equals(predecessor.host())) { Line line = expect(node.identity(), now);
         predecessor.missed().thenRun(() -> health.missed(node.name(), now));
         firstProbes.addFirst(() -> probe(line, 0));
       } else {
         // Silence means nothing until the node has been asked.
-        health.expect(node.identity(), now + health.patience);
+        Line line = expect(node.identity(), now + health.patience);
         Runnable first =
             () -> {
               if (isCurrent(line)) {
@@ -150,23 +149,20 @@ public final class Prober {
   public void watch(String name) {
     Node node = committed.findNode(name);
     if (node != null) {
-      probe(expect(node.identity()), 0);
+      probe(expect(node.identity(), health.now), 0);
     }
   }
 
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(NodeIdentity node) {
-    expect(node);
-    liveness.leaseGranted(node.name());
+    expect(node, health.now); liveness.leaseGranted(node.name());
   }
 
-  private Line expect(NodeIdentity node) {
-    Line line = new Line(node.name());
+  private Line expect(NodeIdentity node, long dueAt) { Line line = new Line(health.expect(node, dueAt));
     Line earlier = lines.put(node.name(), line);
     if (earlier != null) {
       earlier.ended = true;
     }
-    health.expect(node, health.now);
     return line;
   }
 
@@ -210,7 +206,7 @@ public final class Prober {
             answered(node, line, probe, reply);
           } else {
             // A new lease is of no use until its node has confirmed it.
-            probe(line, liveness.lastReply(line.node) == null ? FIRST_HOLD_MILLIS : holdFor(node));
+            probe(line, line.watch.reply == null ? FIRST_HOLD_MILLIS : holdFor(node, line.watch));
           }
         });
   }
@@ -229,13 +225,12 @@ public final class Prober {
     return !line.ended;
   }
 
-  private int holdFor(Node node) {
-    NodeWatch watch = health.find(node.name());
+  private int holdFor(Node node, NodeWatch watch) {
     if (node.role() == Role.COORDINATOR && !node.name().equals(config.self().name())) {
       // A follower times the leader's silence by these.
       return (SHORTEST_HOLD_MILLIS + LONGEST_HOLD_MILLIS) / 2;
     }
-    if (node.role() != Role.STORAGE || watch == null) {
+    if (node.role() != Role.STORAGE ) {
       return LONGEST_HOLD_MILLIS;
     }
     int neighbours = health.hostOf(watch).nodes.size();
@@ -267,11 +262,11 @@ public final class Prober {
   }
 
   private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
-    boolean wasHealthy = liveness.lastReply(line.node) != null && liveness.isHealthy(line.node);
-    int hold = holdFor(node);
-    health.answered(line.node, reply, TimeUnit.MILLISECONDS.toNanos(hold));
+    NodeWatch watch = line.watch;
+boolean wasHealthy = watch.reply != null && watch.reply.healthy() && health.isUp(watch); int hold = holdFor(node, watch); health.answered(watch, reply, TimeUnit.MILLISECONDS.toNanos(hold));
     line.failuresInARow = 0;
-    if (!node.identity().host().equals(config.self().host())) {
+    if (reply.wallNanos() != Probe.UNKNOWN_TIME && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos() && !node.identity().host().equals(config.self().host())) {
+watch.host.clockReadAt = health.uptime;
       liveness.clocks.heard(node.identity().host(), reply.wallNanos());
     }
     if (probe.lease() != 0) {

@@ -130,7 +130,7 @@ public final class ClusterState {
   }
 
   /**
-   * Rises whenever a node changes, or a lease does other than by a flush. That is rare, so what
+   * Rises whenever a node or the version changes, or a lease does other than by a flush. That is rare, so what
    * follows from them alone need not be worked out again until then.
    */
   public long topology() {
@@ -389,6 +389,7 @@ public final class ClusterState {
   void raiseVersion(int raised, boolean isFounding) {
     founding = isFounding;
     version = raised;
+nodesChanged();
   }
 
   void removeNode(String name) {

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** All regions, and the ways to look them up. */
 public final class Regions {
-  private record Owner(int regions, long lease) {}
+  /** The regions on one disk, in the order of their ids, and the versions of their placements. */
+@SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
+public record OnDisk(long[] ids, long[] placementVersions) {}
+
+private record Owner(int regions, long lease) {}
 
   private record Standing(long lease, Tenure.Stage stage) {}
 
@@ -57,6 +61,7 @@ public final class Regions {
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdMap<Slot> unconfirmed = new IdMap<>();
   private final Map<Standing, Integer> visible = new HashMap<>();
+private final Map<String, OnDisk> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
@@ -195,7 +200,15 @@ public final class Regions {
     return byDisk.list(disk, Slot::region);
   }
 
-  public int countPlacedOn(String disk) {
+  /** It is kept until one of those regions is refiled, since each disk node asks again and again. */
+public OnDisk onDisk(String disk) {
+return onDisks.computeIfAbsent(disk, _ -> {
+List<Region> placed = placedOn(disk);
+return new OnDisk(placed.stream().mapToLong(Region::id).toArray(), placed.stream().mapToLong(region -> region.contents().placementVersion()).toArray());
+});
+}
+
+public int countPlacedOn(String disk) {
     return byDisk.count(disk);
   }
 
@@ -321,7 +334,7 @@ public final class Regions {
   }
 
   private static boolean isFiledAlike(Contents old, Contents now) {
-    return Objects.equals(old.disks(), now.disks()) && old.replay().equals(now.replay());
+    return old.placementVersion() == now.placementVersion() && Objects.equals(old.disks(), now.disks()) && old.replay().equals(now.replay());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
@@ -336,7 +349,9 @@ public final class Regions {
     change.in(byDisk, region -> region.contents().disks());
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
     change.in(byReplayedLease, Regions::replayedLeases);
-    countIfVisible(old, -1);
+    forgetDisksOf(old);
+forgetDisksOf(now);
+countIfVisible(old, -1);
     countIfVisible(now, 1);
 
     if (old != null && now != null && old.lease() == now.lease()) {
@@ -358,7 +373,9 @@ public final class Regions {
     }
   }
 
-  private void countIfVisible(@Nullable Region region, int step) {
+  private void forgetDisksOf(@Nullable Region region) { if (region != null && !onDisks.isEmpty()) { region.contents().disks().forEach(onDisks::remove); } }
+
+private void countIfVisible(@Nullable Region region, int step) {
     if (region != null && !region.hidden()) {
       visible.merge(
           new Standing(region.lease(), region.tenure().stage()),

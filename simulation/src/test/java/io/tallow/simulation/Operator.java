@@ -1,4 +1,7 @@
 package io.tallow.simulation;
+import io.tallow.wire.Role;
+import io.tallow.gateway.routing.Router;
+import io.tallow.wire.simulated.Machine;
 
 import io.tallow.model.AlterAction;
 import io.tallow.model.AlterAction.AddColumn;
@@ -145,7 +148,16 @@ final class Operator {
     return reply;
   }
 
-  /** Checks that pairs of columns came together, and that refused changes left no trace. */
+  /** For a check with a deadline, which must not be spent on gateways that were destroyed. */
+<R> CompletableFuture<R> askARunningGateway(CoordinatorRequest<R> request) {
+List<Machine> running = cluster.machines(Role.GATEWAY).stream().filter(Machine::isRunning).toList();
+Router router = running.isEmpty() ? null : cluster.router(pick(running));
+CompletableFuture<R> reply = new CompletableFuture<>();
+if (router != null) { router.loop().execute(() -> router.ask(request, LIMIT).thenAccept(reply::complete)); }
+return reply;
+}
+
+/** Checks that pairs of columns came together, and that refused changes left no trace. */
   void checkCatalog() {
     catalog
         .everySchema()

@@ -1,8 +1,6 @@
 package io.tallow.simulation;
-import io.tallow.wire.Role;
-import io.tallow.gateway.routing.Router;
-import io.tallow.wire.simulated.Machine;
 
+import io.tallow.gateway.routing.Router;
 import io.tallow.model.AlterAction;
 import io.tallow.model.AlterAction.AddColumn;
 import io.tallow.model.AlterAction.DropColumn;
@@ -18,7 +16,9 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
 import io.tallow.wire.Route;
+import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,15 +149,18 @@ final class Operator {
   }
 
   /** For a check with a deadline, which must not be spent on gateways that were destroyed. */
-<R> CompletableFuture<R> askARunningGateway(CoordinatorRequest<R> request) {
-List<Machine> running = cluster.machines(Role.GATEWAY).stream().filter(Machine::isRunning).toList();
-Router router = running.isEmpty() ? null : cluster.router(pick(running));
-CompletableFuture<R> reply = new CompletableFuture<>();
-if (router != null) { router.loop().execute(() -> router.ask(request, LIMIT).thenAccept(reply::complete)); }
-return reply;
-}
+  <R> CompletableFuture<R> askARunningGateway(CoordinatorRequest<R> request) {
+    List<Machine> running =
+        cluster.machines(Role.GATEWAY).stream().filter(Machine::isRunning).toList();
+    Router router = running.isEmpty() ? null : cluster.router(pick(running));
+    CompletableFuture<R> reply = new CompletableFuture<>();
+    if (router != null) {
+      router.loop().execute(() -> router.ask(request, LIMIT).thenAccept(reply::complete));
+    }
+    return reply;
+  }
 
-/** Checks that pairs of columns came together, and that refused changes left no trace. */
+  /** Checks that pairs of columns came together, and that refused changes left no trace. */
   void checkCatalog() {
     catalog
         .everySchema()

@@ -198,7 +198,8 @@ final class Simulation {
     eventually(
         () -> "unanswered changes, procedures or locks remain: " + last[0],
         () ->
-            operator.askARunningGateway(new AdminRequest.ListProcedures(null, 0))
+            operator
+                .askARunningGateway(new AdminRequest.ListProcedures(null, 0))
                 .thenApply(report -> {
                   last[0] = report;
                   operator.resend();

@@ -1,6 +1,4 @@
 package io.tallow.bench.coordinator;
-import io.tallow.wire.AdminRequest;
-import java.util.Arrays;
 
 import io.tallow.bench.load.ProcessUsage;
 import io.tallow.bench.load.TextTable;
@@ -9,6 +7,7 @@ import io.tallow.client.Pause;
 import io.tallow.client.Ports;
 import io.tallow.client.ScratchFolder;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Route;
@@ -18,6 +17,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -158,20 +158,22 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     note(
         "request that a change affects p99, ms",
         fleet.takeWaits().getValueAtPercentile(99) / 1000.0);
-note("listing all nodes, ms", medianMillis(coordinators, new AdminRequest.ListNodes()));
-note("counting all regions, ms", medianMillis(coordinators, new AdminRequest.ListRegions(null, true)));
-}
+    note("listing all nodes, ms", medianMillis(coordinators, new AdminRequest.ListNodes()));
+    note(
+        "counting all regions, ms",
+        medianMillis(coordinators, new AdminRequest.ListRegions(null, true)));
+  }
 
-private static double medianMillis(Coordinators coordinators, AdminRequest<?> request) {
-double[] millis = new double[21];
-for (int i = 0; i < millis.length; i++) {
-long start = System.nanoTime();
-coordinators.ask(request).join();
-millis[i] = 1000 * secondsSince(start);
-}
-Arrays.sort(millis);
-return millis[millis.length / 2];
-}
+  private static double medianMillis(Coordinators coordinators, AdminRequest<?> request) {
+    double[] millis = new double[21];
+    for (int i = 0; i < millis.length; i++) {
+      long start = System.nanoTime();
+      coordinators.ask(request).join();
+      millis[i] = 1000 * secondsSince(start);
+    }
+    Arrays.sort(millis);
+    return millis[millis.length / 2];
+  }
 
   /** Disk nodes on many hosts cannot fail together without stopping some logs for good (S12). */
   private void measureFailures(StandInFleet fleet) throws IOException {

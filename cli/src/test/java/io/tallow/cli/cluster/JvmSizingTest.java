@@ -3,8 +3,10 @@ package io.tallow.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.cli.server.NodeKind;
+import io.tallow.wire.CatalogBytes;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +25,25 @@ class JvmSizingTest {
 
     assertThat(kinds)
         .allSatisfy(kind -> assertThat(JvmSizing.flags(layout, kind, 1)).contains("-XX:+UseZGC"));
+  }
+
+  /** The size that docs/scaling.md gives for a host with a coordinator or a gateway is 16 GB. */
+  @ParameterizedTest
+  @CsvSource({"COORDINATOR", "ARBITER", "GATEWAY"})
+  void theCatalogOfAThousandHostsFitsTheDocumentedSize(NodeKind holder) {
+    List<Member> nodes =
+        Stream.of(holder, NodeKind.DISK, NodeKind.STORAGE, NodeKind.STORAGE)
+            .map(kind -> new Member("node", kind.toString(), "host", null, 0, "", 0, List.of()))
+            .toList();
+    var layout = new Layout(nodes, "", "", List.of(), 12 << 10, List.of());
+    String heap =
+        JvmSizing.flags(layout, holder, 4).stream()
+            .filter(flag -> flag.startsWith("-Xmx"))
+            .findAny()
+            .orElseThrow();
+
+    long charged = 300_000L * CatalogBytes.REGION + 1_200_000 * CatalogBytes.ofName("signal1000");
+    assertThat((Long.parseLong(heap.replaceAll("\\D", "")) << 20) / 8).isGreaterThan(charged);
   }
 
   @ParameterizedTest

@@ -1,21 +1,17 @@
 package io.tallow.coordinator.disks;
-import io.tallow.coordinator.state.Regions;
-import java.util.TreeMap;
-import java.util.Map;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
-import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Regions;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.RegionDuties;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a disk node what it should hold. */
@@ -25,17 +21,17 @@ public final class Duties {
   public static DiskDuties of(
       ClusterState state, SegmentDisks segments, CoordinatorRequest.FetchDuties request) {
     Map<Long, Lease> leases = new TreeMap<>();
-state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
-request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
+    state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
+    request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
 
-List<DiskDuties.LogDuty> logs = new ArrayList<>();
+    List<DiskDuties.LogDuty> logs = new ArrayList<>();
     Lease surplus = segments.surplusOn(request.disk());
     leases.forEach((id, lease) -> {
-boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
-logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
-});
+      boolean misplaced = lease.equals(surplus) || segments.isMisplaced(lease, request.disk());
+      logs.add(new DiskDuties.LogDuty(id, state.retainedFrom(lease), lease.segments(), misplaced));
+    });
 
-Node disk = state.findNode(request.disk());
+    Node disk = state.findNode(request.disk());
     boolean draining = disk != null && disk.draining();
     if (request.regionIds() == null) {
       return new DiskDuties(draining, logs, List.of());
@@ -44,18 +40,28 @@ Node disk = state.findNode(request.disk());
     List<Long> news = new ArrayList<>();
     List<Long> unchanged = new ArrayList<>();
     Regions.OnDisk placed = state.regions().onDisk(request.disk());
-int at = 0;
-for (int i = 0; i < placed.ids().length; i++) {
-long id = placed.ids()[i];
-while (at < known.regionIds().size() && known.regionIds().get(at) < id) { at++; }
-boolean isKnown = at < known.regionIds().size() && known.regionIds().get(at) == id && known.versions().get(at) == placed.placementVersions()[i];
-(isKnown ? unchanged : news).add(id);
-}
-// The node must also hear where the others that it holds belong, if they still exist.
-request.regionIds().stream().filter(id -> Arrays.binarySearch(placed.ids(), id) < 0).forEach(news::add);
-List<DiskDuties.RegionDuty> changed = state.regions().findAll(news).stream().map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region))).toList();
+    int at = 0;
+    for (int i = 0; i < placed.ids().length; i++) {
+      long id = placed.ids()[i];
+      while (at < known.regionIds().size() && known.regionIds().get(at) < id) {
+        at++;
+      }
+      boolean isKnown =
+          at < known.regionIds().size()
+              && known.regionIds().get(at) == id
+              && known.versions().get(at) == placed.placementVersions()[i];
+      (isKnown ? unchanged : news).add(id);
+    }
+    // The node must also hear where the others that it holds belong, if they still exist.
+    request.regionIds().stream()
+        .filter(id -> Arrays.binarySearch(placed.ids(), id) < 0)
+        .forEach(news::add);
+    List<DiskDuties.RegionDuty> changed =
+        state.regions().findAll(news).stream()
+            .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))
+            .toList();
 
-return new DiskDuties(draining, logs, changed, null, unchanged);
+    return new DiskDuties(draining, logs, changed, null, unchanged);
   }
 
   /** A placement keeps its version when one of its disk nodes restarts or moves. */
@@ -66,7 +72,4 @@ return new DiskDuties(draining, logs, changed, null, unchanged);
         ? known
         : RegionDuties.NONE.known();
   }
-
-  
-
 }

@@ -53,9 +53,11 @@ final class LogQuorums {
             .equals(toldByNode.get(writer.node().name()));
   }
 
-  boolean isAsWanted(Segment open) { return open.replicas().size() == replicas() && open.quorum() == quorumOf(replicas()); }
+  boolean isAsWanted(Segment open) {
+    return open.replicas().size() == replicas() && open.quorum() == quorumOf(replicas());
+  }
 
-private int quorumOf(int replicas) {
+  private int quorumOf(int replicas) {
     LogQuorum rule = inForce(context);
     return rule != LogQuorum.TWO_OF_THREE && replicas >= rule.replicas ? rule.syncs : 0;
   }

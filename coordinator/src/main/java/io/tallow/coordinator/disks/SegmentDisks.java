@@ -49,7 +49,9 @@ public final class SegmentDisks {
   private final LogQuorums quorums;
   private final Map<String, Integer> offers = new HashMap<>();
 
-  /** By lease: whether it has all its replicas, in its cell, and apart from it and from each other. */
+  /**
+   * By lease: whether it has all its replicas, in its cell, and apart from it and from each other.
+   */
   private final TopologyMemo<Map<Long, Boolean>> wellPlaced;
 
   /** By cell: the fewest open logs on any of its disk nodes. */
@@ -134,7 +136,8 @@ public final class SegmentDisks {
    * take its place.
    */
   boolean isMisplaced(Lease writer, String disk) {
-    if (wellPlaced.get().computeIfAbsent(writer.id(), this::isWellPlaced) || !isOpenOn(writer, disk)) {
+    if (wellPlaced.get().computeIfAbsent(writer.id(), this::isWellPlaced)
+        || !isOpenOn(writer, disk)) {
       return false;
     }
     Segment open = writer.segments().getLast();
@@ -142,7 +145,6 @@ public final class SegmentDisks {
         || (open.replicas().getFirst().name().equals(disk) && quorums.shouldAskAgain(writer))) {
       return true;
     }
-    
 
     List<NodeIdentity> apart =
         context.domains().ofWidth(open.replicas().size()).oneOfEach(open.replicas());
@@ -167,7 +169,10 @@ public final class SegmentDisks {
   private boolean isWellPlaced(long leaseId) {
     Lease writer = state.leases().findLive(leaseId);
     Segment open = writer == null ? null : writer.lastSegment();
-    if (writer == null || open == null || !quorums.isAsWanted(open)) { return false; } List<NodeIdentity> replicas = open.replicas();
+    if (writer == null || open == null || !quorums.isAsWanted(open)) {
+      return false;
+    }
+    List<NodeIdentity> replicas = open.replicas();
     int cell = state.cellOf(writer.node().name());
     return context.domains().ofWidth(replicas.size()).oneOfEach(replicas).size() == replicas.size()
         && replicas.stream()

@@ -44,7 +44,8 @@ final class Advisor {
   Probe.Advice adviceFor(NodeIdentity node) {
     String name = node.name();
     return switch (node.role()) {
-      case STORAGE -> relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);
+      case STORAGE ->
+          relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);
       case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
           new Probe.Advice(
@@ -131,7 +132,12 @@ final class Advisor {
             .orElse(100);
     crowdedFrom = 100 - CROWDED_IDLE_SHARE * (100 - usualLoad);
     forGateways =
-        liveness.health.nodes().stream().filter(node -> node.finding.verdict() == HealthState.PROBATION && node.identity.role() == Role.STORAGE).limit(MOST_WATCHED).map(node -> node.identity.address())
+        liveness.health.nodes().stream()
+            .filter(node ->
+                node.finding.verdict() == HealthState.PROBATION
+                    && node.identity.role() == Role.STORAGE)
+            .limit(MOST_WATCHED)
+            .map(node -> node.identity.address())
             .toList();
     Probe.Reply own = liveness.lastReply(self.name());
     List<Probe.Complaint> complaints = own == null ? List.of() : own.complaints();

@@ -107,7 +107,7 @@ final class Health {
     node.silentFrom = dueAt;
     host.silentFrom = dueAt;
     node.load = 0;
-return node;
+    return node;
   }
 
   /** The host may have failed with the last leader, which was last heard this long ago. */
@@ -127,24 +127,28 @@ return node;
   }
 
   /** The node has answered a probe, and will keep the next for {@code hold}. */
-  void answered(String name, Probe.Reply reply, long hold) { note(name, node -> answered(node, reply, hold)); }
+  void answered(String name, Probe.Reply reply, long hold) {
+    note(name, node -> answered(node, reply, hold));
+  }
 
-void answered(NodeWatch node, Probe.Reply reply, long hold) {
-          if (node.reply != null && !node.isDead()) {
-            hostOf(node).lately.note(now - node.dueAt, now);
-          }
-          showedLife(node, hold);
-          node.reply = reply;
-          node.gone = false;
-          // A storage node is back only with a new lease.
-          node.hasDied &= node.identity.role() == Role.STORAGE;
-          node.dueAt = now + hold;
-          node.vouchedUntil = Math.min(uptime, node.dueAtUptime) + hold;
-          node.dueAtUptime = uptime + hold;
-          if (reply.healthy() || node.identity.role() != Role.STORAGE) {
-            node.uselessSince = NEVER;
-          } else if (node.uselessSince == NEVER) {
-            node.uselessSince = now; } }
+  void answered(NodeWatch node, Probe.Reply reply, long hold) {
+    if (node.reply != null && !node.isDead()) {
+      hostOf(node).lately.note(now - node.dueAt, now);
+    }
+    showedLife(node, hold);
+    node.reply = reply;
+    node.gone = false;
+    // A storage node is back only with a new lease.
+    node.hasDied &= node.identity.role() == Role.STORAGE;
+    node.dueAt = now + hold;
+    node.vouchedUntil = Math.min(uptime, node.dueAtUptime) + hold;
+    node.dueAtUptime = uptime + hold;
+    if (reply.healthy() || node.identity.role() != Role.STORAGE) {
+      node.uselessSince = NEVER;
+    } else if (node.uselessSince == NEVER) {
+      node.uselessSince = now;
+    }
+  }
 
   /** An observer has reached the node, or its process has said that it runs. */
   void seen(String name) {

@@ -27,7 +27,7 @@ final class HostWatch {
 
   long clockReadAt = Health.NEVER;
 
-/** Whether its cores are full, or much harder to get than other hosts'. */
+  /** Whether its cores are full, or much harder to get than other hosts'. */
   boolean isCrowded;
 
   /** When it last had no cause to be called starved. */

@@ -47,15 +47,15 @@ public final class Prober {
   private static final Duration STRANGER_PAUSE = Duration.ofSeconds(5);
 
   /** A host's nodes share its clock, so not every answer need be read for it. */
-private static final Duration CLOCK_PERIOD = Duration.ofMillis(200);
+  private static final Duration CLOCK_PERIOD = Duration.ofMillis(200);
 
-private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
+  private static final Duration ADVICE_PERIOD = Duration.ofMillis(500);
 
   /** The probes of one life or lease. An answer on an earlier line says nothing about it. */
   private static final class Line {
     final String node;
-final NodeWatch watch;
-int failuresInARow;
+    final NodeWatch watch;
+    int failuresInARow;
     boolean ended;
 
     /** The node and its live lease, as they were committed at this topology. */
@@ -64,7 +64,10 @@ int failuresInARow;
     @Nullable Node known;
     long lease;
 
-    Line(NodeWatch watch) { this.node = watch.identity.name(); this.watch = watch; }
+    Line(NodeWatch watch) {
+      this.node = watch.identity.name();
+      this.watch = watch;
+    }
   }
 
   private final Term term;
@@ -98,7 +101,8 @@ int failuresInARow;
     Deque<Runnable> firstProbes = new ArrayDeque<>();
     Set<String> urgent = predecessor == null ? Set.of() : replicasOfLogsOn(predecessor.host());
     for (Node node : committed.nodes()) {
-      if (predecessor != null && node.identity().host().equals(predecessor.host())) { Line line = expect(node.identity(), now);
+      if (predecessor != null && node.identity().host().equals(predecessor.host())) {
+        Line line = expect(node.identity(), now);
         predecessor.missed().thenRun(() -> health.missed(node.name(), now));
         firstProbes.addFirst(() -> probe(line, 0));
       } else {
@@ -155,10 +159,12 @@ int failuresInARow;
 
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(NodeIdentity node) {
-    expect(node, health.now); liveness.leaseGranted(node.name());
+    expect(node, health.now);
+    liveness.leaseGranted(node.name());
   }
 
-  private Line expect(NodeIdentity node, long dueAt) { Line line = new Line(health.expect(node, dueAt));
+  private Line expect(NodeIdentity node, long dueAt) {
+    Line line = new Line(health.expect(node, dueAt));
     Line earlier = lines.put(node.name(), line);
     if (earlier != null) {
       earlier.ended = true;
@@ -230,7 +236,7 @@ int failuresInARow;
       // A follower times the leader's silence by these.
       return (SHORTEST_HOLD_MILLIS + LONGEST_HOLD_MILLIS) / 2;
     }
-    if (node.role() != Role.STORAGE ) {
+    if (node.role() != Role.STORAGE) {
       return LONGEST_HOLD_MILLIS;
     }
     int neighbours = health.hostOf(watch).nodes.size();
@@ -263,10 +269,14 @@ int failuresInARow;
 
   private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
     NodeWatch watch = line.watch;
-boolean wasHealthy = watch.reply != null && watch.reply.healthy() && health.isUp(watch); int hold = holdFor(node, watch); health.answered(watch, reply, TimeUnit.MILLISECONDS.toNanos(hold));
+    boolean wasHealthy = watch.reply != null && watch.reply.healthy() && health.isUp(watch);
+    int hold = holdFor(node, watch);
+    health.answered(watch, reply, TimeUnit.MILLISECONDS.toNanos(hold));
     line.failuresInARow = 0;
-    if (reply.wallNanos() != Probe.UNKNOWN_TIME && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos() && !node.identity().host().equals(config.self().host())) {
-watch.host.clockReadAt = health.uptime;
+    if (reply.wallNanos() != Probe.UNKNOWN_TIME
+        && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos()
+        && !node.identity().host().equals(config.self().host())) {
+      watch.host.clockReadAt = health.uptime;
       liveness.clocks.heard(node.identity().host(), reply.wallNanos());
     }
     if (probe.lease() != 0) {

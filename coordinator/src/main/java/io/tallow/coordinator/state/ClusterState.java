@@ -130,8 +130,8 @@ public final class ClusterState {
   }
 
   /**
-   * Rises whenever a node or the version changes, or a lease does other than by a flush. That is rare, so what
-   * follows from them alone need not be worked out again until then.
+   * Rises whenever a node or the version changes, or a lease does other than by a flush. That is
+   * rare, so what follows from them alone need not be worked out again until then.
    */
   public long topology() {
     return nodeChanges + leases.changes();
@@ -389,7 +389,7 @@ public final class ClusterState {
   void raiseVersion(int raised, boolean isFounding) {
     founding = isFounding;
     version = raised;
-nodesChanged();
+    nodesChanged();
   }
 
   void removeNode(String name) {

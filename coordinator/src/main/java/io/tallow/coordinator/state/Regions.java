@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** All regions, and the ways to look them up. */
 public final class Regions {
   /** The regions on one disk, in the order of their ids, and the versions of their placements. */
-@SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
-public record OnDisk(long[] ids, long[] placementVersions) {}
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
+  public record OnDisk(long[] ids, long[] placementVersions) {}
 
-private record Owner(int regions, long lease) {}
+  private record Owner(int regions, long lease) {}
 
   private record Standing(long lease, Tenure.Stage stage) {}
 
@@ -61,7 +61,7 @@ private record Owner(int regions, long lease) {}
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdMap<Slot> unconfirmed = new IdMap<>();
   private final Map<Standing, Integer> visible = new HashMap<>();
-private final Map<String, OnDisk> onDisks = new HashMap<>();
+  private final Map<String, OnDisk> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
@@ -200,15 +200,21 @@ private final Map<String, OnDisk> onDisks = new HashMap<>();
     return byDisk.list(disk, Slot::region);
   }
 
-  /** It is kept until one of those regions is refiled, since each disk node asks again and again. */
-public OnDisk onDisk(String disk) {
-return onDisks.computeIfAbsent(disk, _ -> {
-List<Region> placed = placedOn(disk);
-return new OnDisk(placed.stream().mapToLong(Region::id).toArray(), placed.stream().mapToLong(region -> region.contents().placementVersion()).toArray());
-});
-}
+  /**
+   * It is kept until one of those regions is refiled, since each disk node asks again and again.
+   */
+  public OnDisk onDisk(String disk) {
+    return onDisks.computeIfAbsent(
+        disk,
+        _ -> {
+          List<Region> placed = placedOn(disk);
+          return new OnDisk(
+              placed.stream().mapToLong(Region::id).toArray(),
+              placed.stream().mapToLong(region -> region.contents().placementVersion()).toArray());
+        });
+  }
 
-public int countPlacedOn(String disk) {
+  public int countPlacedOn(String disk) {
     return byDisk.count(disk);
   }
 
@@ -334,7 +340,9 @@ public int countPlacedOn(String disk) {
   }
 
   private static boolean isFiledAlike(Contents old, Contents now) {
-    return old.placementVersion() == now.placementVersion() && Objects.equals(old.disks(), now.disks()) && old.replay().equals(now.replay());
+    return old.placementVersion() == now.placementVersion()
+        && Objects.equals(old.disks(), now.disks())
+        && old.replay().equals(now.replay());
   }
 
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
@@ -350,8 +358,8 @@ public int countPlacedOn(String disk) {
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
     change.in(byReplayedLease, Regions::replayedLeases);
     forgetDisksOf(old);
-forgetDisksOf(now);
-countIfVisible(old, -1);
+    forgetDisksOf(now);
+    countIfVisible(old, -1);
     countIfVisible(now, 1);
 
     if (old != null && now != null && old.lease() == now.lease()) {
@@ -373,9 +381,13 @@ countIfVisible(old, -1);
     }
   }
 
-  private void forgetDisksOf(@Nullable Region region) { if (region != null && !onDisks.isEmpty()) { region.contents().disks().forEach(onDisks::remove); } }
+  private void forgetDisksOf(@Nullable Region region) {
+    if (region != null && !onDisks.isEmpty()) {
+      region.contents().disks().forEach(onDisks::remove);
+    }
+  }
 
-private void countIfVisible(@Nullable Region region, int step) {
+  private void countIfVisible(@Nullable Region region, int step) {
     if (region != null && !region.hidden()) {
       visible.merge(
           new Standing(region.lease(), region.tenure().stage()),

@@ -3,6 +3,7 @@ package io.tallow.gateway.catalog;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
 import io.tallow.wire.Token;
 import java.util.Collections;
@@ -18,6 +19,7 @@ final class CatalogState {
   private final Map<Long, Database> databases = new HashMap<>();
   private final Map<Long, TableSchema> tables = new HashMap<>();
   private final Map<Long, Route> routes = new HashMap<>();
+  private final Map<String, NodeIdentity> owners = new HashMap<>();
   private final Map<Long, Token> tokens = new HashMap<>();
   private final Map<Long, Set<Long>> children = new HashMap<>();
   private final Map<Long, TableView> tableViews = new HashMap<>();
@@ -51,7 +53,7 @@ final class CatalogState {
       invalidateTable(table.id());
     }
     for (Route route : delta.routes()) {
-      Route before = routes.put(route.regionId(), route);
+      Route before = routes.put(route.regionId(), withSharedOwner(route));
       if (before != null && before.tableId() != route.tableId()) {
         // It was dropped and brought back between two deltas.
         disown(before.tableId(), route.regionId());
@@ -74,6 +76,21 @@ final class CatalogState {
         Collections.unmodifiableMap(byName),
         Collections.unmodifiableMap(names),
         Collections.unmodifiableMap(byHash));
+  }
+
+  /** Each route arrives with its own copy of its owner, which is larger than the rest of it. */
+  private Route withSharedOwner(Route route) {
+    NodeIdentity owner = route.owner();
+    if (owner == null) {
+      return route;
+    }
+    NodeIdentity shared =
+        owners.merge(
+            owner.name(),
+            owner,
+            (known, _) ->
+                known.equals(owner) && Objects.equals(known.rack(), owner.rack()) ? known : owner);
+    return new Route(route.regionId(), route.tableId(), route.range(), route.epoch(), shared);
   }
 
   private void remove(long id) {

@@ -53,5 +53,4 @@ and a stalled gateway closed its connections. Votes wait for fresh answers with 
 
 ## Left open
 
-If the leader dies in the few milliseconds of the change, after the arbiter has got further than one follower and before the other has
-heard of it, the three may wait for the dead one. This was found by reasoning and has not been seen. The arbiter cannot be removed.
+The arbiter cannot be removed. [Elections with four voters](elections-with-four-voters.md) follows up the times above.

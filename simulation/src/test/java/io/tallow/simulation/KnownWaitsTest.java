@@ -20,9 +20,7 @@ final class KnownWaitsTest {
   private final Region region = stage.region();
 
   @Test
-  @ExpectedToFail(
-      value = "only a leader can name the next owner",
-      withExceptions = AssertionError.class)
+  
   void aRegionThatIsBeingMovedServesWhileTheCoordinatorsAreAway() {
     loseCoordinatorsAtTheRelease(new Operation.MoveRegion(region.id(), stage.bystander));
 

@@ -35,7 +35,12 @@ public record RegionSpec(
     List<LogSpan> replay,
     @Nullable Address heir,
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
-    @Since(value = 5, hint = true) long undropWindowNanos) {
+    @Since(value = 5, hint = true) long undropWindowNanos, @Since(Successor.SINCE) @Nullable Successor successor) {
+/** The lease that is certain to get a region once it is released, and its route from then on. */
+@Since(Successor.SINCE)
+public record Successor(long lease, Route route) { public static final int SINCE = 5; }
+
+
 
   public RegionSpec(
       long regionId,
@@ -50,8 +55,7 @@ public record RegionSpec(
       List<LogSpan> replay,
       @Nullable Address heir) {
     this(
-        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
-        0);
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null, 0, null);
   }
 
   public RegionSpec with(TableSchema table) {
@@ -67,9 +71,12 @@ public record RegionSpec(
         manifest,
         replay,
         heir,
-        pending,
-        undropWindowNanos);
-  }
+        pending, undropWindowNanos, successor); }
+
+/** The orders with which a successor opens. They keep the index, so the leader's replace them. */
+public RegionSpec forNextOwner(long nextEpoch, @Nullable ObjectName lastManifest, List<LogSpan> unflushed) {
+ return new RegionSpec(regionId, nextEpoch, index, Goal.SERVE, range, schema, mark, placement, lastManifest, unflushed, null, pending, undropWindowNanos, null);
+}
 
   /** All that the marked change may do, or null without a mark. */
   public @Nullable TableChange pendingChange() {

@@ -184,8 +184,8 @@ final class Reconciler {
         workspace.context().stalledOpenings().note(region, status);
       }
       if (settles(region.tenure(), status)) {
-        // An opening ends a failover.
-        if (region.tenure().confirmedAt() == 0) {
+        // An opening ends a failover, and a successor waits for a release.
+if (region.tenure().confirmedAt() == 0 || region.tenure().successor() != 0) {
           workspace.change(new Change.RegionConfirmed(status));
         } else {
           workspace.changeAtLeisure(new Change.RegionConfirmed(status));

@@ -66,9 +66,8 @@ public sealed interface Failover extends Task {
     public Outcome<Task, Change> run(Context context) {
       ClusterState state = context.state();
       List<Region> regions = state.regions().ownedBy(leaseId);
-      if (regions.isEmpty()) {
-        return context.done();
-      }
+      List<Region> promised = state.regions().promisedTo(leaseId);
+if (regions.isEmpty()) { return promised.isEmpty() ? context.done() : context.waitOn(promised.getFirst().id(), "release of region " + promised.getFirst().id()); }
       String node = state.leases().get(leaseId).node().name();
       boolean anywhere = !context.liveness().isAfterBlackout();
       Predicate<Lease> wanted = lease -> anywhere || lease.node().name().equals(node);
@@ -78,7 +77,7 @@ public sealed interface Failover extends Task {
         if (heirs != null) {
           List<Change> changes = new ArrayList<>();
           heirs.forEach((region, heir) -> changes.add(new Change.RegionAssigned(region, heir)));
-          return count == regions.size()
+          return count == regions.size() && promised.isEmpty()
               ? context.done(changes)
               : context.next(this, changes.toArray(Change[]::new));
         }

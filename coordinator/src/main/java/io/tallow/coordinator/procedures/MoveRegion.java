@@ -140,11 +140,20 @@ public sealed interface MoveRegion extends Task {
     public Outcome<Task, Change> run(Context context) {
       Region region = move.region(context);
       if (region.epoch() != epoch) {
-        return afterFailover(context, move);
+        return underNewOwner(context, move);
       }
       move.requireTarget(context, region);
-      return context.next(new Reassign(move, epoch), new Change.RegionReleasing(region.id()));
-    }
+      return context.next(new Reassign(move, epoch), new Change.RegionReleasing(region.id(), successor(context, region))); }
+
+/**
+ * With a successor named, the two nodes can finish without the coordinators. A lone coordinator
+ * names none, since it may lose this entry with its folder.
+ */
+private long successor(Context context, Region region) {
+ boolean isNamed = context.state().version() >= RegionSpec.Successor.SINCE && context.config().coordinators().size() > 1 && region.tenure().confirmedAt() != 0;
+ Long lease = isNamed ? move.destination(context, region) : null;
+ return lease == null || lease == region.lease() ? 0 : lease;
+}
   }
 
   record Reassign(Move move, long epoch) implements MoveRegion, Final {
@@ -155,7 +164,7 @@ public sealed interface MoveRegion extends Task {
         return context.done();
       }
       if (region.epoch() != epoch) {
-        return afterFailover(context, move);
+        return underNewOwner(context, move);
       }
       if (region.tenure().releasedAt() == null) {
         return context.waitOn(region.id(), "release of region " + region.id());
@@ -181,7 +190,9 @@ public sealed interface MoveRegion extends Task {
     }
   }
 
-  private static Outcome<Task, Change> afterFailover(Context context, Move move) {
-    return context.next(move.target() == null ? new AwaitOpen(move.regionId()) : new Flush(move));
+  private static Outcome<Task, Change> underNewOwner(Context context, Move move) {
+    Lease owner = context.state().leases().findLive(context.regions().get(move.regionId()).lease());
+boolean hasArrived = move.target() == null || (owner != null && owner.node().name().equals(move.target()));
+return context.next(hasArrived ? new AwaitOpen(move.regionId()) : new Flush(move));
   }
 }

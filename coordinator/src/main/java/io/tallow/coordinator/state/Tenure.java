@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param releasedAt one past the region's last log entry, once its release is confirmed (S8)
  * @param heir the lease that the owner keeps ready to succeed it, or 0. It may have ended since.
  * @param skippedEpochs how many the next tenure leaves out, since lost changes may have used them
+ * @param successor the lease that the region is promised to, or 0. It may be serving already (S8).
  */
 public record Tenure(
     long lease,
@@ -22,7 +23,7 @@ public record Tenure(
     long confirmedAt,
     @Nullable Long releasedAt,
     long heir,
-    @Since(Change.HistorySkipped.SINCE) long skippedEpochs) {
+    @Since(Change.HistorySkipped.SINCE) long skippedEpochs, @Since(RegionSpec.Successor.SINCE) long successor) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.
@@ -37,7 +38,7 @@ public record Tenure(
   }
 
   static Tenure begin(long lease, long epoch, long index) {
-    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0);
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0, 0);
   }
 
   long nextEpoch() {
@@ -57,16 +58,18 @@ public record Tenure(
   }
 
   Tenure order(RegionSpec.Goal newGoal, long index) {
-    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs);
+    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs, successor);
   }
+
+  Tenure promisedTo(long next) { return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, skippedEpochs, next); }
 
   Tenure naming(long newHeir) {
     return new Tenure(
-        lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir, skippedEpochs);
+        lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir, skippedEpochs, successor);
   }
 
   Tenure skipping(long epochs) {
-    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs);
+    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
@@ -79,6 +82,6 @@ public record Tenure(
         status.index(),
         released ? status.endEntry() : null,
         heir,
-        skippedEpochs);
+        skippedEpochs, successor);
   }
 }

@@ -130,7 +130,9 @@ final class Transition {
         letGo(region);
       }
       case Change.RegionRemoved c -> remove(regions.get(c.id()));
-      case Change.RegionReleasing c -> order(regions.get(c.id()), RegionSpec.Goal.RELEASE);
+      case Change.RegionReleasing c -> {
+ Region region = regions.get(c.id());
+ order(promised(region, c.successor()), RegionSpec.Goal.RELEASE); }
       case Change.RegionAssigned c -> assign(regions.get(c.id()), c.lease());
       case Change.HeirNamed c -> {
         Region region = regions.get(c.regionId());
@@ -149,7 +151,7 @@ final class Transition {
       case Change.RewriteTried c -> put(regions.get(c.regionId()).withTry(c.isFlush(), c.latest()));
       case Change.RegionConfirmed c -> {
         Region region = regions.get(c.status().regionId());
-        put(region.with(region.tenure().confirm(c.status())));
+        put(region.with(region.tenure().confirm(c.status()))); keepPromise(regions.get(region.id()));
       }
       case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
     }
@@ -207,8 +209,7 @@ final class Transition {
     if (last != null) {
       segments.set(segments.size() - 1, last);
     }
-    put(lease.with(segments).with(Lease.Phase.SEALED));
-    prune(lease.id());
+    put(lease.with(segments).with(Lease.Phase.SEALED)); regions.ownedBy(lease.id()).forEach(this::keepPromise); prune(lease.id());
   }
 
   private void setReplicas(Lease lease, Function<Segment, List<NodeIdentity>> replicas) {
@@ -222,7 +223,7 @@ final class Transition {
       return;
     }
     if (lease.phase() == Lease.Phase.SEALED
-        && regions.countOwnedBy(leaseId) == 0
+        && regions.countOwnedBy(leaseId) == 0 && regions.promisedTo(leaseId).isEmpty()
         && regions.replaying(leaseId).isEmpty()) {
       leases.remove(leaseId);
       observer.touched(leaseId);
@@ -268,7 +269,20 @@ final class Transition {
             null));
   }
 
-  private void assign(Region region, long newLease) {
+  private Region promised(Region region, long successor) {
+ if (successor == 0 || region.tenure().goal() == RegionSpec.Goal.RELEASE) { return region; }
+ // A closure from an earlier time with that lease must not close what it is about to take over.
+ leases.removeClosure(successor, region.id());
+ return region.with(region.tenure().promisedTo(successor));
+}
+
+/**
+ * A successor may be serving already, so it gets the region in the very change that ends the
+ * owner's writes, even if its own lease has ended. The owner's word then confirms no orders (S7).
+ */
+private void keepPromise(Region region) { if (region.tenure().successor() != 0) { assign(region, region.tenure().successor()); } }
+
+private void assign(Region region, long newLease) {
     Lease owner = leases.get(region.lease());
     Region assigned =
         region
@@ -359,8 +373,9 @@ final class Transition {
     letGo(region);
   }
 
-  private void letGo(Region region) {
-    leave(region);
+  private void letGo(Region region) { leave(region);
+long successor = region.tenure().successor();
+if (successor != 0) { leases.put(new Leases.Closure(successor, region.id(), state.index())); observer.touched(successor); prune(successor); }
     region.contents().replay().forEach(span -> prune(span.lease()));
   }
 

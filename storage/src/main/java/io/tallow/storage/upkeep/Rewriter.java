@@ -33,7 +33,7 @@ public final class Rewriter {
   private final Regions regions;
   private final Region region;
   private final Runnable installed;
-  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true); private boolean stopped;
 
   public Rewriter(
       Services services, long lease, Regions regions, Region region, Runnable installed) {
@@ -48,7 +48,10 @@ public final class Rewriter {
     return !latest.isDone();
   }
 
-  /** Flushes all that is applied by now. Gives false if that was not committed. */
+  /** Runs no rewrite from now on, unless one is under way. Returns whether it has stopped. */
+public boolean stopIfIdle() { stopped |= !isBusy(); return stopped; }
+
+/** Flushes all that is applied by now. Gives false if that was not committed. */
   public CompletableFuture<Boolean> flush() {
     return inTurn(this::flushNow);
   }
@@ -174,8 +177,7 @@ public final class Rewriter {
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {
     latest =
         latest
-            .thenCompose(_ ->
-                region.state() != RegionState.CLOSED
+            .thenCompose(_ -> !stopped && region.state() != RegionState.CLOSED
                     ? rewrite.get()
                     : CompletableFuture.completedFuture(false))
             .exceptionally(this::failed);

@@ -1,0 +1,48 @@
+package io.tallow.gateway.routing;
+
+import io.tallow.wire.node.CoordinatorClient; import io.tallow.wire.runtime.Loop; import io.tallow.wire.runtime.Network; 
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Asks an owner that keeps refusing a region where it has gone, in case no coordinator can say. */
+final class Successors {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Network network;
+  private final CoordinatorClient coordinator;
+  private final CatalogMirror mirror;
+  private final Set<Route> inDoubt = new HashSet<>();
+
+  Successors(Loop loop, Network network, CoordinatorClient coordinator, CatalogMirror mirror) {
+    this.loop = loop;
+    this.network = network;
+    this.coordinator = coordinator;
+    this.mirror = mirror;
+  }
+
+  void refused(long regionId) {
+    Route route = mirror.route(regionId);
+    if (route != null && coordinator.isVersionOn(RegionSpec.Successor.SINCE) && inDoubt.add(route)) {
+      loop.schedule(PATIENCE, () -> ask(route));
+    }
+  }
+
+  private void ask(Route route) {
+    inDoubt.remove(route);
+    if (route.owner() != null && route.equals(mirror.route(route.regionId()))) {
+      network
+          .call(route.owner().address(), new StorageRequest.FindSuccessor(route.regionId()), PATIENCE)
+          .thenAccept(next -> {
+            if (next.route() != null) {
+              mirror.anticipate(next.route());
+            }
+          });
+    }
+  }
+}

@@ -1,10 +1,8 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.Lease;
-import static org.assertj.core.api.Assertions.fail;
-import io.tallow.wire.AdminRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionSpec;
@@ -38,10 +36,12 @@ final class AbandonedMoveTest {
                 Duration.ofNanos(random.nextLong(8_000_000)),
                 () -> coordinators.forEach(Machine::kill)));
     // Rows that arrive after the move's flush are only in the owner's log.
-    stage.slowLoad(Duration.ofMillis(4)); stage.world.runFor(Duration.ofMillis(100));
+    stage.slowLoad(Duration.ofMillis(4));
+    stage.world.runFor(Duration.ofMillis(100));
     stage.start(new Operation.MoveRegion(region.id(), stage.bystander));
-    
-    stage.until("the release", () -> coordinators.stream().noneMatch(Machine::isRunning)); stage.slowLoad(Duration.ofMillis(80));
+
+    stage.until("the release", () -> coordinators.stream().noneMatch(Machine::isRunning));
+    stage.slowLoad(Duration.ofMillis(80));
 
     assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
         .isLessThan(Duration.ofSeconds(3));
@@ -57,29 +57,32 @@ final class AbandonedMoveTest {
       stage.world.machine(stage.firstOwner).pause();
       stage.world.schedule(Duration.ofSeconds(3), stage.world.machine(stage.firstOwner)::resume);
     }
-    
-stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
     stage.await(stage.change(Stage.addColumn("later")));
     stage.settle();
     return stage;
   }
 
-@Test
-void aDeadSuccessorsLogIsKeptUntilItHasGotTheRegion() {
- var stage = new Stage(1, Duration.ofMinutes(3));
- Region region = stage.region();
- long successor = stage.state().node(stage.bystander).lease();
- stage.atCommit(() -> stage.now(region).tenure().successor() == successor, () -> {
-   stage.world.machine(stage.firstOwner).pause();
-   stage.world.machine(stage.bystander).kill();
- });
- stage.start(new Operation.MoveRegion(region.id(), stage.bystander));
- stage.until("its own regions have left", () -> stage.state().regions().countOwnedBy(successor) == 0);
+  @Test
+  void aDeadSuccessorsLogIsKeptUntilItHasGotTheRegion() {
+    var stage = new Stage(1, Duration.ofMinutes(3));
+    Region region = stage.region();
+    long successor = stage.state().node(stage.bystander).lease();
+    stage.atCommit(
+        () -> stage.now(region).tenure().successor() == successor,
+        () -> {
+          stage.world.machine(stage.firstOwner).pause();
+          stage.world.machine(stage.bystander).kill();
+        });
+    stage.start(new Operation.MoveRegion(region.id(), stage.bystander));
+    stage.until(
+        "its own regions have left", () -> stage.state().regions().countOwnedBy(successor) == 0);
 
- Lease log = stage.state().leases().get(successor);
- assertThat(stage.now(region).epoch()).isEqualTo(region.epoch());
- assertThat(stage.state().retainedFrom(log)).isEqualTo(log.flushedBefore());
- assertThat(stage.running("failover")).isNotNull();
- stage.settle();
-}
+    Lease log = stage.state().leases().get(successor);
+    assertThat(stage.now(region).epoch()).isEqualTo(region.epoch());
+    assertThat(stage.state().retainedFrom(log)).isEqualTo(log.flushedBefore());
+    assertThat(stage.running("failover")).isNotNull();
+    stage.settle();
+  }
 }

@@ -20,7 +20,6 @@ final class KnownWaitsTest {
   private final Region region = stage.region();
 
   @Test
-  
   void aRegionThatIsBeingMovedServesWhileTheCoordinatorsAreAway() {
     loseCoordinatorsAtTheRelease(new Operation.MoveRegion(region.id(), stage.bystander));
 

@@ -34,7 +34,8 @@ final class LeaseWork {
   private final Scans scans;
   private final Census census;
   private final Housekeeper housekeeper;
-  private final Briefer briefer; private final Handovers handovers;
+  private final Briefer briefer;
+  private final Handovers handovers;
   private final ProcedureWork procedureWork;
 
   LeaseWork(Services services, Lease lease) {
@@ -44,7 +45,8 @@ final class LeaseWork {
     inheritances = services.inheritances();
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions);
-    briefer = new Briefer(services, regions); handovers = new Handovers(services, regions, housekeeper);
+    briefer = new Briefer(services, regions);
+    handovers = new Handovers(services, regions, housekeeper);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);
@@ -103,16 +105,26 @@ final class LeaseWork {
       case StorageRequest.Purge purge -> new Purges(regions, housekeeper).purge(purge);
       case StorageRequest.Brief brief -> inheritances.brief(brief);
       case RegionRequest<?> work -> procedureWork.handle(work);
-      case StorageRequest.FindSuccessor find -> CompletableFuture.completedFuture(handovers.find(find));
-case StorageRequest.TakeOver orders -> { requireLease(orders.lease());
- yield regions.apply(new StorageRequest.ApplyRegions(lease.id(), List.of(orders.spec()), List.of(), List.of())); }
-case StorageRequest.ApplyRegions command -> {
-        requireLease(command.lease()); handovers.logLiesIn(command.log());
+      case StorageRequest.FindSuccessor find ->
+          CompletableFuture.completedFuture(handovers.find(find));
+      case StorageRequest.TakeOver orders -> {
+        requireLease(orders.lease());
+        yield regions.apply(
+            new StorageRequest.ApplyRegions(
+                lease.id(), List.of(orders.spec()), List.of(), List.of()));
+      }
+      case StorageRequest.ApplyRegions command -> {
+        requireLease(command.lease());
+        handovers.logLiesIn(command.log());
         briefer.logLiesIn(command.log());
         yield regions.apply(command);
       }
     };
   }
 
-private void requireLease(long id) { if (id != lease.id()) { throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease"); } }
+  private void requireLease(long id) {
+    if (id != lease.id()) {
+      throw new TallowException(ErrorCode.UNAVAILABLE, "the node holds another lease");
+    }
+  }
 }

@@ -35,12 +35,13 @@ public record RegionSpec(
     List<LogSpan> replay,
     @Nullable Address heir,
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
-    @Since(value = 5, hint = true) long undropWindowNanos, @Since(Successor.SINCE) @Nullable Successor successor) {
-/** The lease that is certain to get a region once it is released, and its route from then on. */
-@Since(Successor.SINCE)
-public record Successor(long lease, Route route) { public static final int SINCE = 5; }
-
-
+    @Since(value = 5, hint = true) long undropWindowNanos,
+    @Since(Successor.SINCE) @Nullable Successor successor) {
+  /** The lease that is certain to get a region once it is released, and its route from then on. */
+  @Since(Successor.SINCE)
+  public record Successor(long lease, Route route) {
+    public static final int SINCE = 5;
+  }
 
   public RegionSpec(
       long regionId,
@@ -55,7 +56,8 @@ public record Successor(long lease, Route route) { public static final int SINCE
       List<LogSpan> replay,
       @Nullable Address heir) {
     this(
-        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null, 0, null);
+        regionId, epoch, index, goal, range, schema, mark, placement, manifest, replay, heir, null,
+        0, null);
   }
 
   public RegionSpec with(TableSchema table) {
@@ -71,12 +73,30 @@ public record Successor(long lease, Route route) { public static final int SINCE
         manifest,
         replay,
         heir,
-        pending, undropWindowNanos, successor); }
+        pending,
+        undropWindowNanos,
+        successor);
+  }
 
-/** The orders with which a successor opens. They keep the index, so the leader's replace them. */
-public RegionSpec forNextOwner(long nextEpoch, @Nullable ObjectName lastManifest, List<LogSpan> unflushed) {
- return new RegionSpec(regionId, nextEpoch, index, Goal.SERVE, range, schema, mark, placement, lastManifest, unflushed, null, pending, undropWindowNanos, null);
-}
+  /** The orders with which a successor opens. They keep the index, so the leader's replace them. */
+  public RegionSpec forNextOwner(
+      long nextEpoch, @Nullable ObjectName lastManifest, List<LogSpan> unflushed) {
+    return new RegionSpec(
+        regionId,
+        nextEpoch,
+        index,
+        Goal.SERVE,
+        range,
+        schema,
+        mark,
+        placement,
+        lastManifest,
+        unflushed,
+        null,
+        pending,
+        undropWindowNanos,
+        null);
+  }
 
   /** All that the marked change may do, or null without a mark. */
   public @Nullable TableChange pendingChange() {

@@ -247,14 +247,14 @@ public sealed interface StorageRequest<R> extends Request<R> {
   record Size(
       long regionId, long epoch, long storedBytes, long unflushedBytes, @Nullable Long series) {}
 
-/** A released region's orders from its last owner, for when the leader sends none (S8). */
-@Since(RegionSpec.Successor.SINCE)
-record TakeOver(long lease, RegionSpec spec) implements StorageRequest<Applied> {}
+  /** A released region's orders from its last owner, for when the leader sends none (S8). */
+  @Since(RegionSpec.Successor.SINCE)
+  record TakeOver(long lease, RegionSpec spec) implements StorageRequest<Applied> {}
 
-/** Asks an owner where a region goes, or went, after its release. */
-@Since(RegionSpec.Successor.SINCE)
-record FindSuccessor(long regionId) implements StorageRequest<NextRoute> {}
+  /** Asks an owner where a region goes, or went, after its release. */
+  @Since(RegionSpec.Successor.SINCE)
+  record FindSuccessor(long regionId) implements StorageRequest<NextRoute> {}
 
-@Since(RegionSpec.Successor.SINCE)
-record NextRoute(@Nullable Route route) {}
+  @Since(RegionSpec.Successor.SINCE)
+  record NextRoute(@Nullable Route route) {}
 }

@@ -92,7 +92,8 @@ final class Repair extends Scenario {
   private Assessment reboot(Run run) throws IOException {
     var archive = new Archive(run, 24, seed);
     Node disk = pickDisk(run);
-    Set<Archive.Copy> before = archive.copies(); List<String> old = before.stream().map(Archive.Copy::object).toList();
+    Set<Archive.Copy> before = archive.copies();
+    List<String> old = before.stream().map(Archive.Copy::object).toList();
     run.expect(!archive.objectsOn(disk).isEmpty(), disk.name() + " holds no old object");
 
     Active down = run.faults().begin(KILL, run.testbed().onHost(disk.host()));
@@ -105,7 +106,7 @@ final class Repair extends Scenario {
 
     made.addAll(archive.copies());
     // A failover gives regions new manifests, which the host did miss.
-made.removeIf(copy -> before.contains(copy) || !old.contains(copy.object()));
+    made.removeIf(copy -> before.contains(copy) || !old.contains(copy.object()));
     run.expect(made.isEmpty(), made.size() + " objects that the host never missed were copied");
     return (_, _) ->
         "%d of %d old copies were made again, and all was up %.1f s after the boot"

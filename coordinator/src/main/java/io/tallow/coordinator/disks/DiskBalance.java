@@ -67,6 +67,9 @@ final class DiskBalance {
 
   private void relieve(Node source, RandomGenerator random) {
     List<Region> regions = state.regions().placedOn(source.name());
+    if (regions.isEmpty()) {
+      return;
+    }
     int limit = moves.size() + MOST_MOVES_FROM_A_DISK;
     Stream<Region> tried = Stream.generate(() -> regions.get(random.nextInt(regions.size())));
     if (CopySets.canBeFewAmong(disks.size())) {

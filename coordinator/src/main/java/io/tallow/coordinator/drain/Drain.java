@@ -62,7 +62,11 @@ public sealed interface Drain extends Task {
       for (Node node : draining) {
         if (node.role() == Role.STORAGE && node.lease() != Tenure.NO_OWNER) {
           state.regions().ownedBy(node.lease()).stream().limit(MOVES_AT_ONCE).forEach(leaving::add);
-for (Region coming : state.regions().promisedTo(node.lease())) { if (!leaving.contains(coming)) { leaving.add(coming); } }
+          for (Region coming : state.regions().promisedTo(node.lease())) {
+            if (!leaving.contains(coming)) {
+              leaving.add(coming);
+            }
+          }
         }
       }
       if (leaving.isEmpty()) {

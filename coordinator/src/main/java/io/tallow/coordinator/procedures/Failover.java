@@ -67,7 +67,12 @@ public sealed interface Failover extends Task {
       ClusterState state = context.state();
       List<Region> regions = state.regions().ownedBy(leaseId);
       List<Region> promised = state.regions().promisedTo(leaseId);
-if (regions.isEmpty()) { return promised.isEmpty() ? context.done() : context.waitOn(promised.getFirst().id(), "release of region " + promised.getFirst().id()); }
+      if (regions.isEmpty()) {
+        return promised.isEmpty()
+            ? context.done()
+            : context.waitOn(
+                promised.getFirst().id(), "release of region " + promised.getFirst().id());
+      }
       String node = state.leases().get(leaseId).node().name();
       boolean anywhere = !context.liveness().isAfterBlackout();
       Predicate<Lease> wanted = lease -> anywhere || lease.node().name().equals(node);

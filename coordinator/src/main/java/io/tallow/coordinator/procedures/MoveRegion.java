@@ -143,17 +143,23 @@ public sealed interface MoveRegion extends Task {
         return underNewOwner(context, move);
       }
       move.requireTarget(context, region);
-      return context.next(new Reassign(move, epoch), new Change.RegionReleasing(region.id(), successor(context, region))); }
+      return context.next(
+          new Reassign(move, epoch),
+          new Change.RegionReleasing(region.id(), successor(context, region)));
+    }
 
-/**
- * With a successor named, the two nodes can finish without the coordinators. A lone coordinator
- * names none, since it may lose this entry with its folder.
- */
-private long successor(Context context, Region region) {
- boolean isNamed = context.state().version() >= RegionSpec.Successor.SINCE && context.config().coordinators().size() > 1 && region.tenure().confirmedAt() != 0;
- Long lease = isNamed ? move.destination(context, region) : null;
- return lease == null || lease == region.lease() ? 0 : lease;
-}
+    /**
+     * With a successor named, the two nodes can finish without the coordinators. A lone coordinator
+     * names none, since it may lose this entry with its folder.
+     */
+    private long successor(Context context, Region region) {
+      boolean isNamed =
+          context.state().version() >= RegionSpec.Successor.SINCE
+              && context.config().coordinators().size() > 1
+              && region.tenure().confirmedAt() != 0;
+      Long lease = isNamed ? move.destination(context, region) : null;
+      return lease == null || lease == region.lease() ? 0 : lease;
+    }
   }
 
   record Reassign(Move move, long epoch) implements MoveRegion, Final {
@@ -192,7 +198,8 @@ private long successor(Context context, Region region) {
 
   private static Outcome<Task, Change> underNewOwner(Context context, Move move) {
     Lease owner = context.state().leases().findLive(context.regions().get(move.regionId()).lease());
-boolean hasArrived = move.target() == null || (owner != null && owner.node().name().equals(move.target()));
-return context.next(hasArrived ? new AwaitOpen(move.regionId()) : new Flush(move));
+    boolean hasArrived =
+        move.target() == null || (owner != null && owner.node().name().equals(move.target()));
+    return context.next(hasArrived ? new AwaitOpen(move.regionId()) : new Flush(move));
   }
 }

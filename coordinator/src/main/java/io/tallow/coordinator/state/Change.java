@@ -166,7 +166,12 @@ public sealed interface Change {
   record RegionRemoved(long id) implements Change {}
 
   /** Orders the owner to release the region. {@code successor} is the lease that gets it, or 0. */
-record RegionReleasing(long id, @Since(RegionSpec.Successor.SINCE) long successor) implements Change { public RegionReleasing(long id) { this(id, 0); } }
+  record RegionReleasing(long id, @Since(RegionSpec.Successor.SINCE) long successor)
+      implements Change {
+    public RegionReleasing(long id) {
+      this(id, 0);
+    }
+  }
 
   /** Gives a region to a lease, under the next epoch. Its last owner has let go of it (S8). */
   record RegionAssigned(long id, long lease) implements Change {}

@@ -289,7 +289,8 @@ public final class ClusterState {
 
   /** The first entry of a lease's log that anyone may still read. It never goes down. */
   public long retainedFrom(Lease lease) {
-    boolean ownsNothing = regions.countOwnedBy(lease.id()) == 0 && regions.promisedTo(lease.id()).isEmpty();
+    boolean ownsNothing =
+        regions.countOwnedBy(lease.id()) == 0 && regions.promisedTo(lease.id()).isEmpty();
     boolean spent = lease.phase() == Lease.Phase.SEALED && ownsNothing;
     long first = spent ? Math.max(lease.endEntry(), lease.flushedBefore()) : lease.flushedBefore();
     for (Region region : regions.replaying(lease.id())) {
@@ -347,14 +348,19 @@ public final class ClusterState {
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
         table.pending(),
-        catalog.database(table.schema().databaseId()).options().undropWindow().toNanos(), successorOf(region)); }
+        catalog.database(table.schema().databaseId()).options().undropWindow().toNanos(),
+        successorOf(region));
+  }
 
-private RegionSpec.@Nullable Successor successorOf(Region region) {
- Lease next = leases.findLive(region.tenure().successor());
- if (next == null) { return null; }
- long epoch = region.tenure().nextEpoch();
- return new RegionSpec.Successor(next.id(), new Route(region.id(), region.tableId(), region.range(), epoch, next.node()));
-}
+  private RegionSpec.@Nullable Successor successorOf(Region region) {
+    Lease next = leases.findLive(region.tenure().successor());
+    if (next == null) {
+      return null;
+    }
+    long epoch = region.tenure().nextEpoch();
+    return new RegionSpec.Successor(
+        next.id(), new Route(region.id(), region.tableId(), region.range(), epoch, next.node()));
+  }
 
   public Route route(Region region) {
     Lease lease = leases.findLive(region.lease());

@@ -51,7 +51,8 @@ public final class Regions {
   private final IdIndex<Long, Slot> byTable = new IdIndex<>();
   private final IdIndex<Long, Slot> byOwner = new IdIndex<>();
   private final IdIndex<Long, Slot> openingByOwner = new IdIndex<>();
-  private final IdIndex<Long, Slot> bySuccessor = new IdIndex<>(); private final IdIndex<Long, Slot> byHeir = new IdIndex<>();
+  private final IdIndex<Long, Slot> bySuccessor = new IdIndex<>();
+  private final IdIndex<Long, Slot> byHeir = new IdIndex<>();
   private final IdIndex<Long, Slot> byReplayedLease = new IdIndex<>();
   private final IdIndex<String, Slot> byHome = new IdIndex<>();
   private final IdIndex<String, Slot> byDisk = new IdIndex<>();
@@ -142,9 +143,11 @@ public final class Regions {
   }
 
   /** The regions that a lease gets once they are released. It may be serving them already (S8). */
-public List<Region> promisedTo(long lease) { return bySuccessor.list(lease, Slot::region); }
+  public List<Region> promisedTo(long lease) {
+    return bySuccessor.list(lease, Slot::region);
+  }
 
-public int countOwnedBy(long lease) {
+  public int countOwnedBy(long lease) {
     return byOwner.count(lease);
   }
 
@@ -336,7 +339,8 @@ public int countOwnedBy(long lease) {
         && isOpening(old) == isOpening(now)
         && old.tenure().stage() == now.tenure().stage()
         && old.hidden() == now.hidden()
-        && old.heir() == now.heir() && old.tenure().successor() == now.tenure().successor()
+        && old.heir() == now.heir()
+        && old.tenure().successor() == now.tenure().successor()
         && old.tableId() == now.tableId()
         && Objects.equals(old.home(), now.home())
         && (old.contents() == now.contents() || isFiledAlike(old.contents(), now.contents()));
@@ -355,7 +359,11 @@ public int countOwnedBy(long lease) {
     var change = new Refiling(slot, old, now);
     change.in(byTable, region -> List.of(region.tableId()));
     change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
-    change.in(bySuccessor, region -> region.tenure().successor() == 0 ? List.of() : List.of(region.tenure().successor())); change.in(byHeir, region -> List.of(region.heir()));
+    change.in(
+        bySuccessor,
+        region ->
+            region.tenure().successor() == 0 ? List.of() : List.of(region.tenure().successor()));
+    change.in(byHeir, region -> List.of(region.heir()));
     change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
     change.in(byDisk, region -> region.contents().disks());
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));

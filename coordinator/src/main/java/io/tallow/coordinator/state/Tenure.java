@@ -23,7 +23,8 @@ public record Tenure(
     long confirmedAt,
     @Nullable Long releasedAt,
     long heir,
-    @Since(Change.HistorySkipped.SINCE) long skippedEpochs, @Since(RegionSpec.Successor.SINCE) long successor) {
+    @Since(Change.HistorySkipped.SINCE) long skippedEpochs,
+    @Since(RegionSpec.Successor.SINCE) long successor) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.
@@ -58,10 +59,14 @@ public record Tenure(
   }
 
   Tenure order(RegionSpec.Goal newGoal, long index) {
-    return new Tenure(lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs, successor);
+    return new Tenure(
+        lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs, successor);
   }
 
-  Tenure promisedTo(long next) { return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, skippedEpochs, next); }
+  Tenure promisedTo(long next) {
+    return new Tenure(
+        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, skippedEpochs, next);
+  }
 
   Tenure naming(long newHeir) {
     return new Tenure(
@@ -69,7 +74,8 @@ public record Tenure(
   }
 
   Tenure skipping(long epochs) {
-    return new Tenure(lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor);
+    return new Tenure(
+        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
@@ -82,6 +88,7 @@ public record Tenure(
         status.index(),
         released ? status.endEntry() : null,
         heir,
-        skippedEpochs, successor);
+        skippedEpochs,
+        successor);
   }
 }

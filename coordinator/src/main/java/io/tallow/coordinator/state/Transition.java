@@ -131,8 +131,9 @@ final class Transition {
       }
       case Change.RegionRemoved c -> remove(regions.get(c.id()));
       case Change.RegionReleasing c -> {
- Region region = regions.get(c.id());
- order(promised(region, c.successor()), RegionSpec.Goal.RELEASE); }
+        Region region = regions.get(c.id());
+        order(promised(region, c.successor()), RegionSpec.Goal.RELEASE);
+      }
       case Change.RegionAssigned c -> assign(regions.get(c.id()), c.lease());
       case Change.HeirNamed c -> {
         Region region = regions.get(c.regionId());
@@ -151,7 +152,8 @@ final class Transition {
       case Change.RewriteTried c -> put(regions.get(c.regionId()).withTry(c.isFlush(), c.latest()));
       case Change.RegionConfirmed c -> {
         Region region = regions.get(c.status().regionId());
-        put(region.with(region.tenure().confirm(c.status()))); keepPromise(regions.get(region.id()));
+        put(region.with(region.tenure().confirm(c.status())));
+        keepPromise(regions.get(region.id()));
       }
       case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
     }
@@ -209,7 +211,9 @@ final class Transition {
     if (last != null) {
       segments.set(segments.size() - 1, last);
     }
-    put(lease.with(segments).with(Lease.Phase.SEALED)); regions.ownedBy(lease.id()).forEach(this::keepPromise); prune(lease.id());
+    put(lease.with(segments).with(Lease.Phase.SEALED));
+    regions.ownedBy(lease.id()).forEach(this::keepPromise);
+    prune(lease.id());
   }
 
   private void setReplicas(Lease lease, Function<Segment, List<NodeIdentity>> replicas) {
@@ -223,7 +227,8 @@ final class Transition {
       return;
     }
     if (lease.phase() == Lease.Phase.SEALED
-        && regions.countOwnedBy(leaseId) == 0 && regions.promisedTo(leaseId).isEmpty()
+        && regions.countOwnedBy(leaseId) == 0
+        && regions.promisedTo(leaseId).isEmpty()
         && regions.replaying(leaseId).isEmpty()) {
       leases.remove(leaseId);
       observer.touched(leaseId);
@@ -270,19 +275,25 @@ final class Transition {
   }
 
   private Region promised(Region region, long successor) {
- if (successor == 0 || region.tenure().goal() == RegionSpec.Goal.RELEASE) { return region; }
- // A closure from an earlier time with that lease must not close what it is about to take over.
- leases.removeClosure(successor, region.id());
- return region.with(region.tenure().promisedTo(successor));
-}
+    if (successor == 0 || region.tenure().goal() == RegionSpec.Goal.RELEASE) {
+      return region;
+    }
+    // A closure from an earlier time with that lease must not close what it is about to take over.
+    leases.removeClosure(successor, region.id());
+    return region.with(region.tenure().promisedTo(successor));
+  }
 
-/**
- * A successor may be serving already, so it gets the region in the very change that ends the
- * owner's writes, even if its own lease has ended. The owner's word then confirms no orders (S7).
- */
-private void keepPromise(Region region) { if (region.tenure().successor() != 0) { assign(region, region.tenure().successor()); } }
+  /**
+   * A successor may be serving already, so it gets the region in the very change that ends the
+   * owner's writes, even if its own lease has ended. The owner's word then confirms no orders (S7).
+   */
+  private void keepPromise(Region region) {
+    if (region.tenure().successor() != 0) {
+      assign(region, region.tenure().successor());
+    }
+  }
 
-private void assign(Region region, long newLease) {
+  private void assign(Region region, long newLease) {
     Lease owner = leases.get(region.lease());
     Region assigned =
         region
@@ -373,9 +384,14 @@ private void assign(Region region, long newLease) {
     letGo(region);
   }
 
-  private void letGo(Region region) { leave(region);
-long successor = region.tenure().successor();
-if (successor != 0) { leases.put(new Leases.Closure(successor, region.id(), state.index())); observer.touched(successor); prune(successor); }
+  private void letGo(Region region) {
+    leave(region);
+    long successor = region.tenure().successor();
+    if (successor != 0) {
+      leases.put(new Leases.Closure(successor, region.id(), state.index()));
+      observer.touched(successor);
+      prune(successor);
+    }
     region.contents().replay().forEach(span -> prune(span.lease()));
   }
 

@@ -79,17 +79,17 @@ public final class CatalogMirror {
   }
 
   /** Takes a route from a region's last owner, before any coordinator has given it (S8). */
-public void anticipate(Route next) {
- Route known = route(next.regionId());
- if (known != null && known.epoch() < next.epoch() && known.tableId() == next.tableId()) {
-  CatalogDelta delta = CatalogDelta.toFill(current.index(), false, 0, 0, null);
-  delta.routes().add(next);
-  current = state.apply(delta);
-  listeners.forEach(Runnable::run);
- }
-}
+  public void anticipate(Route next) {
+    Route known = route(next.regionId());
+    if (known != null && known.epoch() < next.epoch() && known.tableId() == next.tableId()) {
+      CatalogDelta delta = CatalogDelta.toFill(current.index(), false, 0, 0, null);
+      delta.routes().add(next);
+      current = state.apply(delta);
+      listeners.forEach(Runnable::run);
+    }
+  }
 
-public void onChange(Runnable listener) {
+  public void onChange(Runnable listener) {
     listeners.add(listener);
   }
 

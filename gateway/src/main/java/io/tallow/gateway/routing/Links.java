@@ -4,4 +4,9 @@ import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.wire.runtime.Network;
 
 /** What all deliveries of one gateway share. */
-record Links(CatalogMirror mirror, Network network, Credit credit, OwnerClocks clocks, Successors successors) {}
+record Links(
+    CatalogMirror mirror,
+    Network network,
+    Credit credit,
+    OwnerClocks clocks,
+    Successors successors) {}

@@ -364,7 +364,10 @@ final class ReadDelivery<R, T> {
             result.complete(Optional.empty());
           }
         }
-        case NOT_SERVING, UNKNOWN -> { parts.forEach(part -> links.successors().refused(part.target.regionId())); refused("its owner is not serving it"); }
+        case NOT_SERVING, UNKNOWN -> {
+          parts.forEach(part -> links.successors().refused(part.target.regionId()));
+          refused("its owner is not serving it");
+        }
         case BUSY -> {
           backOff();
           refused("its owner is overloaded, or waits for a coordinator");

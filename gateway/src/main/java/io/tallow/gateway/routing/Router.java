@@ -75,7 +75,13 @@ public final class Router {
     this.self = self;
     coordinator = new CoordinatorClient(loop, network, coordinators);
     mirror = new CatalogMirror(loop, coordinator);
-    links = new Links(mirror, network, new Credit(loop), new OwnerClocks(), new Successors(loop, network, coordinator, mirror));
+    links =
+        new Links(
+            mirror,
+            network,
+            new Credit(loop),
+            new OwnerClocks(),
+            new Successors(loop, network, coordinator, mirror));
     writes = new WriteDeliveries(links, coordinator, self.bootId());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);

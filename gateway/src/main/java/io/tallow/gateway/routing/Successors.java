@@ -1,10 +1,12 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.wire.node.CoordinatorClient; import io.tallow.wire.runtime.Loop; import io.tallow.wire.runtime.Network; 
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -28,7 +30,9 @@ final class Successors {
 
   void refused(long regionId) {
     Route route = mirror.route(regionId);
-    if (route != null && coordinator.isVersionOn(RegionSpec.Successor.SINCE) && inDoubt.add(route)) {
+    if (route != null
+        && coordinator.isVersionOn(RegionSpec.Successor.SINCE)
+        && inDoubt.add(route)) {
       loop.schedule(PATIENCE, () -> ask(route));
     }
   }
@@ -37,7 +41,8 @@ final class Successors {
     inDoubt.remove(route);
     if (route.owner() != null && route.equals(mirror.route(route.regionId()))) {
       network
-          .call(route.owner().address(), new StorageRequest.FindSuccessor(route.regionId()), PATIENCE)
+          .call(
+              route.owner().address(), new StorageRequest.FindSuccessor(route.regionId()), PATIENCE)
           .thenAccept(next -> {
             if (next.route() != null) {
               mirror.anticipate(next.route());

@@ -517,7 +517,10 @@ public abstract class WriteDelivery<R> extends Steps<R> {
           refused.add(part.batch);
           settle(part);
         }
-        case NOT_SERVING -> { links.successors().refused(part.batch.regionId()); retryAfter(WHEN_REFUSED.after(pauses + 1), "its owner is not serving it"); }
+        case NOT_SERVING -> {
+          links.successors().refused(part.batch.regionId());
+          retryAfter(WHEN_REFUSED.after(pauses + 1), "its owner is not serving it");
+        }
         case BUSY -> {
           resting = true;
           retryAfter(

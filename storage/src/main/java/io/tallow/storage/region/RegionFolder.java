@@ -1,10 +1,10 @@
 package io.tallow.storage.region;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.engine.object.RegionObjects;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
@@ -25,7 +25,8 @@ public final class RegionFolder implements RegionObjects {
   private Placement placement;
   private Placement rewritePlacement;
   private @Nullable ObjectName manifest;
-  private final List<CompletableFuture<?>> puts = new ArrayList<>(0); private long nextSequence;
+  private final List<CompletableFuture<?>> puts = new ArrayList<>(0);
+  private long nextSequence;
   private long firstOfRewrite;
 
   /** The objects of rewrites whose commits were refused since the last accepted one. */
@@ -44,7 +45,9 @@ public final class RegionFolder implements RegionObjects {
 
   public void learn(Placement newer) {
     if (newer.version() >= placement.version()) {
-      placement = newer; abortOutdatedPuts(); }
+      placement = newer;
+      abortOutdatedPuts();
+    }
   }
 
   public @Nullable ObjectName manifest() {
@@ -52,9 +55,11 @@ public final class RegionFolder implements RegionObjects {
   }
 
   /** Whether a later manifest may have been committed, though that was answered with a refusal. */
-public boolean isManifestInDoubt() { return !inDoubt.isEmpty(); }
+  public boolean isManifestInDoubt() {
+    return !inDoubt.isEmpty();
+  }
 
-/** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
+  /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
   public long beginRewrite() {
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
@@ -116,19 +121,26 @@ public boolean isManifestInDoubt() { return !inDoubt.isEmpty(); }
   public CompletableFuture<ObjectName> write(byte[] bytes) {
     return onLoop(() -> {
       ObjectName name = new ObjectName(epoch, nextSequence++);
-      CompletableFuture<ObjectName> put = services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
-puts.add(put); put.whenComplete((_, _) -> puts.remove(put)); abortOutdatedPuts(); return put;
+      CompletableFuture<ObjectName> put =
+          services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
+      puts.add(put);
+      put.whenComplete((_, _) -> puts.remove(put));
+      abortOutdatedPuts();
+      return put;
     });
   }
 
   /** Their rewrite can no longer commit, and must not hold others up by waiting for dead disks. */
-private void abortOutdatedPuts() {
- if (placement.version() != rewritePlacement.version()) {
-  for (CompletableFuture<?> put : List.copyOf(puts)) { put.completeExceptionally(new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks")); }
- }
-}
+  private void abortOutdatedPuts() {
+    if (placement.version() != rewritePlacement.version()) {
+      for (CompletableFuture<?> put : List.copyOf(puts)) {
+        put.completeExceptionally(
+            new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks"));
+      }
+    }
+  }
 
-private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
     return CompletableFuture.supplyAsync(call, services.loop()).thenCompose(reply -> reply);
   }
 }

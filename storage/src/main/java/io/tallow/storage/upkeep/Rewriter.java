@@ -33,7 +33,8 @@ public final class Rewriter {
   private final Regions regions;
   private final Region region;
   private final Runnable installed;
-  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true); private boolean stopped;
+  private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+  private boolean stopped;
 
   public Rewriter(
       Services services, long lease, Regions regions, Region region, Runnable installed) {
@@ -49,9 +50,12 @@ public final class Rewriter {
   }
 
   /** Runs no rewrite from now on, unless one is under way. Returns whether it has stopped. */
-public boolean stopIfIdle() { stopped |= !isBusy(); return stopped; }
+  public boolean stopIfIdle() {
+    stopped |= !isBusy();
+    return stopped;
+  }
 
-/** Flushes all that is applied by now. Gives false if that was not committed. */
+  /** Flushes all that is applied by now. Gives false if that was not committed. */
   public CompletableFuture<Boolean> flush() {
     return inTurn(this::flushNow);
   }
@@ -177,7 +181,8 @@ public boolean stopIfIdle() { stopped |= !isBusy(); return stopped; }
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {
     latest =
         latest
-            .thenCompose(_ -> !stopped && region.state() != RegionState.CLOSED
+            .thenCompose(_ ->
+                !stopped && region.state() != RegionState.CLOSED
                     ? rewrite.get()
                     : CompletableFuture.completedFuture(false))
             .exceptionally(this::failed);

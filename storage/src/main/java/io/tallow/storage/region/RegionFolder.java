@@ -9,6 +9,8 @@ import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -25,7 +27,7 @@ public final class RegionFolder implements RegionObjects {
   private Placement placement;
   private Placement rewritePlacement;
   private @Nullable ObjectName manifest;
-  private final List<CompletableFuture<?>> puts = new ArrayList<>(0);
+  private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
   private long firstOfRewrite;
 
@@ -123,8 +125,8 @@ public final class RegionFolder implements RegionObjects {
       ObjectName name = new ObjectName(epoch, nextSequence++);
       CompletableFuture<ObjectName> put =
           services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
-      puts.add(put);
-      put.whenComplete((_, _) -> puts.remove(put));
+      puts.put(name, put);
+      put.whenComplete((_, _) -> puts.remove(name));
       abortOutdatedPuts();
       return put;
     });
@@ -133,7 +135,7 @@ public final class RegionFolder implements RegionObjects {
   /** Their rewrite can no longer commit, and must not hold others up by waiting for dead disks. */
   private void abortOutdatedPuts() {
     if (placement.version() != rewritePlacement.version()) {
-      for (CompletableFuture<?> put : List.copyOf(puts)) {
+      for (CompletableFuture<?> put : List.copyOf(puts.values())) {
         put.completeExceptionally(
             new TallowException(ErrorCode.UNAVAILABLE, "the region has got other disks"));
       }

@@ -35,6 +35,7 @@ final class EngineBenchmark {
   private static final long SECOND = 1_000_000_000;
   private static final long START = 1_800_000_000 * SECOND;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final long[] OTHER_WORK = new long[4 << 20];
   private static final int FARM_SIZE = 50;
   private static final int FIRST_FIELD = 10;
   private static final int SLOW_EVERY = 30;
@@ -49,6 +50,7 @@ final class EngineBenchmark {
   private final int ticksPerFlush;
   private final TestRegion region = new TestRegion(Runnable::run, 8L << 30, 8 << 20);
   private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom questions = new SplittableRandom(2);
   private final int[] levels;
   private final byte[][] farms;
   private final byte[][] turbines;
@@ -137,14 +139,21 @@ final class EngineBenchmark {
   }
 
   private void queryBetweenWrites(long now) {
-    ScanPlan fleet = totalsOfTheFleet(0, now);
+    ScanPlan fleet = totalsOfTheFleet(questions.nextInt(fastFields), now);
     List<ScanPlan.TagFilter> one = List.of(new ScanPlan.TagFilter(FARM.id(), List.of("farm0")));
     ScanPlan farm =
         ScanPlan.of(Turbines.SCHEMA, fleet.minTime(), now, one, null, null, fleet.output());
+    coolCaches();
     farmNanos.add(time(() -> scan(farm)));
+    coolCaches();
     fleetNanos.add(time(() -> scan(fleet)));
-    // Every fast field is asked for now and then, so flushes store the minutes of them all.
-    scan(totalsOfTheFleet((int) (now / period % fastFields), now));
+  }
+
+  /** A real node's caches are cold by the time of its next query. */
+  private static void coolCaches() {
+    for (int i = 0; i < OTHER_WORK.length; i += 8) {
+      OTHER_WORK[i]++;
+    }
   }
 
   /** Leaves out the first, which finds nothing prepared. */

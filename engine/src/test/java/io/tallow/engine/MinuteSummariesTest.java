@@ -92,7 +92,7 @@ class MinuteSummariesTest {
     apply(List.<Object[]>of(row(now + TICK, 0)));
     region.flush(schema, now);
     region.compact(schema, now, true);
-    assertThat(region.rowsRead(plan)).isEqualTo(2);
+    assertThat(region.rowsRead(plan)).isEqualTo(1);
   }
 
   @Test

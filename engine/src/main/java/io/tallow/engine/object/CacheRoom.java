@@ -1,8 +1,11 @@
 package io.tallow.engine.object;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -15,8 +18,20 @@ public final class CacheRoom {
 
   private record Member(Cache<?, ?> cache, long capacity) {}
 
-  public synchronized <K, V> Cache<K, V> newCache(long capacity, ToLongFunction<V> heapBytes) {
-    Cache<K, V> cache = Caches.weighing(capacity, heapBytes);
+  public <K, V> Cache<K, V> newCache(long capacity, ToLongFunction<V> heapBytes) {
+    return add(Caches.weighing(capacity, heapBytes), capacity);
+  }
+
+  public <K, V> Cache<K, V> newCache(
+      long capacity, ToLongFunction<V> heapBytes, Consumer<V> onRemoval) {
+    return add(
+        Caches.<K, V>builder(capacity, heapBytes)
+            .removalListener((_, value, _) -> onRemoval.accept(requireNonNull(value)))
+            .build(),
+        capacity);
+  }
+
+  private synchronized <K, V> Cache<K, V> add(Cache<K, V> cache, long capacity) {
     members.add(new Member(cache, capacity));
     return cache;
   }

@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class GroupCollector extends SeriesCollector {
   private final ScanPlan.Groups plan;
   private final SeriesGroups groups = new SeriesGroups();
-  private final Samples buffer = new Samples(Samples.Holds.NUMBERS);
+  private final int[] firsts;
   private final SeriesFeeder feeder;
   private final MinuteSummaries summaries;
   private final List<Aggregate> aggregates;
+  private final int[] keyTags;
   private final boolean bySeries;
 
   private final @Nullable String summaryName;
@@ -45,7 +46,9 @@ final class GroupCollector extends SeriesCollector {
     this.plan = plan;
     this.summaries = summaries;
     aggregates = plan.aggregates();
+    firsts = new int[aggregates.size()];
     aggregator = new Aggregator(plan, columns.timeId());
+    keyTags = columns.tagsIn(aggregator.plainKeys());
     feeder = new SeriesFeeder(this, aggregates);
     bySeries =
         ScanColumns.all(aggregator.plainKeys(), columns::readsOnlyTags)
@@ -59,6 +62,7 @@ final class GroupCollector extends SeriesCollector {
     this.slice = slice;
     RegionView view = slice.view();
     summarized = null;
+    minutes = null;
     if (stored != null) {
       stored.close();
       stored = null;
@@ -80,7 +84,8 @@ final class GroupCollector extends SeriesCollector {
     }
     RegionView view = requireNonNull(slice).view();
     String name = requireNonNull(summaryName);
-    SeriesMinutes found = summaries.of(view, series.series(), name, aggregates, summarized);
+    SeriesMinutes found =
+        summaries.of(view, series.series(), name, aggregates, summarized, minutes);
     minutes = found;
     synchronized (found) {
       if (stored != null || !found.lacksStartOf(view, summarized)) {
@@ -97,7 +102,9 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   boolean startSeries(SeriesMerger series) {
-    groups.key = SeriesGroups.UNKNOWN;
+    if (!tags.areAsBefore(keyTags)) {
+      groups.key = SeriesGroups.UNKNOWN;
+    }
     if (summarized != null) {
       addSummarized(series, requireNonNull(minutes), summarized);
     }
@@ -125,7 +132,7 @@ final class GroupCollector extends SeriesCollector {
         series.restrictTo(span.first(), span.start() - 1);
         feeder.feedWindows(series, groups);
       } else {
-        minutes.leading.feed(span.first(), groups, buffer);
+        minutes.leading.addTo(aggregator, groups, span.first(), firsts);
       }
       if (minutes.states.through() > merged) {
         // The last minute may hold rows that only another scan selected.
@@ -170,6 +177,7 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   void clear() {
+    groups.key = SeriesGroups.UNKNOWN;
     aggregator = new Aggregator(plan, columns.timeId());
   }
 

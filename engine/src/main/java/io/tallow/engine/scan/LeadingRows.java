@@ -1,10 +1,12 @@
 package io.tallow.engine.scan;
 
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.SeriesSink;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 
 /**
  * A series' decoded inputs from where a window starts to its first whole minute. A sliding window
@@ -86,21 +88,14 @@ final class LeadingRows implements SeriesSink {
     }
   }
 
-  /** Hands on the rows from a time on, by way of a buffer for numbers. */
-  void feed(long from, SeriesSink sink, Samples buffer) {
+  /** Adds the rows from a time on to their group, whose key is asked for only if there are any. */
+  void addTo(Aggregator aggregator, IntSupplier key, long from, int[] firsts) {
     int first = rows.firstAtOrAfter(from);
-    if (first == rows.size) {
-      return;
-    }
-    buffer.size = 0;
-    buffer.append(rows, first, rows.size);
-    sink.startRows(buffer);
-    for (int i = 0; i < inputs.length; i++) {
-      buffer.size = 0;
-      Samples input = inputs[i];
-      buffer.append(
-          input, input.size == rows.size ? first : input.firstAtOrAfter(from), input.size);
-      sink.addInputs(i, buffer);
+    if (first < rows.size) {
+      for (int i = 0; i < inputs.length; i++) {
+        firsts[i] = inputs[i].size == rows.size ? first : inputs[i].firstAtOrAfter(from);
+      }
+      aggregator.addWithinBucket(key.getAsInt(), from, inputs, firsts);
     }
   }
 }

@@ -76,7 +76,7 @@ final class MinuteSummaries {
   }
 
   MinuteSummaries(CacheRoom room, long capacity) {
-    entries = room.newCache(capacity, SeriesMinutes::heapBytes);
+    entries = room.newCache(capacity, SeriesMinutes::heapBytes, SeriesMinutes::evict);
   }
 
   /**
@@ -144,8 +144,35 @@ final class MinuteSummaries {
         || firstScans.get(new Key(view.stamp().region(), 0, name), _ -> scan) != scan;
   }
 
-  /** Returns a series' summaries, with room for a span. They may be out of date, or empty. */
+  /**
+   * Returns a series' summaries, with room for a span. They may be out of date, or empty.
+   *
+   * <p>A look-up costs as much as using them, so it first tries those that last followed the
+   * previous series' ones. It still looks each up once a minute, which tells the cache that they
+   * are in use.
+   */
   SeriesMinutes of(
+      RegionView view,
+      SeriesSource series,
+      String name,
+      List<Aggregate> aggregates,
+      Span span,
+      @Nullable SeriesMinutes previous) {
+    SeriesMinutes entry = previous == null ? null : previous.next;
+    if (entry == null
+        || entry.isEvicted
+        || entry.lookedUpFor != span.start
+        || !entry.suits(series, span)) {
+      entry = lookUp(view, series, name, aggregates, span);
+      entry.lookedUpFor = span.start;
+      if (previous != null && !previous.isEvicted) {
+        previous.next = entry.isEvicted ? null : entry;
+      }
+    }
+    return entry;
+  }
+
+  private SeriesMinutes lookUp(
       RegionView view, SeriesSource series, String name, List<Aggregate> aggregates, Span span) {
     Key key = new Key(view.stamp().region(), series.key(), name);
     SeriesMinutes entry = entries.getIfPresent(key);

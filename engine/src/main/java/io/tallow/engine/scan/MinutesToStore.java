@@ -93,6 +93,7 @@ public final class MinutesToStore {
       SeriesMinutes known = summaries.find(view, series.series(), part.name());
       if (known != null) {
         synchronized (known) {
+          known.catchUpWith(view, series);
           rows.extend(known.states, known.exactBefore(view, series));
         }
         most = Math.max(most, known.states.minutes());

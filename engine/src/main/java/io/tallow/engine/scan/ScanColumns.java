@@ -10,6 +10,7 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,20 @@ final class ScanColumns {
 
   boolean isTag(int columnId) {
     return plan.table().tagIds().contains(columnId);
+  }
+
+  /** Returns the ids of the tags that some expressions read. */
+  int[] tagsIn(List<Expression> expressions) {
+    IntArraySet ids = new IntArraySet();
+    for (int i = 0; i < expressions.size(); i++) {
+      if (expressions.get(i) instanceof Expression.Column column && isTag(column.id())) {
+        ids.add(column.id());
+      }
+      for (int id : tagsIn(expressions.get(i).children())) {
+        ids.add(id);
+      }
+    }
+    return ids.toIntArray();
   }
 
   boolean readsOnlyTags(Expression expression) {

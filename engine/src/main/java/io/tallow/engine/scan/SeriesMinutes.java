@@ -20,6 +20,12 @@ final class SeriesMinutes {
   final MinuteStates states;
   final LeadingRows leading;
 
+  /** A guess at the next series' summaries. Threads may overwrite each other's. */
+  volatile @Nullable SeriesMinutes next;
+
+  volatile long lookedUpFor;
+  volatile boolean isEvicted;
+
   private final byte[] tagSet;
   private long position = UNKNOWN;
 
@@ -37,6 +43,23 @@ final class SeriesMinutes {
     this.tagSet = tagSet;
     states = new MinuteStates(aggregates, minutes);
     leading = new LeadingRows(aggregates);
+  }
+
+  /** One that is still in use must not keep a whole chain of evicted ones in memory. */
+  void evict() {
+    isEvicted = true;
+    next = null;
+  }
+
+  /**
+   * Forgets what a flush's rows have changed, while those can still be told apart by series.
+   * Afterwards it would have to forget all from the region's earliest flushed row on.
+   */
+  void catchUpWith(RegionView flushed, SeriesMerger series) {
+    if (position != UNKNOWN && position < flushed.stamp().position()) {
+      forgetChanges(flushed, series);
+      position = flushed.stamp().position();
+    }
   }
 
   boolean isOf(SeriesSource series) {

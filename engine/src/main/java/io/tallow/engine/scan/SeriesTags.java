@@ -2,7 +2,9 @@ package io.tallow.engine.scan;
 
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.batch.SeriesKey;
+import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.bytes.Bytes;
 import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
@@ -15,6 +17,7 @@ final class SeriesTags implements Rows {
   private final Vector.Texts[] values;
   private final TextReader[] readers;
   private final ByteSource tagSet = new ByteSource();
+  private final ByteSink earlier = new ByteSink(64);
   private int offset;
   private int length;
 
@@ -30,6 +33,35 @@ final class SeriesTags implements Rows {
     offset = series.tagOffset();
     length = series.tagLength();
     tagSet.moveTo(series.tagBytes(), offset);
+  }
+
+  /**
+   * Tells whether some tags have the same values as at the previous call, which named the same
+   * ones.
+   */
+  boolean areAsBefore(int[] some) {
+    boolean areSame = true;
+    int end = 0;
+    for (int id : some) {
+      tagSet.moveTo(offset);
+      int found = SeriesKey.findTag(tagSet, length, id);
+      int from = found < 0 ? 0 : tagSet.position();
+      int bytes = Math.max(0, found);
+      int start = end + Integer.BYTES;
+      areSame =
+          areSame
+              && start <= earlier.size()
+              && Bytes.getInt(earlier.array(), end) == found
+              && Arrays.equals(
+                  earlier.array(), start, start + bytes, tagSet.array(), from, from + bytes);
+      if (!areSame) {
+        earlier.resize(end);
+        earlier.putInt(found);
+        earlier.put(tagSet.array(), from, bytes);
+      }
+      end = start + bytes;
+    }
+    return areSame;
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class Aggregator {
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
   private final long bytesPerGroup;
-  private int[] groupOfMinute = {};
+  private final MinuteGroups minuteGroups;
   private int reservedGroups;
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
@@ -39,6 +39,7 @@ public final class Aggregator {
     keys = new KeyTable(plainKeys);
     groups = new GroupTable(plan.maxGroups(), bucket != null);
     runs = new BucketRuns(bucket);
+    minuteGroups = new MinuteGroups(groups, bucket);
     accumulators = new Accumulator[plan.aggregates().size()];
     Arrays.setAll(accumulators, i -> Accumulator.of(plan.aggregates().get(i)));
     bytesPerGroup = BYTES_PER_GROUP_PART * (1L + accumulators.length);
@@ -139,6 +140,17 @@ public final class Aggregator {
     }
   }
 
+  /** Adds the inputs of each aggregate from a time on. They all lie in that time's bucket. */
+  public void addWithinBucket(int key, long from, Samples[] inputs, int[] firsts) {
+    int group = groups.numberOf(key, bucket == null ? 0 : bucket.floor(from));
+    reserve();
+    for (int i = 0; i < accumulators.length; i++) {
+      if (firsts[i] < inputs[i].size) {
+        accumulators[i].add(group, inputs[i], firsts[i], inputs[i].size);
+      }
+    }
+  }
+
   public void add(Rows rows) {
     accumulate(groupsOf(rows), rows);
   }
@@ -221,24 +233,14 @@ public final class Aggregator {
   public void mergeMinutes(IntSupplier key, MinuteStates minutes, long minTime, long maxTime) {
     int from = minutes.indexOf(minTime);
     int to = minutes.indexOf(maxTime) + 1;
-    groupOfMinute = groupOfMinute.length < to ? new int[minutes.minutes()] : groupOfMinute;
-    int group = -1;
-    int ownKey = -1;
-    long bucketStart = 0;
-    for (int i = from; i < to; i++) {
-      if (minutes.hasRows[i]) {
-        if (group < 0) {
-          ownKey = key.getAsInt();
-          bucketStart = bucket == null ? 0 : bucket.floor(minutes.timeOf(i));
-          group = groups.numberOf(ownKey, bucketStart);
-        } else if (bucket != null
-            && !BucketRuns.within(minutes.timeOf(i), bucketStart, bucket.width())) {
-          bucketStart = BucketRuns.bucketAfter(bucketStart, minutes.timeOf(i), bucket);
-          group = groups.numberOf(ownKey, bucketStart);
-        }
-        groupOfMinute[i] = group;
-      }
+    boolean[] hasRows = minutes.hasRows;
+    while (from < to && !hasRows[from]) {
+      from++;
     }
+    if (from >= to) {
+      return;
+    }
+    int[] groupOfMinute = minuteGroups.of(key.getAsInt(), minutes, from, to);
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
       Accumulator theirs = minutes.accumulators[i];
@@ -251,9 +253,9 @@ public final class Aggregator {
     if (groups.size() > reservedGroups) {
       Scratch.charge((groups.size() - reservedGroups) * bytesPerGroup);
       reservedGroups = groups.size();
-    }
-    for (Accumulator accumulator : accumulators) {
-      accumulator.reserve(groups.size());
+      for (Accumulator accumulator : accumulators) {
+        accumulator.reserve(groups.size());
+      }
     }
   }
 

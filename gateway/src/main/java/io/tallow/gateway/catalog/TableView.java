@@ -3,7 +3,9 @@ package io.tallow.gateway.catalog;
 import io.tallow.model.Column;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.batch.SeriesKey;
 import io.tallow.wire.Route;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +58,18 @@ public final class TableView {
   public int indexOf(long key) {
     int found = Arrays.binarySearch(lastKeys, key);
     return found >= 0 ? found : -found - 1;
+  }
+
+  /** The same for a row. Regions are mostly cut between first tags, so that tag mostly decides. */
+  public int indexOf(RowBuilder row) {
+    if (lastKeys.length == 1) {
+      return 0;
+    }
+    long start = row.rangeStart(schema.firstTagId());
+    int index = indexOf(start);
+    return lastKeys[index] >= (start | SeriesKey.LOW_HALF)
+        ? index
+        : indexOf(row.key(schema.firstTagId()));
   }
 
   /** Returns the regions that hold any key of these ranges, which must be ascending. */

@@ -56,6 +56,7 @@ public final class LineEncoder implements LineParser.Sink {
 
   private @Nullable Found[] foundByName = new Found[64];
   private @Nullable String refusingTable;
+  private boolean rowHasLastTags;
 
   private LineEncoder(WritePlan plan) {
     this.plan = plan;
@@ -92,19 +93,21 @@ public final class LineEncoder implements LineParser.Sink {
 
   @Override
   public void accept(Line line) {
+    int repeatedTags = rowHasLastTags ? line.repeatedTags() : 0;
+    rowHasLastTags = false;
     Binding binding = bindingOf(line.table(), line.tableNumber());
     if (binding.table.isSettled()) {
       return;
     }
     try {
-      encode(line, binding);
+      encode(line, binding, repeatedTags);
     } catch (BadLine bad) {
       refusingTable = line.table().text();
       throw bad;
     }
   }
 
-  private void encode(Line line, Binding binding) {
+  private void encode(Line line, Binding binding, int repeatedTags) {
     boolean admitted = binding.table.admits(line.time());
     if (!binding.hasHadLine) {
       bindFirst(line, binding);
@@ -118,9 +121,8 @@ public final class LineEncoder implements LineParser.Sink {
       countTags(line, binding.table.census());
       return;
     }
-    row.clear();
     int[] ids = binding.ids;
-    for (int slot = 0; slot < line.tagCount(); slot++) {
+    for (int slot = row.clearAllBut(ids, repeatedTags); slot < line.tagCount(); slot++) {
       row.tag(ids[slot], line.textBytes(slot), line.textOffset(slot), line.textLength(slot));
     }
     for (int slot = line.tagCount(); slot < line.count(); slot++) {
@@ -132,6 +134,7 @@ public final class LineEncoder implements LineParser.Sink {
     }
     awaited.leaveRoom(binding.table, row);
     binding.table.append(row, line.time());
+    rowHasLastTags = true;
   }
 
   /** Asks for the columns that a line lacks, unless it would be refused once they are there. */

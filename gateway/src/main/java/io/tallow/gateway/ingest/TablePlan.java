@@ -214,7 +214,7 @@ public final class TablePlan {
             view.schema().id(), row.key(firstTagId), plan.nowNanos(), newSeries)) {
       throw plan.refuseSeries(activeSeries);
     }
-    int region = writers.length == 1 ? 0 : view.indexOf(row.key(firstTagId));
+    int region = view.indexOf(row);
     RowBatchWriter writer = writers[region];
     if (writer == null) {
       writer = new RowBatchWriter(firstTagId, plan.newSink());

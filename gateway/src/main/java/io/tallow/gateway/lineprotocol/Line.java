@@ -4,6 +4,7 @@ import io.tallow.model.ColumnType;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ public final class Line {
   private static final int DECIMALS_BITS = 4;
 
   private static final int INITIAL_SLOTS = 4;
+  private static final double[] POWERS_OF_TEN =
+      DoubleStream.iterate(1, power -> 10 * power).limit(1 << DECIMALS_BITS).toArray();
 
   private final Name table;
   private final int tableNumber;
@@ -28,6 +31,7 @@ public final class Line {
   /** The table whose line followed this table's last time. */
   @Nullable Line successor;
 
+  int repeatedTags;
   private int tagCount;
   private int count;
   private long time;
@@ -77,6 +81,11 @@ public final class Line {
     return tagCount;
   }
 
+  /** So many first tags are the same as in the line that the sink took just before this one. */
+  public int repeatedTags() {
+    return repeatedTags;
+  }
+
   /** The number of tags and fields. */
   public int count() {
     return count;
@@ -110,7 +119,7 @@ public final class Line {
   /** Mantissa and power are both exact doubles, so their quotient is rounded correctly. */
   public double real(int slot) {
     return isDecimal(slot)
-        ? (double) mantissa(slot) / Math.powExact(10L, decimals(slot))
+        ? (double) mantissa(slot) / POWERS_OF_TEN[decimals(slot)]
         : Double.longBitsToDouble(values[slot]);
   }
 

@@ -1,8 +1,10 @@
 package io.tallow.gateway.lineprotocol;
 
 import io.tallow.model.ColumnType;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,11 @@ public final class LineParser {
   private final Map<Name, Line> lines = new HashMap<>();
 
   private @Nullable Line previous;
+
+  /** Where the line before began, or -1 if it was refused. Its tags end so far from there. */
+  private int previousStart = -1;
+
+  private int[] tagEnds = new int[4];
   private int position;
   private int slots;
   private int numberedUpTo;
@@ -92,8 +99,11 @@ public final class LineParser {
 
   private void readLine(int start) {
     unescaped.clear();
-    Line line = readTable(start);
-    int tagCount = readTags(line);
+    int repeated = countRepeatedTags(start);
+    previousStart = -1;
+    Line line = repeated == 0 ? readTable(start) : Objects.requireNonNull(previous);
+    line.repeatedTags = repeated;
+    int tagCount = readTags(line, start);
     int count = readFields(line, tagCount);
     long time = readTime();
     if (position - start > MAX_LINE_BYTES) {
@@ -102,7 +112,27 @@ public final class LineParser {
     line.finish(tagCount, count, time);
     sink.accept(line);
     line.accepted();
+    previousStart = start;
     position++;
+  }
+
+  /** Neighbouring lines often begin alike, as when each of a turbine's sensors has its own. */
+  private int countRepeatedTags(int start) {
+    if (previousStart < 0 || previous == null || previous.tagCount() == 0) {
+      return 0;
+    }
+    int tagsEnd = tagEnds[previous.tagCount() - 1];
+    int same = 0;
+    for (long difference = 0; difference == 0 && same <= tagsEnd; ) {
+      difference = Body.word(bytes, start + same) ^ Body.word(bytes, previousStart + same);
+      same += Long.numberOfTrailingZeros(difference) >>> 3;
+    }
+    int count = 0;
+    // The delimiter must be the same too. An unescaped value has not been kept.
+    while (count < previous.tagCount() && tagEnds[count] < same && previous.values[count] >= 0) {
+      count++;
+    }
+    return count;
   }
 
   private Line readTable(int start) {
@@ -135,9 +165,9 @@ public final class LineParser {
     return new Line(table, lines.size(), body, unescaped, sink.expect(table, lines.size()));
   }
 
-  private int readTags(Line line) {
-    int slot = 0;
-    int next = position;
+  private int readTags(Line line, int lineStart) {
+    int slot = line.repeatedTags;
+    int next = slot == 0 ? position : lineStart + tagEnds[slot - 1];
     for (; bytes[next] == ','; slot++) {
       int start = readKey(line, slot, next + 1, "tag");
       next = text.endOfPlainRun(start);
@@ -150,6 +180,10 @@ public final class LineParser {
         next = readUnusualTagValue(line, slot, start);
       }
       line.setType(slot, ColumnType.TEXT);
+      if (slot == tagEnds.length) {
+        tagEnds = Arrays.copyOf(tagEnds, 2 * slot);
+      }
+      tagEnds[slot] = next - lineStart;
     }
     position = next;
     return slot;

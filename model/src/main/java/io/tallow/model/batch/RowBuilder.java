@@ -29,6 +29,9 @@ public final class RowBuilder {
   private boolean keyed;
   private int keyedByTag;
   private long key;
+  private boolean knowsRange;
+  private int rangeByTag;
+  private long rangeStart;
 
   /** The batch whose last row came from this builder, if the tags are still those of that row. */
   @Nullable RowBatchWriter sameTagsAs;
@@ -36,8 +39,28 @@ public final class RowBuilder {
   public void clear() {
     tags.clear();
     tagCount = 0;
+    knowsRange = false;
     tagsChanged();
     clearFields();
+  }
+
+  /**
+   * Starts a row whose first tags have these columns, and the values that they had in the last row.
+   * Gives how many of those it has kept. The others must be added again.
+   */
+  public int clearAllBut(int[] columnIds, int count) {
+    int kept = 0;
+    while (kept < count && kept < tagCount && tagIds[kept] == columnIds[kept]) {
+      kept++;
+    }
+    if (kept < tagCount) {
+      knowsRange &= rangeByTag < tagIds[kept];
+      tags.resize(tagStarts[kept]);
+      tagCount = kept;
+      tagsChanged();
+    }
+    clearFields();
+    return kept;
   }
 
   /** Returns about the bytes that the row takes in a batch. */
@@ -71,6 +94,7 @@ public final class RowBuilder {
       moveLastTagTo(rank);
     }
     tagCount++;
+    knowsRange &= columnId != rangeByTag;
     tagsChanged();
     return true;
   }
@@ -112,6 +136,16 @@ public final class RowBuilder {
       keyed = true;
     }
     return key;
+  }
+
+  /** Returns the first key of {@link SeriesKey#rangeOf} the row's first tag. It hashes no other. */
+  public long rangeStart(int firstTagId) {
+    if (!knowsRange || rangeByTag != firstTagId) {
+      rangeStart = seriesKey.rangeStartOf(tags.array(), 0, tags.size(), firstTagId);
+      rangeByTag = firstTagId;
+      knowsRange = true;
+    }
+    return rangeStart;
   }
 
   /**

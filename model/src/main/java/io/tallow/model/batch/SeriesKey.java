@@ -15,6 +15,8 @@ import java.util.zip.CRC32C;
  * 32-bit finalizer, and is part of the stored format. Keys collide; only tag sets identify series.
  */
 public final class SeriesKey {
+  public static final long LOW_HALF = 0xFFFF_FFFFL;
+
   private final CRC32C checksum = new CRC32C();
   private final ByteSource tags = new ByteSource();
 
@@ -22,14 +24,18 @@ public final class SeriesKey {
   public static KeyRange rangeOf(String firstTagValue) {
     byte[] value = firstTagValue.getBytes(UTF_8);
     long first = (long) new SeriesKey().hash(value, 0, value.length) << 32;
-    return new KeyRange(first, first | 0xFFFF_FFFFL);
+    return new KeyRange(first, first | LOW_HALF);
   }
 
   /** Returns the key of an encoded tag set. */
   public long of(byte[] tagSet, int offset, int length, int firstTagId) {
+    return rangeStartOf(tagSet, offset, length, firstTagId)
+        | Integer.toUnsignedLong(hash(tagSet, offset, length));
+  }
+
+  long rangeStartOf(byte[] tagSet, int offset, int length, int firstTagId) {
     int valueLength = Math.max(0, findTag(tags.moveTo(tagSet, offset), length, firstTagId));
-    int high = hash(tagSet, tags.position(), valueLength);
-    return (long) high << 32 | Integer.toUnsignedLong(hash(tagSet, offset, length));
+    return (long) hash(tagSet, tags.position(), valueLength) << 32;
   }
 
   /** Moves from the start of a tag set to one tag's value. Returns its length, or -1 if null. */

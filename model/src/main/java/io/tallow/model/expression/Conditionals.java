@@ -46,8 +46,7 @@ final class Conditionals {
 
   static Vector isNull(Vector input) {
     long[] values = new long[input.size()];
-    for (int row = 0; row < values.length; row++) {
-      values[row] = input.isNull(row) ? 1 : 0;
+    boolean[] nulls = input.nulls(); for (int row = 0; nulls != null && row < values.length; row++) { values[row] = nulls[row] ? 1 : 0;
     }
     return new Vector.Longs(values, null, values.length);
   }
@@ -67,7 +66,7 @@ final class Conditionals {
     Branches branches = new Branches(call.type(), rows);
     for (Expression operand : call.arguments().subList(0, call.arguments().size() - 1)) {
       Vector values = Evaluator.evaluate(operand, branches.undecided());
-      int[] chosen = IntStream.range(0, values.size()).filter(i -> !values.isNull(i)).toArray();
+      int[] chosen = Selections.present(values);
       branches.decide(chosen, values.take(chosen));
     }
     return branches.otherwise(call.arguments().getLast());
@@ -75,7 +74,7 @@ final class Conditionals {
 
   private static int[] allRows(Rows rows) {
     int[] all = new int[rows.size()];
-    Arrays.setAll(all, row -> row);
+    for (int row = 0; row < all.length; row++) { all[row] = row; }
     return all;
   }
 

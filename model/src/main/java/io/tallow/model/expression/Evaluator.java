@@ -40,15 +40,7 @@ public final class Evaluator {
 
   /** The rows, ascending, at which a condition is true. */
   public static int[] select(Expression condition, Rows rows) {
-    Vector.Longs truth = (Vector.Longs) evaluate(condition, rows);
-    long[] values = truth.values();
-    int[] selected = new int[rows.size()];
-    int count = 0;
-    for (int row = 0; row < selected.length; row++) {
-      selected[count] = row;
-      count += truth.isNull(row) ? 0 : (int) values[row];
-    }
-    return count == selected.length ? selected : Arrays.copyOf(selected, count);
+    return Selections.of(condition, rows);
   }
 
   private static Vector call(Expression.Call call, Rows rows) {
@@ -74,7 +66,7 @@ public final class Evaluator {
       case MODULO -> Arithmetic.modulo(new Operands(call, rows));
       case NEGATE -> Arithmetic.negate(new Operands(call, rows));
       case ABS -> Arithmetic.abs(new Operands(call, rows));
-      case FLOOR -> mapDoubles(call, rows, Math::floor);
+      case FLOOR -> PlainArithmetic.floor(new Operands(call, rows));
       case CEIL -> mapDoubles(call, rows, Math::ceil);
       case ROUND -> mapDoubles(call, rows, Math::rint);
       case ROUND_DECIMAL -> Arithmetic.roundDecimal(new Operands(call, rows));

@@ -52,6 +52,10 @@ final class PlainArithmetic {
     boolean mayUnderflow = operation == Operation.MULTIPLY || operation == Operation.DIVIDE;
     boolean[] nulls = operands.nulls();
     for (int row = 0; row < results.length; row++) {
+      double size = Math.abs(results[row]);
+      if (size > 0 && size <= Double.MAX_VALUE) {
+        continue;
+      }
       boolean inDoubt =
           !Double.isFinite(results[row])
               || (mayUnderflow && results[row] == 0 && left[row] != 0 && right[row] != 0);
@@ -72,5 +76,17 @@ final class PlainArithmetic {
       overflows |= (left[row] ^ right[row]) & (left[row] ^ results[row]);
     }
     return overflows < 0 ? null : new Vector.Longs(results, operands.nulls(), results.length);
+  }
+
+
+  /** The quick compiler makes {@link Math#floor} a chain of calls. */
+  static Vector floor(Operands operands) {
+    double[] values = operands.doubles(0);
+    double[] results = new double[operands.size()];
+    for (int row = 0; row < results.length; row++) {
+      double value = values[row];
+      results[row] = value > 0 && value < Integer.MAX_VALUE ? (int) value : Math.floor(value);
+    }
+    return new Vector.Doubles(results, operands.nulls(), results.length);
   }
 }

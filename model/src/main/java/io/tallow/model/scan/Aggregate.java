@@ -35,7 +35,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     BIT_XOR,
     /** A packed {@link io.tallow.model.expression.QuantileSketch} of doubles. */
     SKETCH,
-    /** A packed {@link Span} of one series, whose value holds until the next sample. */
+    /** A {@link Span} of one series, whose value holds until the next sample. */
     @Since(5)
     HELD_SPAN,
     /** The same with straight lines between the samples. */

@@ -39,10 +39,28 @@ final class DoubleSumAccumulator extends Accumulator {
 
   @Override
   void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
-    Vector.Doubles doubles = (Vector.Doubles) values;
-    for (int row = 0; row < groupOfRow.length; row++) {
-      if (!doubles.isNull(row)) {
-        addValue(groupOfRow[row], doubles.values()[row]);
+    double[] doubles = ((Vector.Doubles) values).values();
+    boolean[] nulls = values.nulls();
+    for (int from = 0, to = 0; from < groupOfRow.length; from = to) {
+      // Neighbouring rows mostly share their group, whose sum then stays in a register.
+      int group = groupOfRow[from];
+      long count = cells[group * 2];
+      double sum = count == 0 ? -0.0 : toDouble(cells[group * 2 + 1]);
+      for (; to < groupOfRow.length && groupOfRow[to] == group; to++) {
+        if (nulls == null || !nulls[to]) {
+          sum += doubles[to];
+          count++;
+        }
+      }
+      if (Double.isFinite(sum)) {
+        cells[group * 2] = count;
+        cells[group * 2 + 1] = toBits(sum);
+        continue;
+      }
+      for (int row = from; row < to; row++) {
+        if (nulls == null || !nulls[row]) {
+          addValue(group, doubles[row]);
+        }
       }
     }
   }

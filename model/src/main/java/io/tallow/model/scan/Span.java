@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
  * @param amount the area under the samples, with time in nanoseconds; or a counter's increase
  */
 public record Span(long firstTime, long firstValue, long lastTime, long lastValue, double amount) {
-  static final int PARTS = 5;
+  
 
   public static Span ofSample(long time, Vector values, int row) {
     long bits =
@@ -54,18 +54,5 @@ public record Span(long firstTime, long firstValue, long lastTime, long lastValu
     return bits < 0 ? 0x1p64 + (double) bits : (double) bits;
   }
 
-  /** Packs the components, which follow each other in an array, as a text. */
-  static String pack(long[] cells, int from) {
-    ByteBuffer bytes = ByteBuffer.allocate(PARTS * Long.BYTES);
-    for (int part = 0; part < PARTS; part++) {
-      bytes.putLong(cells[from + part]);
-    }
-    return new String(bytes.array(), StandardCharsets.ISO_8859_1);
-  }
-
-  static Span unpack(String packed) {
-    ByteBuffer bytes = ByteBuffer.wrap(packed.getBytes(StandardCharsets.ISO_8859_1));
-    return new Span(
-        bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getDouble());
-  }
+  
 }

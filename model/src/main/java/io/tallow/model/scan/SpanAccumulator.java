@@ -15,10 +15,10 @@ final class SpanAccumulator extends Accumulator {
   private static final int FIRST_VALUE = 2;
   private static final int LAST_TIME = 3;
   private static final int LAST_VALUE = 4;
-  private static final int AMOUNT = 5;
+  private static final int AMOUNT = 5; private static final int WIDTH = 6;
 
   SpanAccumulator(Aggregate aggregate) {
-    super(aggregate, 1 + Span.PARTS);
+    super(aggregate, WIDTH);
   }
 
   @Override
@@ -44,16 +44,14 @@ final class SpanAccumulator extends Accumulator {
 
   @Override
   void merge(int group, ScanResult.State other, int otherGroup) {
-    long[] theirs = other.cells();
-    int at = otherGroup * width;
-    append(
-        group,
-        new Span(
-            theirs[at + FIRST_TIME],
-            theirs[at + FIRST_VALUE],
-            theirs[at + LAST_TIME],
-            theirs[at + LAST_VALUE],
-            toDouble(theirs[at + AMOUNT])));
+    append(group, requireNonNull(spanOf(other, otherGroup)));
+  }
+
+  /** Returns null for a group without samples. */
+  static @Nullable Span spanOf(ScanResult.State state, int group) {
+    long[] cells = state.cells();
+    int at = group * WIDTH;
+    return cells[at] == 0 ? null : new Span(cells[at + FIRST_TIME], cells[at + FIRST_VALUE], cells[at + LAST_TIME], cells[at + LAST_VALUE], toDouble(cells[at + AMOUNT]));
   }
 
   private void append(int group, Span next) {
@@ -82,6 +80,6 @@ final class SpanAccumulator extends Accumulator {
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
-    results.addText(Span.pack(state.cells(), group * width + FIRST_TIME));
+    throw new IllegalStateException("spans are weighed from their states");
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that lie next to its range. Any worker may call it.
  */
 final class WeighedSeries {
-  private final Weighing range;
+  private static final int NO_GROUP = -1;
+
+private final Weighing range;
   private final List<Aggregate> measures;
   private final int tagCount;
 
@@ -98,31 +101,34 @@ final class WeighedSeries {
     }
   }
 
-  /** Takes the first output for whole series: tags, a bucket if any, a count and then spans. */
-  void add(ScanResult.Page groups, Consumer<Rows> receiver) {
-    List<Vector> tags = groups.columns().subList(0, tagCount);
-    int firstSpan = groups.columns().size() - measures.size();
-    long[] counts = ((Vector.Longs) groups.columns().get(firstSpan - 1)).values();
-    long[] buckets = ((Vector.Longs) groups.columns().get(tagCount)).values();
-    Weigher weigher = new Weigher(range, measures, tags, receiver);
-    for (List<Integer> series : rowsOfEachSeries(tags, groups.size())) {
-      int source = series.get(0);
-      if (counts[source] == 0) {
+  /** Takes the first output for whole series. Its keys are the series, and its states a count and then spans. */
+  void add(ScanResult.Partial groups, Consumer<Rows> receiver) {
+    Weigher weigher = new Weigher(range, measures, groups.keys(), receiver);
+    // A scan that was cut by time gives each series in order, but not all together.
+    int[] firstOfSeries = new int[groups.keyCount()];
+    int[] next = new int[groups.size()];
+    Arrays.fill(firstOfSeries, NO_GROUP);
+    for (int group = next.length - 1; group >= 0; group--) {
+      int series = range.bucket() == null ? group : groups.keyOfGroup()[group];
+      next[group] = firstOfSeries[series];
+      firstOfSeries[series] = group;
+    }
+    for (int series = 0; series < firstOfSeries.length; series++) {
+      if (groups.states().getFirst().cells()[firstOfSeries[series]] == 0) {
         continue; // Without keys there is a group even over no rows.
       }
-      @Nullable Span[] around = neighbours.remove(NearestRows.tagsAt(tags, tagCount, source));
-      addNeighbours(weigher, source, around, 0);
-      for (int i = 0; i < series.size(); i++) {
-        int row = series.get(i);
-        weigher.addRow(source, range.bucket() == null ? 0 : buckets[row]);
+      @Nullable Span[] around = neighbours.remove(NearestRows.tagsAt(groups.keys(), tagCount, series));
+      addNeighbours(weigher, series, around, 0);
+      for (int group = firstOfSeries[series]; group != NO_GROUP; group = next[group]) {
+        weigher.addRow(series, range.bucket() == null ? 0 : groups.bucketOfGroup()[group]);
         for (int measure = 0; measure < measures.size(); measure++) {
-          String span = ((Vector.Texts) groups.columns().get(firstSpan + measure)).values()[row];
+          Span span = SpanAccumulator.spanOf(groups.states().get(1 + measure), group);
           if (span != null) {
-            weigher.add(measure, source, Span.unpack(span));
+            weigher.add(measure, series, span);
           }
         }
       }
-      addNeighbours(weigher, source, around, measures.size());
+      addNeighbours(weigher, series, around, measures.size());
       weigher.endSeries();
     }
     weigher.flush();
@@ -156,10 +162,5 @@ final class WeighedSeries {
     }
   }
 
-  /** A scan that was cut by time gives each series in order, but not all together. */
-  private List<List<Integer>> rowsOfEachSeries(List<Vector> tags, int size) {
-    KeyTable keys =
-        new KeyTable(Collections.nCopies(tagCount, new Expression.Column(0, ValueType.TEXT)));
-    return keys.rowsOfEachKey(tags, size);
-  }
+  
 }

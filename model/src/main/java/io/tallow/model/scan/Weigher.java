@@ -54,11 +54,11 @@ public final class Weigher {
   private final long[] times = new long[BATCH_ROWS];
   private final double[][] values;
   private final boolean[][] nulls;
-  private int size;
+  private int size; private long latestBucket;
 
   public Weigher(
       Weighing range, List<Aggregate> measures, List<Vector> sources, Consumer<Rows> receiver) {
-    this.range = range;
+    this.range = range; latestBucket = range.bucketOf(0);
     this.measures = measures;
     this.sources = sources;
     this.receiver = receiver;
@@ -70,11 +70,28 @@ public final class Weigher {
     nulls = new boolean[width][BATCH_ROWS];
   }
 
-  /** Notes a row of the range. One without a time, from an outer join, lies in no bucket. */
-  public void addRow(int source, @Nullable Long time) {
-    int row = time == null ? newRow(source, 0) : rowOf(source, range.bucketOf(time));
-    nulls[TIME][row] = time == null;
+  /** Notes a row of the range. */
+  public void addRow(int source, long time) {
+    nulls[HAS_ROW][rowOf(source, bucketOf(time))] = false;
+  }
+
+  /** A row without a time, from an outer join, lies in no bucket. */
+  public void addRowWithoutTime(int source) {
+    int row = newRow(source, 0);
+    nulls[TIME][row] = true;
     nulls[HAS_ROW][row] = false;
+  }
+
+  /** Most times lie in the bucket of the time before, which needs no division. */
+  private long bucketOf(long time) {
+    if (range.bucket() == null) {
+      return 0;
+    }
+    long width = range.bucket().width();
+    if (!BucketRuns.within(time, latestBucket, width) || time < latestBucket) {
+      latestBucket = range.bucketOf(time);
+    }
+    return latestBucket;
   }
 
   /** Takes the series' next span, which lies in one bucket of the range or wholly outside it. */
@@ -91,7 +108,7 @@ public final class Weigher {
     if (range.contains(span.firstTime())) {
       put(
           measure,
-          rowOf(source, range.bucketOf(span.firstTime())),
+          rowOf(source, bucketOf(span.firstTime())),
           amount,
           Span.distance(span.firstTime(), span.lastTime()),
           Accumulator.toDouble(span.firstValue()));
@@ -122,7 +139,7 @@ public final class Weigher {
     double rise = Accumulator.toDouble(endValue) - value;
     double length = Span.distance(span.lastTime(), end);
     for (long start = range.nextWanted(Math.max(span.lastTime(), range.from())); start <= last; ) {
-      long bucket = range.bucketOf(Math.max(start, range.first()));
+      long bucket = bucketOf(Math.max(start, range.first()));
       long edge = range.endOfBucket(bucket);
       double nanos = Span.distance(start, Math.min(edge, Math.min(end, range.to())));
       double mean =

@@ -53,9 +53,7 @@ final class WeighedRows {
       for (int row = starts[series]; row < end; row++) {
         Long time = times.isNull(row) ? null : times.values()[row];
         boolean isInRange = time == null || plan.weighing().contains(time);
-        if (isInRange) {
-          weigher.addRow(row, time);
-        }
+        if (time == null) { weigher.addRowWithoutTime(row); } else if (isInRange) { weigher.addRow(row, time); }
         if (time != null && isInRange && row > starts[series] && times.values()[row - 1] == time) {
           throw Errors.invalid(
               "a time-weighted aggregate met two rows of one series at "

@@ -1,5 +1,7 @@
 package io.tallow.gateway;
 
+import io.tallow.gateway.query.SpillSpace;
+import io.tallow.wire.runtime.Volume;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -69,7 +71,7 @@ public final class Gateway {
   private final Router router;
   private final Authenticator authenticator;
   private final Writer writer;
-  private final Backends backends;
+  private final SpillSpace spills; private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
   private final StallGuard stalls;
@@ -78,8 +80,7 @@ public final class Gateway {
 
   public Gateway(
       Loop loop,
-      Network network,
-      NodeIdentity self,
+      Network network, Volume volume, NodeIdentity self,
       List<Address> coordinators,
       GatewayConfig config) {
     this.loop = loop;
@@ -104,7 +105,7 @@ public final class Gateway {
             "a gateway's memory for connections", budget / 2, ErrorCode.LIMIT_EXCEEDED);
     resources = new Resources(door, turns, workers, bodies, queries);
     statements = new Statements(router, latencies, config.slowQuery());
-    backends = new Backends(router, writer, authenticator, resources, statements);
+    spills = new SpillSpace(loop, volume); backends = new Backends(router, writer, authenticator, resources, statements, spills);
 
     new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
@@ -196,7 +197,7 @@ public final class Gateway {
     metrics.addAll(latencies.metrics());
     metrics.addAll(resources.metrics());
     metrics.add(Resources.held("connections", buffers));
-    metrics.add(statements.refusals());
+    metrics.add(statements.refusals()); metrics.add(spills.metric());
     return metrics;
   }
 

@@ -1,5 +1,8 @@
 package io.tallow.gateway;
 
+import io.tallow.wire.netty.FileVolume;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +45,7 @@ abstract class GatewayOnPorts {
   StandInCoordinator coordinator;
   Database north;
   Gateway gateway;
-  Network leader;
+  Network leader; @TempDir private Path folder;
 
   void start(String rootToken, long memoryBytes) throws IOException {
     Transport transport = new Transport(Optional.empty());
@@ -73,8 +76,7 @@ abstract class GatewayOnPorts {
     gateway =
         new Gateway(
             loop,
-            transport.network(loop, self.address()),
-            self,
+            transport.network(loop, self.address()), new FileVolume(folder), self,
             List.of(coordinatorAddress),
             config);
     gateway.start(loop);

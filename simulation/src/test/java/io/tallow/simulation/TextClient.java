@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.gateway.query.SpillSpace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -213,7 +214,8 @@ final class TextClient {
           var resources =
               new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
           var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
-          return new Front(writer, new Backends(router, writer, tokens, resources, statements));
+          var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
+return new Front(writer, new Backends(router, writer, tokens, resources, statements, spills));
         });
   }
 }

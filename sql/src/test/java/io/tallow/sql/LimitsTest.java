@@ -51,7 +51,7 @@ class LimitsTest {
             + ") s".repeat(30),
         "SELECT " + "*, ".repeat(2000) + "1 FROM fleet",
         "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
-        "SELECT time, power FROM fleet ORDER BY power",
+        
         "SELECT mode() WITHIN GROUP (ORDER BY power) FROM fleet",
         "SELECT 1"
             + IntStream.range(0, 2000)
@@ -59,7 +59,7 @@ class LimitsTest {
                 .collect(Collectors.joining())
             + " FROM fleet WHERE false",
         "SELECT lag(power) OVER (ORDER BY power) FROM fleet",
-        "SELECT count(*) FROM fleet a JOIN fleet b USING (power)",
+        "SELECT count(*) FROM fleet a JOIN fleet b ON a.power < b.power",
         "SELECT n FROM generate_series(1, 5000) n GROUP BY n",
         "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r",
         "SELECT time, count(*) FROM fleet GROUP BY time",
@@ -114,7 +114,7 @@ class LimitsTest {
   }
 
   @Test
-  void aSortInPassesByTagsOutlastsNewRowsCorrectionsAndExpiry() {
+  void aSpilledSortByTagsOutlastsNewRowsCorrectionsAndExpiry() {
     client.backend.rows.clear();
     for (int row = 1000; row < 5000; row++) {
       client.backend.add(row, "marge", "t" + row, 1.0);
@@ -176,7 +176,7 @@ class LimitsTest {
   }
 
   @Test
-  void aSortInPassesLeavesOutRowsOfLaterTimes() {
+  void aSpilledSortLeavesOutRowsOfLaterTimes() {
     Result result = client.start("SELECT power FROM fleet ORDER BY farm, power");
     client.backend.add(-1, "marge", "t01", 0.5);
 
@@ -186,19 +186,16 @@ class LimitsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "LIMIT 1500"})
-  void aSortInPassesNeverGivesARowTwice(String limit) {
+  void aSpilledSortNeverGivesARowTwice(String limit) {
     Result result = client.start("SELECT power, time FROM fleet ORDER BY farm, power " + limit);
     client.backend.rows.removeFirst();
     client.backend.add(0, "marge", "t01", 1000.5);
 
-    assertThatThrownBy(() -> Client.rows(result)).hasMessageContaining("rows changed");
+    assertThat(Client.rows(result).stream().map(row -> row.substring(row.indexOf('|')))).hasSize(limit.isEmpty() ? 2000 : 1500).doesNotHaveDuplicates();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no pass sees the rows as they were",
-      withExceptions = TallowException.class)
-  void aSortInPassesOutlastsACorrection() {
+  void aSpilledSortOutlastsACorrection() {
     Result result = client.start("SELECT power, time FROM fleet ORDER BY farm, power");
     client.backend.rows.removeFirst();
     client.backend.add(0, "marge", "t01", 1000.5);
@@ -209,7 +206,7 @@ class LimitsTest {
   /** More rows expire within the hour than fit in memory, and the first of them has been given. */
   @ParameterizedTest
   @ValueSource(strings = {"", "LIMIT 2300"})
-  void aSortInPassesOutlastsAnExpiry(String limit) {
+  void aSpilledSortOutlastsAnExpiry(String limit) {
     addRowsAboutToExpire(10);
     String sql = "SELECT power FROM fleet ORDER BY farm, power " + limit;
     List<String> all = client.run(sql);
@@ -220,7 +217,7 @@ class LimitsTest {
   }
 
   @Test
-  void aSortInPassesGivesNoRowTwiceThatIsCorrectedBeforeItExpires() {
+  void aSpilledSortGivesNoRowTwiceThatIsCorrectedBeforeItExpires() {
     addRowsAboutToExpire(1);
     Result result = client.start("SELECT time, turbine FROM fleet ORDER BY farm, power");
     client.backend.rows.get(2000).set(3, 1000.5);
@@ -229,19 +226,13 @@ class LimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only as many of the oldest rows are held as fit in memory",
-      withExceptions = TallowException.class)
-  void aSortInPassesOutlastsTheExpiryOfManyRows() {
+  void aSpilledSortOutlastsTheExpiryOfManyRows() {
     addRowsAboutToExpire(10);
     assertSortOutlastsTheLossOf(2000, 2600);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a pass cannot tell a row that expired unforeseen from a changed one",
-      withExceptions = TallowException.class)
-  void aSortInPassesOutlastsTheExpiryOfAnyOtherRow() {
+  void aSpilledSortOutlastsTheExpiryOfAnyOtherRow() {
     assertSortOutlastsTheLossOf(0, 1);
   }
 

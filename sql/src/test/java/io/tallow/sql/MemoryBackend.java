@@ -1,5 +1,7 @@
 package io.tallow.sql;
 
+import java.nio.ByteBuffer;
+import io.tallow.sql.api.SpillFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -78,7 +80,7 @@ final class MemoryBackend implements Backend {
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
   long now = NOW;
-  int version = 5;
+  int version = 5; int spillFilesMade; int spillFilesOpen;
 
   static TableSchema schema(String name, long version, long additiveSince, List<Column> columns) {
     long ttl = 30 * Timestamps.DAY;
@@ -297,5 +299,31 @@ final class MemoryBackend implements Backend {
   @Override
   public boolean isVersionOn(int asked) {
     return asked <= version;
+  }
+
+
+  @Override
+  public SpillFile newSpillFile() {
+    spillFilesMade++;
+    spillFilesOpen++;
+    List<ByteBuffer> blocks = new ArrayList<>();
+    return new SpillFile() {
+      @Override
+      public CompletableFuture<Long> append(ByteBuffer bytes) {
+        blocks.add(bytes);
+        return completedFuture(blocks.size() - 1L);
+      }
+
+      @Override
+      public CompletableFuture<ByteBuffer> read(long position, int length) {
+        return completedFuture(blocks.get((int) position).slice(0, length));
+      }
+
+      @Override
+      public void close() {
+        blocks.clear();
+        spillFilesOpen--;
+      }
+    };
   }
 }

@@ -86,7 +86,22 @@ class TimeWeightedModelTest extends InDatabase {
     }
   }
 
-  private void writeSome() throws SQLException {
+  @Test
+  void aBlockWeighsTheRowsThatItHasYetToStore() throws SQLException {
+    run("CREATE TABLE limits (time TIMESTAMPTZ, farm TEXT, kw FLOAT8, PRIMARY KEY (farm, time))");
+    run("INSERT INTO limits VALUES (%s, 'a', 1), (%s, 'a', 5)".formatted(literal(0), literal(30)));
+    run("BEGIN");
+    run("ALTER TABLE limits ADD note TEXT");
+    run("INSERT INTO limits VALUES (%s, 'a', 2)".formatted(literal(10)));
+    String query = "SELECT integral(kw, time, INTERVAL '1 minute', 'locf'), median(kw) FROM limits WHERE time >= %s AND time < %s";
+    try {
+      assertThat(Jdbc.query(connection, query.formatted(literal(5), literal(40)))).containsExactly(List.of(95.0, 3.5));
+    } finally {
+      run("ROLLBACK");
+    }
+  }
+
+private void writeSome() throws SQLException {
     StringJoiner rows = new StringJoiner(", ", "INSERT INTO fleet VALUES ", "");
     for (int i = 0; i < SERIES.size(); i++) {
       List<String> series = SERIES.get(i);

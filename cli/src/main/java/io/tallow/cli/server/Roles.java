@@ -1,5 +1,6 @@
 package io.tallow.cli.server;
 
+import io.tallow.wire.runtime.Volume;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tallow.coordinator.CoordinatorConfig;
@@ -86,7 +87,7 @@ final class Roles {
       case ARBITER -> arbiter(self, environment, folder);
       case STORAGE -> storage(self, environment);
       case DISK -> disk(self, environment);
-      case GATEWAY -> gateway(self, loop, network);
+      case GATEWAY -> gateway(self, loop, network, environment.volume());
     };
   }
 
@@ -209,8 +210,7 @@ final class Roles {
     return new RunningNode(environment.loop(), node::isReady, node::metrics);
   }
 
-  private RunningNode gateway(NodeIdentity self, NettyLoop loop, Network network)
-      throws IOException {
+  private RunningNode gateway(NodeIdentity self, NettyLoop loop, Network network, Volume volume) throws IOException {
     var config =
         new GatewayConfig(
             new InetSocketAddress(options.network.listen(), options.network.port()),
@@ -221,7 +221,7 @@ final class Roles {
             Runtime.getRuntime().availableProcessors(),
             Objects.requireNonNullElse(shared.slowQuery, GatewayConfig.DEFAULT_SLOW_QUERY),
             Objects.requireNonNullElse(shared.keepResults, CoordinatorConfig.DEFAULT_KEEP_RESULTS));
-    var node = new Gateway(loop, network, self, coordinators, config);
+    var node = new Gateway(loop, network, volume, self, coordinators, config);
     node.start(loop);
     // Requests in flight are answered first, so that a planned restart fails none.
     Runnable drain =

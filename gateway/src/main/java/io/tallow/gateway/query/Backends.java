@@ -15,7 +15,7 @@ public final class Backends {
   final Resources resources;
   final Statements statements;
 
-  final QueryQuotas quotas;
+  final QueryQuotas quotas; final SpillSpace spills;
   private final Authenticator authenticator;
 
   public Backends(
@@ -23,7 +23,7 @@ public final class Backends {
       Writer writer,
       Authenticator authenticator,
       Resources resources,
-      Statements statements) {
+      Statements statements, SpillSpace spills) { this.spills = spills;
     this.resources = resources;
     this.statements = statements;
     this.router = router;

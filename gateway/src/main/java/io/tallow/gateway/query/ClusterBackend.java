@@ -1,5 +1,6 @@
 package io.tallow.gateway.query;
 
+import io.tallow.sql.api.SpillFile;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -179,8 +180,9 @@ final class ClusterBackend implements Backend {
 
   @Override
   public long mostHeld() {
-    return statement().mostHeld();
-  }
+    return statement().mostHeld(); }
+
+@Override public SpillFile newSpillFile() { return statement().newSpillFile(shared.spills); }
 
   @Override
   public Reservation reserve(@Nullable String database) {

@@ -1,5 +1,6 @@
 package io.tallow.gateway.query;
 
+import io.tallow.sql.api.SpillFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
@@ -72,7 +73,7 @@ final class RunningStatement {
   private final AtomicLong keptBytes = new AtomicLong();
   private final IdleResults idleResults;
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
-  private long heldBytes;
+  private final List<SpillFile> spillFiles = new ArrayList<>(0); private long heldBytes;
   private final long ownLimitNanos;
   private long limitNanos;
   private long workedNanos;
@@ -387,8 +388,22 @@ final class RunningStatement {
               return charged(work);
             },
             workers.of(job));
-    return resume(
-        job.failOnStop(loop.adopt(computed).copy()).whenComplete((_, _) -> renewPatience()));
+    return afterOwnWork(loop.adopt(computed));
+  }
+
+  /** Goes on after work on another thread, which does not use up the statement's patience. */
+  <T> CompletableFuture<T> afterOwnWork(CompletableFuture<T> work) {
+    return resume(job.failOnStop(work.copy()).whenComplete((_, _) -> renewPatience()));
+  }
+
+  SpillFile newSpillFile(SpillSpace space) {
+    job.check();
+    spillFiles.add(space.open(this));
+    return spillFiles.getLast();
+  }
+
+  void forget(SpillFile closed) {
+    spillFiles.remove(closed);
   }
 
   /** Goes on after a wait, in the statement's next turn on the loop. */
@@ -435,6 +450,6 @@ final class RunningStatement {
 
   void close() {
     admission.leave();
-    job.close();
+    job.close(); while (!spillFiles.isEmpty()) { spillFiles.getLast().close(); }
   }
 }

@@ -1,5 +1,7 @@
 package io.tallow.gateway.query;
 
+import io.tallow.model.expression.Vector;
+import io.tallow.wire.simulated.SimulatedVolume;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,19 +40,23 @@ class StatementsTest {
   private static final Duration MOMENT = Duration.ofMillis(50);
   private static final String QUERY = "SELECT count(*) FROM m";
 
-  private final SimulatedGateway cluster = new SimulatedGateway();
+  private static final String LARGE_SORT = "SELECT n FROM generate_series(1, 500000) n ORDER BY n DESC";
+
+private final SimulatedGateway cluster = new SimulatedGateway();
   private final World world = cluster.world;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final List<CompletableFuture<?>> scans = new ArrayList<>();
   private final MemoryBudget memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
-  private final Backends backends;
+  private final SimulatedVolume disk = cluster.gatewayMachine.volume(); private Backends backends;
   private Backend latest;
 
   StatementsTest() {
-    Router router = cluster.router;
-    Loop loop = router.loop();
-    backends =
-        new Backends(
+backends = backendsWith(memory);
+cluster.write("m v=1 1");
+answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
+}
+
+private Backends backendsWith(MemoryBudget memory) { Router router = cluster.router; Loop loop = router.loop(); return new Backends(
             router,
             cluster.writer,
             new Authenticator(router.mirror(), null),
@@ -60,9 +66,50 @@ class StatementsTest {
                 new SharedWorkers(loop, 1),
                 memory,
                 memory),
-            new Statements(router, new Latencies(router), Duration.ofDays(1)));
-    cluster.write("m v=1 1");
-    answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
+            new Statements(router, new Latencies(router), Duration.ofDays(1)), new SpillSpace(loop, disk)); }
+
+  @Test
+  void aSpillFileGoesWhenItsRowsHaveBeenRead() {
+    var query = spilling("SELECT sum(n * place)::bigint FROM (SELECT n, row_number() OVER (PARTITION BY n % 100000 ORDER BY n DESC) AS place FROM generate_series(1, 200000) n) s");
+    assertThat(((Vector.Longs) world.await(query).first().column(0)).values()[0]).isEqualTo(200_000L * 200_001 / 2 + 100_000L * 100_001 / 2);
+    assertSpillFilesGo();
+  }
+
+  @Test
+  void aSpillFileGoesWithItsStatement() {
+    var query = spilling(LARGE_SORT);
+    latest.close();
+    assertSpillFilesGo();
+    assertThat(query).isCompletedExceptionally();
+  }
+
+  @Test
+  void aSpillFileGoesAtTheStartAfterACrash() {
+    var _ = spilling(LARGE_SORT);
+    cluster.gatewayMachine.kill();
+    assertThat(disk.paths()).isNotEmpty();
+    var _ = new SpillSpace(cluster.gatewayMachine.boot().loop(), disk);
+    assertThat(disk.paths()).isEmpty();
+  }
+
+  @Test
+  void spillFilesLeaveMostOfTheDiskFree() {
+    disk.setFreeBytes(4 << 20);
+    assertThat(cluster.failureOf(spilling(LARGE_SORT))).hasMessageContaining("quarter of its free disk");
+    assertSpillFilesGo();
+  }
+
+  /** Starts a statement in little memory, and waits for its first spill file. */
+  private CompletableFuture<Result> spilling(String sql) {
+    backends = backendsWith(new MemoryBudget("memory", 16 << 20, ErrorCode.LIMIT_EXCEEDED));
+    var query = run(sql, Duration.ZERO);
+    assertThat(world.runUntil(() -> !disk.paths().isEmpty(), Duration.ofSeconds(5))).as("%s", query).isTrue();
+    return query;
+  }
+
+  private void assertSpillFilesGo() {
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(disk.paths()).isEmpty();
   }
 
   @Test

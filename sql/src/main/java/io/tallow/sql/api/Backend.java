@@ -146,7 +146,12 @@ public interface Backend {
     return Long.MAX_VALUE;
   }
 
-  /** A backend for one statement of the same client, which holds and is closed on its own. */
+  /** Makes an empty file for the statement's rows. */
+  default SpillFile newSpillFile() {
+    throw new TallowException(ErrorCode.LIMIT_EXCEEDED, "the query's rows do not fit in memory");
+  }
+
+/** A backend for one statement of the same client, which holds and is closed on its own. */
   Backend fork();
 
   /** Opens an account for what the client's connection holds, such as a message half read. */

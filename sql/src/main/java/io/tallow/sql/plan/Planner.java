@@ -48,7 +48,7 @@ public final class Planner {
     this.later = later;
   }
 
-  SqlLimits limits() {
+  public SqlLimits limits() {
     return limits;
   }
 

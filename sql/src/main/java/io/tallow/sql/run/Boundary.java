@@ -26,24 +26,22 @@ final class Boundary {
             .toList();
   }
 
-  Page before(Page page) {
-    return side(page, -1);
+  /** Where the rows of a sorted page end that lie before it, or also at it. */
+  int endIn(Page page, int from, boolean withTies) {
+    int low = from;
+    for (int high = page.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (sideOf(page, middle) < (withTies ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
-  Page at(Page page) {
-    return side(page, 0);
-  }
-
-  Page after(Page page) {
-    return side(page, 1);
-  }
-
-  private Page side(Page page, int side) {
-    return page.take(
-        IntStream.range(0, page.size()).filter(each -> sideOf(page, each) == side).toArray());
-  }
-
-  private int sideOf(Page page, int position) {
+  /** Negative for a row before it, zero for one at it, and else positive. */
+  int sideOf(Page page, int position) {
     for (int i = 0; i < keys.size(); i++) {
       int column = keys.get(i).column();
       int order = orders.get(i).compare(page.column(column), position, row.column(column), 0);

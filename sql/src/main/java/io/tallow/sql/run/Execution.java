@@ -164,7 +164,10 @@ public final class Execution {
     return Math.min(limits.heldValues(), backend().mostHeld());
   }
 
-  /** Like {@link #hold}, but they count until they are released. */
+  /** How many more values could be kept. */
+long room() { return mostHeld() - valuesHeld; }
+
+/** Like {@link #hold}, but they count until they are released. */
   void keep(long values) {
     hold(values);
     valuesHeld += values;

@@ -14,10 +14,8 @@ import java.util.List;
 final class GapFiller {
   private GapFiller() {}
 
-  static Page fill(Execution execution, Plan.FillGaps plan, Page input) {
-    List<Plan.SortKey> order = new ArrayList<>(plan.seriesKeys());
-    order.add(Plan.SortKey.ascending(plan.bucket(), ValueType.TIMESTAMP));
-    Page groups = Sorter.sort(input, order, input.size());
+  /** The groups are sorted by their series and then their bucket. */
+static Page fill(Execution execution, Plan.FillGaps plan, Page groups) {
     int[] starts =
         plan.seriesKeys().isEmpty() ? new int[] {0} : Sorter.runStarts(groups, plan.seriesKeys());
     execution.hold(plan.range().steps());

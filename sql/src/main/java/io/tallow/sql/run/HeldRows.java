@@ -39,13 +39,15 @@ final class HeldRows {
   }
 
   static long valuesIn(Page page) {
-    return Math.max(page.size(), page.columns().stream().mapToLong(Vector::weight).sum());
+    long values = 0;
+for (int i = 0; i < page.columns().size(); i++) { values += page.column(i).weight(); }
+return Math.max(page.size(), values);
   }
 
   /** Returns the number of rows now held. */
   int add(Page page) {
     if (page.size() > 0) {
-      long more = valuesIn(page) + (long) VALUES_IN_ANY_VECTOR * types.size();
+      long more = chargeFor(page);
       execution.keep(more);
       pages.add(page);
       rows += page.size();
@@ -68,7 +70,7 @@ final class HeldRows {
 
   /** Everything held, as one last page. It counts as held until {@link #clear}. */
   Page all() {
-    Page all = new Page(pages.size() == 1 ? pages.getFirst().columns() : concatenate(), rows, true);
+    Page all = concatenate(types, pages);
     pages.clear();
     pages.add(all);
     return all;
@@ -81,13 +83,29 @@ final class HeldRows {
     values = 0;
   }
 
+  /** Gives back the earliest page that was added. */
+  Page removeFirst() {
+    Page first = pages.removeFirst();
+    execution.release(chargeFor(first));
+    values -= chargeFor(first);
+    rows -= first.size();
+    return first;
+  }
+
+  private long chargeFor(Page page) {
+    return valuesIn(page) + (long) VALUES_IN_ANY_VECTOR * types.size();
+  }
+
   Page removeAll() {
     Page all = all();
     clear();
     return all;
   }
 
-  private List<Vector> concatenate() {
+  /** The rows of some pages, as one last page. */
+static Page concatenate(List<ValueType> types, List<Page> pages) {
+int rows = 0; for (Page page : pages) { rows += page.size(); }
+if (pages.size() == 1) { return new Page(pages.getFirst().columns(), rows, true); }
     List<Vector> columns = new ArrayList<>();
     for (ValueType type : types) {
       VectorBuilder column = new VectorBuilder(type, rows);
@@ -96,6 +114,5 @@ final class HeldRows {
       }
       columns.add(column.build());
     }
-    return columns;
-  }
+    return new Page(columns, rows, true); }
 }

@@ -39,7 +39,7 @@ final class LimitPages implements Pages {
     if (lastKept == null) {
       return page.range(from, from + count, page.last() || toKeep == 0);
     }
-    int end = page.size() - lastKept.after(page).size();
+    int end = lastKept.endIn(page, from, true);
     return page.range(from, end, page.last() || end < page.size());
   }
 }

@@ -15,13 +15,12 @@ final class Slices implements Pages {
   private int position;
 
   /** {@code width} is the number of values that each row will become. */
-  Slices(Pages input, int width) {
-    this.input = input;
-    this.rowsInSlice = Math.max(1, VALUES_IN_SLICE / Math.max(1, width));
-  }
+  Slices(Pages input, int width) { this(input, VALUES_IN_SLICE, width); }
+
+private Slices(Pages input, int values, int width) { this.input = input; this.rowsInSlice = Math.max(1, values / Math.max(1, width)); }
 
   static Slices ofRows(Pages input, int rows) {
-    return new Slices(input, VALUES_IN_SLICE / rows);
+    return new Slices(input, rows, 1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallow.sql.run;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
@@ -11,60 +12,78 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its whole input. When it keeps only some rows, it drops hopeless rows as it goes, so memory
- * stays small. Stored rows that would fill the memory are sorted in {@link SortParts}, or else in
- * {@link SortPasses}.
+ * stays small. Stored rows that would fill the memory are sorted in {@link SortParts} if they can
+ * be, since the first part then leaves before the others are read. Any others spill to disk.
  */
 final class SortPages implements Pages {
-  /** The sorted copy, the next round of the scan and other queries need the rest. */
-  private static final int SHARE_OF_MEMORY = 4;
-
-  /** Passes cost more than parts, so they begin later. */
-  private static final int SHARE_BEFORE_PASSES = 2;
-
   private final Execution execution;
   private final Pages input;
   private final Plan.Sort sort;
-  private final HeldRows held;
   private int rowsAfterPruning;
-  private @Nullable List<Plan.Sort> cut;
-  private @Nullable Pages parts;
+  private boolean hasTriedParts;
+  private @Nullable Pages sorted;
 
   SortPages(Execution execution, Pages input, Plan.Sort sort) {
     this.execution = execution;
     this.input = input;
     this.sort = sort;
-    this.held = new HeldRows(execution, sort.types());
   }
 
   @Override
   public CompletableFuture<Page> next() {
-    if (parts != null) {
-      return parts.next();
-    }
-    return Draining.forEach(() -> input.next().thenCompose(this::endIfCut), this::add)
-        .thenCompose(_ -> parts == null ? best(sort.skip()) : parts.next());
+    return sorted == null ? input.next().thenCompose(this::startWith) : sorted.next();
   }
 
-  /** Gives the page, or an empty last one if parts or passes take over. */
-  private CompletableFuture<Page> endIfCut(Page page) {
-    long values = held.values() + HeldRows.valuesIn(page);
-    boolean isFull = values > execution.mostHeld() / SHARE_BEFORE_PASSES;
-    boolean isLarge = isFull || (!page.last() && values > execution.mostHeld() / SHARE_OF_MEMORY);
-    if (isLarge && cut == null) {
+  private CompletableFuture<Page> startWith(Page first) {
+    if (first.last()) {
+      long values = HeldRows.valuesIn(first);
+      execution.hold(values);
+      return execution.work(values, () -> best(first, sort.skip()));
+    }
+    var rows = new ExternalSort(execution, sort.types(), sort.keys(), run -> best(run, 0));
+    Pages rest = () -> sorted == null ? input.next() : completedFuture(HeldRows.none(sort.types()));
+    return add(rows, first)
+        .thenCompose(_ -> Draining.forEach(rest, page -> add(rows, page)))
+        .thenCompose(_ -> sorted == null ? finish(rows) : completedFuture(sorted))
+        .thenCompose(all -> {
+          sorted = all;
+          return all.next();
+        });
+  }
+
+  private CompletableFuture<?> add(ExternalSort rows, Page page) {
+    if (!hasTriedParts && rows.spillsWith(page)) {
+      hasTriedParts = true;
       // Parts are smaller than what was too much, since rows are seldom spread evenly.
-      return new SortParts(execution, sort, Math.max(1, (held.rows() + page.size()) / 2))
+      return new SortParts(execution, sort, Math.max(1, (rows.rowsHeld() + page.size()) / 2))
           .cut()
-          .thenCompose(plans -> {
-            cut = plans;
-            return endIfCut(page);
+          .thenCompose(parts -> {
+            if (parts.isEmpty()) {
+              return add(rows, page).thenApply(_ -> parts);
+            }
+            rows.clear();
+            sorted = inTurn(parts);
+            return completedFuture(parts);
           });
     }
-    if (cut == null || cut.isEmpty() || (cut.size() == 1 && !isFull)) {
-      return CompletableFuture.completedFuture(page);
+    return rows.add(page).thenCompose(_ -> page.last() ? completedFuture(null) : prune(rows));
+  }
+
+  private CompletableFuture<Void> prune(ExternalSort rows) {
+    return rows.rowsHeld() / 2 > (sort.partitionKeys() == 0 ? sort.keep() : rowsAfterPruning)
+        ? rows.sortHeld().thenRun(() -> rowsAfterPruning = rows.rowsHeld())
+        : completedFuture(null);
+  }
+
+  /** Each run has kept its own first rows of a partition, and has skipped none. */
+  private CompletableFuture<Pages> finish(ExternalSort rows) {
+    if (sort.partitionKeys() == 0 || (sort.skip() == 0 && !rows.hasSpilled())) {
+      return rows.finish();
     }
-    held.clear();
-    parts = cut.size() == 1 ? new SortPasses(execution, cut.getFirst()) : inTurn(cut);
-    return CompletableFuture.completedFuture(HeldRows.none(sort.types()));
+    return rows.finish().thenApply(all -> {
+      Pages batches = new PartitionPages(execution, all, sort.types(), sort.keys().subList(0, sort.partitionKeys()));
+      return () -> batches.next().thenCompose(page -> execution.work(HeldRows.valuesIn(page), () -> best(page, sort.skip())));
+    });
   }
 
   /** Each part keeps only as many rows as those before it have left to give. */
@@ -84,17 +103,9 @@ final class SortPages implements Pages {
             });
   }
 
-  private CompletableFuture<?> add(Page page) {
-    int rows = held.add(page);
-    boolean prunes = rows / 2 > (sort.partitionKeys() == 0 ? sort.keep() : rowsAfterPruning);
-    return page.last() || !prunes
-        ? CompletableFuture.completedFuture(rows)
-        : best(0).thenAccept(kept -> rowsAfterPruning = held.add(kept));
-  }
+  
 
-  private CompletableFuture<Page> best(long skip) {
-    return execution.work(held.values(), () -> best(held.removeAll(), skip));
-  }
+  
 
   private Page best(Page rows, long skip) {
     if (sort.partitionKeys() == 0) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.run;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.expression.Expression;
@@ -30,10 +31,7 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
   private static final int MOST_TIME_PARTS = 4096;
   private static final Aggregate COUNT = new Aggregate(Aggregate.Function.COUNT, null, null);
 
-  /**
-   * Gives none unless the first key is the time or a tag, and only one if all rows have the same
-   * values of the leading keys that are, or a tag has too many.
-   */
+  /** Gives none unless the rows differ in a leading key that is the time, or a tag of few enough values. */
   CompletableFuture<List<Plan.Sort>> cut() {
     return sort.partitionKeys() > 0
         ? completedFuture(List.of())
@@ -55,8 +53,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
         position < sort.keys().size()
             ? sourceOf(sort.input(), sort.keys().get(position).column())
             : null;
-    if (whole == null || !isFixed(whole)) {
-      return narrowed == null ? completedFuture(List.of()) : untilNewestRow(narrowed);
+    if (whole == null || !(whole.isTime() || whole.isTag())) {
+      return completedFuture(List.of());
     }
     Source source = narrowed == null ? whole : new Source(narrowed, whole.column);
     Plan.SortKey key = sort.keys().get(position);
@@ -64,9 +62,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
         .thenCompose(rows -> rows.isTime() ? byTime(rows, key.descending()) : byTag(rows, key))
         .handle((found, failure) -> {
           if (failure != null) {
-            // A tag may have more values than can be listed. Passes need no list.
-            return ScanPages.isTooLarge(failure)
-                ? untilNewestRow(source.scan)
+            // A tag may have more values than can be listed.
+return ScanPages.isTooLarge(failure) ? completedFuture(List.<ScanPlan>of())
                 : CompletableFuture.<List<ScanPlan>>failedFuture(failure);
           }
           return found.size() == 1
@@ -74,23 +71,6 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
               : completedFuture(found);
         })
         .thenCompose(parts -> parts);
-  }
-
-  /** Whether a key is anything but the time or a tag. */
-  static boolean canWritesReorder(Plan.Sort sort) {
-    return !sort.keys().stream().allMatch(key -> isFixed(sourceOf(sort.input(), key.column())));
-  }
-
-  private static boolean isFixed(@Nullable Source source) {
-    return source != null && (source.isTime() || source.isTag());
-  }
-
-  /** Leaves out the rows of times to come, which would disturb {@link SortPasses}. */
-  private CompletableFuture<List<ScanPlan>> untilNewestRow(Plan.Scan rows) {
-    ScanPlan all = rows.scan();
-    var time = new Expression.Column(all.table().timeColumnId(), ValueType.TIMESTAMP);
-    return byTime(new Source(rows, time), false)
-        .thenApply(parts -> List.of(all.within(all.minTime(), parts.getLast().maxTime())));
   }
 
   private record Source(Plan.Scan scan, Expression.Column column) {

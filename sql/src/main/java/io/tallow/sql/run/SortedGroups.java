@@ -1,5 +1,6 @@
 package io.tallow.sql.run;
 
+import io.tallow.sql.plan.Expressions;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Interval;
@@ -30,16 +31,15 @@ final class SortedGroups {
 
   private SortedGroups() {}
 
-  static Page reduce(Plan.Group plan, Page input) {
-    List<Vector> columns = new ArrayList<>(input.columns());
-    List<Plan.SortKey> keys = new ArrayList<>();
-    for (Expression key : plan.keys()) {
-      keys.add(Plan.SortKey.ascending(columns.size(), key.type()));
-      columns.add(Evaluator.evaluate(key, input));
-    }
-    Page rows = Sorter.sort(new Page(columns, input.size(), true), keys, input.size());
+  /** The planner has computed each key that is not a constant as a column. */
+  static List<Plan.SortKey> keysOf(Plan.Group plan) {
+    return Expressions.columns(plan.keys()).stream().map(key -> Plan.SortKey.ascending(key.id(), key.type())).toList();
+  }
+
+  /** The rows are sorted by {@link #keysOf}. */
+  static Page reduce(Plan.Group plan, Page rows) {
     // Without GROUP BY there is one group, even over no rows.
-    int[] starts = keys.isEmpty() ? new int[] {0} : Sorter.runStarts(rows, keys);
+    int[] starts = plan.keys().isEmpty() ? new int[] {0} : Sorter.runStarts(rows, keysOf(plan));
     long[] groupOfRow = new long[rows.size()];
     for (int group = 0; group < starts.length; group++) {
       int end = group + 1 < starts.length ? starts[group + 1] : rows.size();
@@ -47,7 +47,7 @@ final class SortedGroups {
     }
 
     List<Vector> output = new ArrayList<>();
-    keys.forEach(key -> output.add(rows.column(key.column()).take(starts)));
+    plan.keys().forEach(key -> output.add(Evaluator.evaluate(key, rows).take(starts)));
     for (Reduction reduction : plan.reductions()) {
       List<Vector> inputs = new ArrayList<>();
       inputs.add(new Vector.Longs(groupOfRow, null, rows.size()));

@@ -24,7 +24,7 @@ record Stages(Execution execution) {
   private static final int ROWS_IN_LOOP = 512;
 
   /** Pages, of which the last is not the end if more of these follow. */
-  private abstract static class Chain implements Pages {
+  abstract static class Chain implements Pages {
     private @Nullable Pages current;
 
     abstract CompletableFuture<Pages> nextPart();
@@ -141,5 +141,21 @@ record Stages(Execution execution) {
 
   private CompletableFuture<Pages> start(long values, Supplier<Plan> plan) {
     return execution.work(PLANNING + values, plan).thenApply(new Steps(execution)::pages);
+  }
+
+
+  /** Pages whose source is made when the first is asked for. */
+  static Pages later(Supplier<CompletableFuture<Pages>> source) {
+    return new Chain() {
+      @Override
+      CompletableFuture<Pages> nextPart() {
+        return source.get();
+      }
+
+      @Override
+      boolean ends(Page page) {
+        return page.last();
+      }
+    };
   }
 }

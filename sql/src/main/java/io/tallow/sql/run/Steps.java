@@ -1,5 +1,6 @@
 package io.tallow.sql.run;
 
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Vector;
@@ -36,21 +37,16 @@ record Steps(Execution execution) {
       case Plan.Limit limit -> execution.freeingAtEnd(new LimitPages(pages(limit.input()), limit));
       case Plan.Sort sort -> new SortPages(execution, pages(sort.input()), sort);
       case Plan.FillGaps fill ->
-          whole(
-              fill.input(),
+          byPartition(fill.input(), fill.seriesKeys(), List.of(Plan.SortKey.ascending(fill.bucket(), ValueType.TIMESTAMP)),
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group, null);
       case Plan.GroupWithScan both -> group(both.group(), both.scan());
-      case Plan.Percentiles groups -> PercentilePages.of(execution, groups);
-      case Plan.Weigh weigh ->
-          whole(
-              weigh.input(),
-              weigh.measures().size(),
-              page -> WeighedRows.group(execution, weigh, page));
+      case Plan.Percentiles groups -> PercentilePages.of(execution, groups); case Plan.Weigh weigh ->
+          () -> new WeighedRows(execution, weigh).group(pages(weigh.input()));
       case Plan.Nearest nearest -> () -> WeighedRows.nearest(execution, nearest);
-      case Plan.Window window -> new WindowPages(execution, pages(window.input()), window);
-      case Plan.Join join -> new JoinPages(execution, join);
+      case Plan.Window window -> byPartition(window.input(), window.partition(), window.order(), window.calls().size(), page -> WindowFunctions.apply(execution, window, page));
+      case Plan.Join join -> new JoinPages(execution, join, pages(join.streamed()), pages(join.held()));
       case Plan.Expand expand -> new SeriesPages(execution, expand);
       case Plan.Concatenate parts -> new Stages(execution).concatenate(parts);
       case Plan.Staged staged -> new Stages(execution).staged(staged);
@@ -71,7 +67,7 @@ record Steps(Execution execution) {
   private Pages group(Plan.Group group, Plan.@Nullable Scan others) {
     List<Aggregate> aggregates = Reduction.mergeable(group.reductions());
     if (aggregates == null) {
-      return whole(group.input(), 0, page -> SortedGroups.reduce(group, page));
+      return byPartition(group.input(), SortedGroups.keysOf(group), List.of(), group.reductions().size(), page -> SortedGroups.reduce(group, page));
     }
     ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
     Aggregator aggregator = new Aggregator(groups, Aggregator.NO_TIME);
@@ -105,25 +101,28 @@ record Steps(Execution execution) {
             });
   }
 
-  /** A step that works page by page, making {@code width} values of each row. */
   private Pages map(Plan plan, int width, UnaryOperator<Page> change) {
-    Pages input = new Slices(pages(plan), width);
-    return () ->
-        input
-            .next()
-            .thenCompose(
-                page -> execution.work((long) page.size() * width, () -> change.apply(page)));
+    return map(execution, pages(plan), width, change);
   }
 
-  /** A step that needs all of its input at once, and may add rows of its own. */
-  private Pages whole(Plan plan, long addedRows, UnaryOperator<Page> change) {
-    Pages input = pages(plan);
-    HeldRows held = new HeldRows(execution, plan.types());
+  /** A step that works page by page, making {@code width} values of each row. */
+  static Pages map(Execution execution, Pages source, int width, UnaryOperator<Page> change) {
+    Pages input = new Slices(source, width);
+    return () -> input.next().thenCompose(page -> execution.work((long) page.size() * width, () -> change.apply(page)));
+  }
+
+  /** A step that needs whole partitions in order, and makes up to {@code added} more values of each. */
+  private Pages byPartition(
+      Plan plan, List<Plan.SortKey> partition, List<Plan.SortKey> order, long added, UnaryOperator<Page> change) {
+    Pages input = PartitionPages.of(execution, pages(plan), plan.types(), partition, order);
     return () ->
-        held.addAll(input)
-            .thenCompose(_ ->
-                execution.work(
-                    (held.values() + 1) * (addedRows + 1), () -> change.apply(held.all())))
-            .whenComplete((_, _) -> held.clear());
+        input.next().thenCompose(page -> {
+          long values = HeldRows.valuesIn(page);
+          execution.keep(values);
+          return execution.work((values + 1) * (added + 1), () -> change.apply(page)).thenApply(made -> {
+            execution.release(values);
+            return made.range(0, made.size(), page.last());
+          });
+        });
   }
 }

@@ -28,16 +28,31 @@ import java.util.concurrent.CompletableFuture;
 
 /** Computes time-weighted aggregates on the gateway, where every row is a span of its own. */
 final class WeighedRows {
-  private WeighedRows() {}
+  private final Execution execution;
+  private final Plan.Weigh plan;
+  private final Aggregator groups;
 
-  static Page group(Execution execution, Plan.Weigh plan, Page input) {
-    Page rows = Sorter.sort(input, order(plan), input.size());
+  WeighedRows(Execution execution, Plan.Weigh plan) {
+    this.execution = execution;
+    this.plan = plan;
+    this.groups = new Aggregator(plan.then(), Aggregator.NO_TIME);
+  }
+
+  CompletableFuture<Page> group(Pages input) {
+    List<Plan.SortKey> byTime = List.of(Plan.SortKey.ascending(plan.time(), ValueType.TIMESTAMP));
+    Pages series = PartitionPages.of(execution, input, plan.input().types(), plan.series(), byTime);
+    long width = 1L + plan.measures().size();
+    return Draining.forEach(series, rows -> execution.work((HeldRows.valuesIn(rows) + 1) * width, () -> add(rows)))
+        .thenCompose(_ -> execution.work(groups.heapBytes() / Execution.BYTES_PER_VALUE, groups::finish))
+        .thenApply(result -> new Page(result.columns(), result.size(), true));
+  }
+
+  private Page add(Page rows) {
     Vector.Longs times = (Vector.Longs) rows.column(plan.time());
     List<Vector> values =
         plan.measures().stream()
             .map(each -> Evaluator.evaluate(requireNonNull(each.input()), rows))
             .toList();
-    Aggregator groups = new Aggregator(plan.then(), Aggregator.NO_TIME);
     Weigher weigher =
         new Weigher(
             plan.weighing(),
@@ -72,14 +87,7 @@ final class WeighedRows {
       weigher.endSeries();
     }
     weigher.flush();
-    ScanResult.Page result = groups.finish();
-    return new Page(result.columns(), result.size(), true);
-  }
-
-  private static List<Plan.SortKey> order(Plan.Weigh plan) {
-    return Expressions.concat(
-        plan.series(), List.of(Plan.SortKey.ascending(plan.time(), ValueType.TIMESTAMP)));
-  }
+    return rows; }
 
   static CompletableFuture<Page> nearest(Execution execution, Plan.Nearest plan) {
     ScanPlan scan = plan.scan().scan();

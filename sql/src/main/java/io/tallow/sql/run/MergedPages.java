@@ -1,0 +1,90 @@
+package io.tallow.sql.run;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Plan;
+import io.tallow.model.expression.ValueType;
+/**
+ * Merges sorted runs, holding one page of each. Equal rows come in the order of their runs.
+ *
+ * <p>It works on whole pages. No row to come lies before the end of the page that ends first, so it
+ * takes the rows up to there from every run, and sorts those.
+ */
+final class MergedPages implements Pages {
+  private final Execution execution;
+  private final List<ValueType> types;
+  private final List<Plan.SortKey> keys;
+  private final List<Run> runs = new ArrayList<>();
+
+  private final class Run {
+    final Pages pages;
+    Page page = HeldRows.none(types).range(0, 0, false);
+    int position;
+    long values;
+
+    Run(Pages pages) {
+      this.pages = pages;
+    }
+
+    CompletableFuture<?> refill() {
+      return pages.next().thenAccept(next -> {
+        execution.release(values);
+        values = 0;
+        long more = HeldRows.valuesIn(next);
+        execution.keep(more);
+        values = more;
+        page = next;
+        position = 0;
+      });
+    }
+  }
+
+  MergedPages(Execution execution, List<ValueType> types, List<Plan.SortKey> keys, List<? extends Pages> sorted) {
+    this.execution = execution;
+    this.types = types;
+    this.keys = keys;
+    sorted.forEach(each -> runs.add(new Run(each)));
+  }
+
+  @Override
+  public CompletableFuture<Page> next() {
+    long values = 0;
+    for (Run run : runs) {
+      if (run.position == run.page.size() && !run.page.last()) {
+        return run.refill().thenCompose(_ -> next());
+      }
+      values += run.values;
+    }
+    return execution.work(values, this::merge);
+  }
+
+  private Page merge() {
+    Run first = null;
+    Boundary end = null;
+    for (Run run : runs) {
+      int lastRow = run.page.size() - 1;
+      if (!run.page.last() && (end == null || end.sideOf(run.page, lastRow) < 0)) {
+        first = run;
+        end = new Boundary(run.page, lastRow, keys);
+      }
+    }
+    List<Page> taken = new ArrayList<>();
+    boolean takesTies = true;
+    for (Run run : runs) {
+      int to = end == null ? run.page.size() : end.endIn(run.page, run.position, takesTies);
+      if (to > run.position) {
+        taken.add(run.page.range(run.position, to, false));
+        run.position = to;
+      }
+      takesTies &= !run.equals(first);
+      if (end == null) {
+        execution.release(run.values);
+      }
+    }
+    Page rows = HeldRows.concatenate(types, taken);
+    return Sorter.sort(rows, keys, rows.size()).range(0, rows.size(), end == null);
+  }
+}

@@ -1,7 +1,5 @@
 package io.tallow.gateway;
 
-import io.tallow.gateway.query.SpillSpace;
-import io.tallow.wire.runtime.Volume;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -24,6 +22,7 @@ import io.tallow.gateway.postgres.PostgresServer;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.query.Latencies;
 import io.tallow.gateway.query.Resources;
+import io.tallow.gateway.query.SpillSpace;
 import io.tallow.gateway.query.Statements;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -41,6 +40,7 @@ import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Sockets;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -71,7 +71,8 @@ public final class Gateway {
   private final Router router;
   private final Authenticator authenticator;
   private final Writer writer;
-  private final SpillSpace spills; private final Backends backends;
+  private final SpillSpace spills;
+  private final Backends backends;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final HttpServer http;
   private final StallGuard stalls;
@@ -80,7 +81,9 @@ public final class Gateway {
 
   public Gateway(
       Loop loop,
-      Network network, Volume volume, NodeIdentity self,
+      Network network,
+      Volume volume,
+      NodeIdentity self,
       List<Address> coordinators,
       GatewayConfig config) {
     this.loop = loop;
@@ -105,7 +108,8 @@ public final class Gateway {
             "a gateway's memory for connections", budget / 2, ErrorCode.LIMIT_EXCEEDED);
     resources = new Resources(door, turns, workers, bodies, queries);
     statements = new Statements(router, latencies, config.slowQuery());
-    spills = new SpillSpace(loop, volume); backends = new Backends(router, writer, authenticator, resources, statements, spills);
+    spills = new SpillSpace(loop, volume);
+    backends = new Backends(router, writer, authenticator, resources, statements, spills);
 
     new WriteEndpoints(router.loop(), writer, workers, latencies).addTo(endpoints);
     new HandshakeEndpoints(this::wantsClients).addTo(endpoints);
@@ -197,7 +201,8 @@ public final class Gateway {
     metrics.addAll(latencies.metrics());
     metrics.addAll(resources.metrics());
     metrics.add(Resources.held("connections", buffers));
-    metrics.add(statements.refusals()); metrics.add(spills.metric());
+    metrics.add(statements.refusals());
+    metrics.add(spills.metric());
     return metrics;
   }
 

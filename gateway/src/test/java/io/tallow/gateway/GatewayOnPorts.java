@@ -1,8 +1,5 @@
 package io.tallow.gateway;
 
-import io.tallow.wire.netty.FileVolume;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import io.tallow.model.batch.RowBatchReader;
 import io.tallow.wire.Address;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
+import io.tallow.wire.netty.FileVolume;
 import io.tallow.wire.netty.FreePorts;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
@@ -26,12 +24,14 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A real gateway on loopback ports, in front of stand-in nodes. */
 abstract class GatewayOnPorts {
@@ -45,7 +45,8 @@ abstract class GatewayOnPorts {
   StandInCoordinator coordinator;
   Database north;
   Gateway gateway;
-  Network leader; @TempDir private Path folder;
+  Network leader;
+  @TempDir private Path folder;
 
   void start(String rootToken, long memoryBytes) throws IOException {
     Transport transport = new Transport(Optional.empty());
@@ -76,7 +77,9 @@ abstract class GatewayOnPorts {
     gateway =
         new Gateway(
             loop,
-            transport.network(loop, self.address()), new FileVolume(folder), self,
+            transport.network(loop, self.address()),
+            new FileVolume(folder),
+            self,
             List.of(coordinatorAddress),
             config);
     gateway.start(loop);

@@ -402,7 +402,12 @@ final class SimulatedCluster {
             Duration.ofMinutes(15));
     var gateway =
         new Gateway(
-            loop, new CostlyGatewayNetwork(world, loop, network), machine.volume(), identity, coordinators, config);
+            loop,
+            new CostlyGatewayNetwork(world, loop, network),
+            machine.volume(),
+            identity,
+            coordinators,
+            config);
     routers.put(machine, gateway.router());
     ports.put(machine, new HttpPort(world, machine, loop, gateway.http()));
     gateway.join();

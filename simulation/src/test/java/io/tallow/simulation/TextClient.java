@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import io.tallow.gateway.query.SpillSpace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.tallow.gateway.lineprotocol.Precision;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.query.Latencies;
 import io.tallow.gateway.query.Resources;
+import io.tallow.gateway.query.SpillSpace;
 import io.tallow.gateway.query.Statements;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
@@ -215,7 +215,8 @@ final class TextClient {
               new Resources(door, new SharedLoop(loop), new SharedWorkers(loop, 2), memory, memory);
           var statements = new Statements(router, new Latencies(router), Duration.ofDays(1));
           var spills = new SpillSpace(loop, world.machine(router.self().name()).volume());
-return new Front(writer, new Backends(router, writer, tokens, resources, statements, spills));
+          return new Front(
+              writer, new Backends(router, writer, tokens, resources, statements, spills));
         });
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.SqlLimits;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LimitsTest {
   private final Client client =
@@ -51,7 +49,6 @@ class LimitsTest {
             + ") s".repeat(30),
         "SELECT " + "*, ".repeat(2000) + "1 FROM fleet",
         "SELECT 'a' ~ '((a{1000}){1000}){1000}'",
-        
         "SELECT mode() WITHIN GROUP (ORDER BY power) FROM fleet",
         "SELECT 1"
             + IntStream.range(0, 2000)
@@ -191,7 +188,9 @@ class LimitsTest {
     client.backend.rows.removeFirst();
     client.backend.add(0, "marge", "t01", 1000.5);
 
-    assertThat(Client.rows(result).stream().map(row -> row.substring(row.indexOf('|')))).hasSize(limit.isEmpty() ? 2000 : 1500).doesNotHaveDuplicates();
+    assertThat(Client.rows(result).stream().map(row -> row.substring(row.indexOf('|'))))
+        .hasSize(limit.isEmpty() ? 2000 : 1500)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.tallow.sql;
 
-import java.nio.ByteBuffer;
-import io.tallow.sql.api.SpillFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -32,8 +30,10 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
+import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,7 +80,9 @@ final class MemoryBackend implements Backend {
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
   long now = NOW;
-  int version = 5; int spillFilesMade; int spillFilesOpen;
+  int version = 5;
+  int spillFilesMade;
+  int spillFilesOpen;
 
   static TableSchema schema(String name, long version, long additiveSince, List<Column> columns) {
     long ttl = 30 * Timestamps.DAY;
@@ -300,7 +302,6 @@ final class MemoryBackend implements Backend {
   public boolean isVersionOn(int asked) {
     return asked <= version;
   }
-
 
   @Override
   public SpillFile newSpillFile() {

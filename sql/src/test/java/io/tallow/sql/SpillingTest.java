@@ -1,13 +1,15 @@
 package io.tallow.sql;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.sql.api.SqlLimits;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import io.tallow.sql.api.SqlLimits;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A statement with room for 2,000 values gives the same rows as one that holds them all. */
 class SpillingTest {
   private final Client tight = new Client(new SqlLimits(1 << 20, 32, 2000, Duration.ofSeconds(60)));

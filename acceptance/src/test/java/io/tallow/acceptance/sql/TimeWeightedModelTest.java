@@ -93,15 +93,17 @@ class TimeWeightedModelTest extends InDatabase {
     run("BEGIN");
     run("ALTER TABLE limits ADD note TEXT");
     run("INSERT INTO limits VALUES (%s, 'a', 2)".formatted(literal(10)));
-    String query = "SELECT integral(kw, time, INTERVAL '1 minute', 'locf'), median(kw) FROM limits WHERE time >= %s AND time < %s";
+    String query =
+        "SELECT integral(kw, time, INTERVAL '1 minute', 'locf'), median(kw) FROM limits WHERE time >= %s AND time < %s"
+            .formatted(literal(5), literal(40));
     try {
-      assertThat(Jdbc.query(connection, query.formatted(literal(5), literal(40)))).containsExactly(List.of(95.0, 3.5));
+      assertThat(Jdbc.query(connection, query)).containsExactly(List.of(95.0, 3.5));
     } finally {
       run("ROLLBACK");
     }
   }
 
-private void writeSome() throws SQLException {
+  private void writeSome() throws SQLException {
     StringJoiner rows = new StringJoiner(", ", "INSERT INTO fleet VALUES ", "");
     for (int i = 0; i < SERIES.size(); i++) {
       List<String> series = SERIES.get(i);

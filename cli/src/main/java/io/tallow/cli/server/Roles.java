@@ -1,6 +1,5 @@
 package io.tallow.cli.server;
 
-import io.tallow.wire.runtime.Volume;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tallow.coordinator.CoordinatorConfig;
@@ -37,6 +36,7 @@ import io.tallow.wire.peers.Pulse;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
+import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -210,7 +210,8 @@ final class Roles {
     return new RunningNode(environment.loop(), node::isReady, node::metrics);
   }
 
-  private RunningNode gateway(NodeIdentity self, NettyLoop loop, Network network, Volume volume) throws IOException {
+  private RunningNode gateway(NodeIdentity self, NettyLoop loop, Network network, Volume volume)
+      throws IOException {
     var config =
         new GatewayConfig(
             new InetSocketAddress(options.network.listen(), options.network.port()),

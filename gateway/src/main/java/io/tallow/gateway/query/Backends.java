@@ -15,7 +15,8 @@ public final class Backends {
   final Resources resources;
   final Statements statements;
 
-  final QueryQuotas quotas; final SpillSpace spills;
+  final QueryQuotas quotas;
+  final SpillSpace spills;
   private final Authenticator authenticator;
 
   public Backends(
@@ -23,7 +24,9 @@ public final class Backends {
       Writer writer,
       Authenticator authenticator,
       Resources resources,
-      Statements statements, SpillSpace spills) { this.spills = spills;
+      Statements statements,
+      SpillSpace spills) {
+    this.spills = spills;
     this.resources = resources;
     this.statements = statements;
     this.router = router;

@@ -1,6 +1,5 @@
 package io.tallow.gateway.query;
 
-import io.tallow.sql.api.SpillFile;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -30,6 +29,7 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.LockService;
 import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
@@ -180,9 +180,13 @@ final class ClusterBackend implements Backend {
 
   @Override
   public long mostHeld() {
-    return statement().mostHeld(); }
+    return statement().mostHeld();
+  }
 
-@Override public SpillFile newSpillFile() { return statement().newSpillFile(shared.spills); }
+  @Override
+  public SpillFile newSpillFile() {
+    return statement().newSpillFile(shared.spills);
+  }
 
   @Override
   public Reservation reserve(@Nullable String database) {

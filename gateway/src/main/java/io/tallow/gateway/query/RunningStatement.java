@@ -1,6 +1,5 @@
 package io.tallow.gateway.query;
 
-import io.tallow.sql.api.SpillFile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
+import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
@@ -73,7 +73,8 @@ final class RunningStatement {
   private final AtomicLong keptBytes = new AtomicLong();
   private final IdleResults idleResults;
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
-  private final List<SpillFile> spillFiles = new ArrayList<>(0); private long heldBytes;
+  private final List<SpillFile> spillFiles = new ArrayList<>(0);
+  private long heldBytes;
   private final long ownLimitNanos;
   private long limitNanos;
   private long workedNanos;
@@ -450,6 +451,9 @@ final class RunningStatement {
 
   void close() {
     admission.leave();
-    job.close(); while (!spillFiles.isEmpty()) { spillFiles.getLast().close(); }
+    job.close();
+    while (!spillFiles.isEmpty()) {
+      spillFiles.getLast().close();
+    }
   }
 }

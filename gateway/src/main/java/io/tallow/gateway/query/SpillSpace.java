@@ -1,23 +1,24 @@
 package io.tallow.gateway.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.sql.api.SpillFile;
+import io.tallow.wire.Done;
+import io.tallow.wire.Metric;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.runtime.Volume;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import io.tallow.wire.Done;
-import io.tallow.model.ErrorCode;
-import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tallow.wire.runtime.Loop;
-import io.tallow.model.memory.MemoryBudget;
-import io.tallow.wire.Metric;
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.TallowException;
-import static java.util.Objects.requireNonNull;
-import io.tallow.model.memory.MemoryBudget.Reservation;
-import io.tallow.sql.api.SpillFile;
-import io.tallow.wire.runtime.Volume;
 
 /**
  * The folder in which a gateway's statements keep the rows that do not fit in memory. Tenants share
@@ -34,8 +35,9 @@ public final class SpillSpace {
 
   private final Loop loop;
   private final Volume volume;
-  private final MemoryBudget budget = new MemoryBudget("a gateway's disk for queries", CAPACITY, ErrorCode.LIMIT_EXCEEDED);
-  
+  private final MemoryBudget budget =
+      new MemoryBudget("a gateway's disk for queries", CAPACITY, ErrorCode.LIMIT_EXCEEDED);
+
   private long files;
 
   public SpillSpace(Loop loop, Volume volume) {
@@ -45,7 +47,10 @@ public final class SpillSpace {
   }
 
   public Metric metric() {
-    return Metric.of("tallow_gateway_spilled_bytes", "Rows that statements keep on disk", (double) budget.held());
+    return Metric.of(
+        "tallow_gateway_spilled_bytes",
+        "Rows that statements keep on disk",
+        (double) budget.held());
   }
 
   SpillFile open(RunningStatement statement) {
@@ -53,12 +58,12 @@ public final class SpillSpace {
   }
 
   private Done delete(String path, Volume.@Nullable File open) {
-      try (var _ = open) {
-        volume.delete(path);
-      } catch (IOException failure) {
-        LOG.warn("{} could not be deleted: {}", path, failure.toString());
-      }
-      return Done.DONE;
+    try (var _ = open) {
+      volume.delete(path);
+    } catch (IOException failure) {
+      LOG.warn("{} could not be deleted: {}", path, failure.toString());
+    }
+    return Done.DONE;
   }
 
   private final class File implements SpillFile {
@@ -105,14 +110,20 @@ public final class SpillSpace {
     }
 
     private <T> CompletableFuture<T> call(Callable<T> work) {
-      CompletableFuture<T> done = latest.thenCompose(_ -> loop.offloadAt(FOLDER, () -> {
-        try {
-          return work.call();
-        } catch (IOException failure) {
-          LOG.warn("{} cannot be used: {}", path, failure.toString());
-          throw new TallowException(ErrorCode.UNAVAILABLE, "the gateway could not keep the query's rows on its disk");
-        }
-      }));
+      CompletableFuture<T> done =
+          latest.thenCompose(_ ->
+              loop.offloadAt(
+                  FOLDER,
+                  () -> {
+                    try {
+                      return work.call();
+                    } catch (IOException failure) {
+                      LOG.warn("{} cannot be used: {}", path, failure.toString());
+                      throw new TallowException(
+                          ErrorCode.UNAVAILABLE,
+                          "the gateway could not keep the query's rows on its disk");
+                    }
+                  }));
       latest = done;
       return statement.afterOwnWork(done);
     }
@@ -123,7 +134,8 @@ public final class SpillSpace {
         closed = true;
         statement.forget(this);
         bytes.stop(MemoryBudget.ended());
-        latest.whenComplete((_, _) -> loop.offloadAt(FOLDER, () -> delete(path, file)).whenComplete((_, _) -> bytes.close()));
+        latest.whenComplete((_, _) ->
+            loop.offloadAt(FOLDER, () -> delete(path, file)).whenComplete((_, _) -> bytes.close()));
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.tallow.gateway.query;
 
-import io.tallow.model.expression.Vector;
-import io.tallow.wire.simulated.SimulatedVolume;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
@@ -25,6 +24,7 @@ import io.tallow.wire.fair.SharedLoop;
 import io.tallow.wire.fair.SharedWorkers;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,38 +40,44 @@ class StatementsTest {
   private static final Duration MOMENT = Duration.ofMillis(50);
   private static final String QUERY = "SELECT count(*) FROM m";
 
-  private static final String LARGE_SORT = "SELECT n FROM generate_series(1, 500000) n ORDER BY n DESC";
+  private static final String LARGE_SORT =
+      "SELECT n FROM generate_series(1, 500000) n ORDER BY n DESC";
 
-private final SimulatedGateway cluster = new SimulatedGateway();
+  private final SimulatedGateway cluster = new SimulatedGateway();
   private final World world = cluster.world;
   private final SqlEngine engine = new SqlEngine(SqlLimits.DEFAULT);
   private final List<CompletableFuture<?>> scans = new ArrayList<>();
   private final MemoryBudget memory = new MemoryBudget("memory", 1 << 30, ErrorCode.LIMIT_EXCEEDED);
-  private final SimulatedVolume disk = cluster.gatewayMachine.volume(); private Backends backends;
+  private final SimulatedVolume disk = cluster.gatewayMachine.volume();
+  private Backends backends;
   private Backend latest;
 
   StatementsTest() {
-backends = backendsWith(memory);
-cluster.write("m v=1 1");
-answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
-}
+    backends = backendsWith(memory);
+    cluster.write("m v=1 1");
+    answerScans(cluster.ownerMachine, _ -> new CompletableFuture<>());
+  }
 
-private Backends backendsWith(MemoryBudget memory) { Router router = cluster.router; Loop loop = router.loop(); return new Backends(
-            router,
-            cluster.writer,
-            new Authenticator(router.mirror(), null),
-            new Resources(
-                new Door(loop, 1),
-                new SharedLoop(loop),
-                new SharedWorkers(loop, 1),
-                memory,
-                memory),
-            new Statements(router, new Latencies(router), Duration.ofDays(1)), new SpillSpace(loop, disk)); }
+  private Backends backendsWith(MemoryBudget memory) {
+    Router router = cluster.router;
+    Loop loop = router.loop();
+    return new Backends(
+        router,
+        cluster.writer,
+        new Authenticator(router.mirror(), null),
+        new Resources(
+            new Door(loop, 1), new SharedLoop(loop), new SharedWorkers(loop, 1), memory, memory),
+        new Statements(router, new Latencies(router), Duration.ofDays(1)),
+        new SpillSpace(loop, disk));
+  }
 
   @Test
   void aSpillFileGoesWhenItsRowsHaveBeenRead() {
-    var query = spilling("SELECT sum(n * place)::bigint FROM (SELECT n, row_number() OVER (PARTITION BY n % 100000 ORDER BY n DESC) AS place FROM generate_series(1, 200000) n) s");
-    assertThat(((Vector.Longs) world.await(query).first().column(0)).values()[0]).isEqualTo(200_000L * 200_001 / 2 + 100_000L * 100_001 / 2);
+    var query =
+        spilling(
+            "SELECT sum(n * place)::bigint FROM (SELECT n, row_number() OVER (PARTITION BY n % 100000 ORDER BY n DESC) AS place FROM generate_series(1, 200000) n) s");
+    assertThat(((Vector.Longs) world.await(query).first().column(0)).values()[0])
+        .isEqualTo(200_000L * 200_001 / 2 + 100_000L * 100_001 / 2);
     assertSpillFilesGo();
   }
 
@@ -95,7 +101,8 @@ private Backends backendsWith(MemoryBudget memory) { Router router = cluster.rou
   @Test
   void spillFilesLeaveMostOfTheDiskFree() {
     disk.setFreeBytes(4 << 20);
-    assertThat(cluster.failureOf(spilling(LARGE_SORT))).hasMessageContaining("quarter of its free disk");
+    assertThat(cluster.failureOf(spilling(LARGE_SORT)))
+        .hasMessageContaining("quarter of its free disk");
     assertSpillFilesGo();
   }
 
@@ -103,7 +110,9 @@ private Backends backendsWith(MemoryBudget memory) { Router router = cluster.rou
   private CompletableFuture<Result> spilling(String sql) {
     backends = backendsWith(new MemoryBudget("memory", 16 << 20, ErrorCode.LIMIT_EXCEEDED));
     var query = run(sql, Duration.ZERO);
-    assertThat(world.runUntil(() -> !disk.paths().isEmpty(), Duration.ofSeconds(5))).as("%s", query).isTrue();
+    assertThat(world.runUntil(() -> !disk.paths().isEmpty(), Duration.ofSeconds(5)))
+        .as("%s", query)
+        .isTrue();
     return query;
   }
 

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,9 @@ final class Conditionals {
 
   static Vector isNull(Vector input) {
     long[] values = new long[input.size()];
-    boolean[] nulls = input.nulls(); for (int row = 0; nulls != null && row < values.length; row++) { values[row] = nulls[row] ? 1 : 0;
+    boolean[] nulls = input.nulls();
+    for (int row = 0; nulls != null && row < values.length; row++) {
+      values[row] = nulls[row] ? 1 : 0;
     }
     return new Vector.Longs(values, null, values.length);
   }
@@ -74,7 +75,9 @@ final class Conditionals {
 
   private static int[] allRows(Rows rows) {
     int[] all = new int[rows.size()];
-    for (int row = 0; row < all.length; row++) { all[row] = row; }
+    for (int row = 0; row < all.length; row++) {
+      all[row] = row;
+    }
     return all;
   }
 

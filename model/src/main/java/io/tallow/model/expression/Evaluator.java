@@ -3,7 +3,6 @@ package io.tallow.model.expression;
 import static io.tallow.model.expression.Arithmetic.mapDoubles;
 
 import io.tallow.model.memory.Scratch;
-import java.util.Arrays;
 import java.util.List;
 
 /** Evaluates expressions a column at a time, with PostgreSQL's results and errors. */

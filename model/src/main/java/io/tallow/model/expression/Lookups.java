@@ -35,7 +35,9 @@ final class Lookups {
     if (!search.isAnyMissing) {
       return lookup.values().take(search.found);
     }
-    return lookup.values().size() == 0 ? Expression.Constant.nullOf(lookup.type()).repeat(rows.size()) : search.withNulls();
+    return lookup.values().size() == 0
+        ? Expression.Constant.nullOf(lookup.type()).repeat(rows.size())
+        : search.withNulls();
   }
 
   private Vector withNulls() {
@@ -79,7 +81,8 @@ final class Lookups {
 
   /**
    * The same for a last key that is a number, with no call for each row. A series' times ascend and
-   * its values change slowly, so most rows fall between the same two of the table as the row before.
+   * its values change slowly, so most rows fall between the same two of the table as the row
+   * before.
    */
   private void chooseAmongFew(int key, int from, int to, int low, int high) {
     long[] table = ranks(key, sorted[key], low, high);
@@ -99,7 +102,10 @@ final class Lookups {
         place++;
       }
       place -= back;
-      if (place < 0 || place == table.length || (needsEqual && table[place] != rank) || (nulls != null && nulls[row])) {
+      if (place < 0
+          || place == table.length
+          || (needsEqual && table[place] != rank)
+          || (nulls != null && nulls[row])) {
         isAnyMissing = true;
         found[row] = NONE;
       } else {

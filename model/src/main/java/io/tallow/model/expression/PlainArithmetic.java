@@ -78,7 +78,6 @@ final class PlainArithmetic {
     return overflows < 0 ? null : new Vector.Longs(results, operands.nulls(), results.length);
   }
 
-
   /** The quick compiler makes {@link Math#floor} a chain of calls. */
   static Vector floor(Operands operands) {
     double[] values = operands.doubles(0);

@@ -1,11 +1,12 @@
 package io.tallow.model.expression;
 
+import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import java.util.List;
-import io.tallow.model.memory.Scratch;
+
 /**
- * Finds the rows at which a condition is true. A filter need not tell false from null, so the
- * usual conditions of a join need no column of truths.
+ * Finds the rows at which a condition is true. A filter need not tell false from null, so the usual
+ * conditions of a join need no column of truths.
  */
 final class Selections {
   private Selections() {}

@@ -2,8 +2,6 @@ package io.tallow.model.scan;
 
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 
 /**
  * Consecutive samples of one series, reduced to the first, the last and the amount between them.
@@ -12,7 +10,6 @@ import java.nio.charset.StandardCharsets;
  * @param amount the area under the samples, with time in nanoseconds; or a counter's increase
  */
 public record Span(long firstTime, long firstValue, long lastTime, long lastValue, double amount) {
-  
 
   public static Span ofSample(long time, Vector values, int row) {
     long bits =
@@ -53,6 +50,4 @@ public record Span(long firstTime, long firstValue, long lastTime, long lastValu
   private static double unsigned(long bits) {
     return bits < 0 ? 0x1p64 + (double) bits : (double) bits;
   }
-
-  
 }

@@ -15,7 +15,8 @@ final class SpanAccumulator extends Accumulator {
   private static final int FIRST_VALUE = 2;
   private static final int LAST_TIME = 3;
   private static final int LAST_VALUE = 4;
-  private static final int AMOUNT = 5; private static final int WIDTH = 6;
+  private static final int AMOUNT = 5;
+  private static final int WIDTH = 6;
 
   SpanAccumulator(Aggregate aggregate) {
     super(aggregate, WIDTH);
@@ -51,7 +52,14 @@ final class SpanAccumulator extends Accumulator {
   static @Nullable Span spanOf(ScanResult.State state, int group) {
     long[] cells = state.cells();
     int at = group * WIDTH;
-    return cells[at] == 0 ? null : new Span(cells[at + FIRST_TIME], cells[at + FIRST_VALUE], cells[at + LAST_TIME], cells[at + LAST_VALUE], toDouble(cells[at + AMOUNT]));
+    return cells[at] == 0
+        ? null
+        : new Span(
+            cells[at + FIRST_TIME],
+            cells[at + FIRST_VALUE],
+            cells[at + LAST_TIME],
+            cells[at + LAST_VALUE],
+            toDouble(cells[at + AMOUNT]));
   }
 
   private void append(int group, Span next) {

@@ -1,6 +1,5 @@
 package io.tallow.model.scan;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class WeighedSeries {
   private static final int NO_GROUP = -1;
 
-private final Weighing range;
+  private final Weighing range;
   private final List<Aggregate> measures;
   private final int tagCount;
 
@@ -101,7 +101,10 @@ private final Weighing range;
     }
   }
 
-  /** Takes the first output for whole series. Its keys are the series, and its states a count and then spans. */
+  /**
+   * Takes the first output for whole series. Its keys are the series, and its states a count and
+   * then spans.
+   */
   void add(ScanResult.Partial groups, Consumer<Rows> receiver) {
     Weigher weigher = new Weigher(range, measures, groups.keys(), receiver);
     // A scan that was cut by time gives each series in order, but not all together.
@@ -117,7 +120,8 @@ private final Weighing range;
       if (groups.states().getFirst().cells()[firstOfSeries[series]] == 0) {
         continue; // Without keys there is a group even over no rows.
       }
-      @Nullable Span[] around = neighbours.remove(NearestRows.tagsAt(groups.keys(), tagCount, series));
+      @Nullable Span[] around =
+          neighbours.remove(NearestRows.tagsAt(groups.keys(), tagCount, series));
       addNeighbours(weigher, series, around, 0);
       for (int group = firstOfSeries[series]; group != NO_GROUP; group = next[group]) {
         weigher.addRow(series, range.bucket() == null ? 0 : groups.bucketOfGroup()[group]);
@@ -161,6 +165,4 @@ private final Weighing range;
       }
     }
   }
-
-  
 }

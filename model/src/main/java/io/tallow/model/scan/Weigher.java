@@ -54,11 +54,13 @@ public final class Weigher {
   private final long[] times = new long[BATCH_ROWS];
   private final double[][] values;
   private final boolean[][] nulls;
-  private int size; private long latestBucket;
+  private int size;
+  private long latestBucket;
 
   public Weigher(
       Weighing range, List<Aggregate> measures, List<Vector> sources, Consumer<Rows> receiver) {
-    this.range = range; latestBucket = range.bucketOf(0);
+    this.range = range;
+    latestBucket = range.bucketOf(0);
     this.measures = measures;
     this.sources = sources;
     this.receiver = receiver;

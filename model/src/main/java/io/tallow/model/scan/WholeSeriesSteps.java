@@ -60,9 +60,14 @@ public final class WholeSeriesSteps {
 
   /** Takes the first output for some series, none of which has rows in any other call. */
   public void add(ScanResult series) {
-    if (series.size() == 0) { return; }
-if (weighed != null) { weighed.add((ScanResult.Partial) series, requireNonNull(groups)::add); return; }
-ScanResult.Page page = ScanResults.finish(first, List.of(series));
+    if (series.size() == 0) {
+      return;
+    }
+    if (weighed != null) {
+      weighed.add((ScanResult.Partial) series, requireNonNull(groups)::add);
+      return;
+    }
+    ScanResult.Page page = ScanResults.finish(first, List.of(series));
     if (steps.gaps() != null) {
       steps.gaps().fill((ScanPlan.Groups) steps.first(), page, this::filterAndKeep);
       return;

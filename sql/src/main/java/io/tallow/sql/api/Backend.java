@@ -151,7 +151,7 @@ public interface Backend {
     throw new TallowException(ErrorCode.LIMIT_EXCEEDED, "the query's rows do not fit in memory");
   }
 
-/** A backend for one statement of the same client, which holds and is closed on its own. */
+  /** A backend for one statement of the same client, which holds and is closed on its own. */
   Backend fork();
 
   /** Opens an account for what the client's connection holds, such as a message half read. */

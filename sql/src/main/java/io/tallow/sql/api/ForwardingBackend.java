@@ -72,9 +72,13 @@ abstract class ForwardingBackend implements Backend {
 
   @Override
   public long mostHeld() {
-    return cluster.mostHeld(); }
+    return cluster.mostHeld();
+  }
 
-@Override public SpillFile newSpillFile() { return cluster.newSpillFile(); }
+  @Override
+  public SpillFile newSpillFile() {
+    return cluster.newSpillFile();
+  }
 
   @Override
   public Backend fork() {

@@ -2,6 +2,7 @@ package io.tallow.sql.api;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * A temporary file for rows that a statement cannot hold in memory. It is used on the session's
  * thread, for one call at a time. It is deleted when it is closed, or else when its statement is.

@@ -160,11 +160,13 @@ public final class Context {
   }
 
   /**
-   * Whether scans may have the steps of cluster version 5. Rows that wait in a batch are merged
-   * into a scan's answer on the gateway, which those steps do not allow.
+   * Whether scans may have the steps of cluster version 5. Rows that wait in a batch or a block are
+   * merged into a scan's answer on the gateway, which those steps do not allow.
    */
   public boolean sendsNewSteps() {
-    return session.backend().isVersionOn(5) && session.waitingRows() == null;
+    return session.backend().isVersionOn(5)
+        && session.waitingRows() == null
+        && session.transaction().block().isEmpty();
   }
 
   void requireVersionFive(String feature) {

@@ -65,7 +65,8 @@ public sealed interface Plan {
   record Nearest(Scan scan, List<ValueType> types, boolean before, long edge) implements Plan {}
 
   /**
-   * Sorts, and keeps only the rows from position {@code skip} up to {@code keep}. Without partitions it may give further rows, which a {@link Limit} drops.
+   * Sorts, and keeps only the rows from position {@code skip} up to {@code keep}. Without
+   * partitions it may give further rows, which a {@link Limit} drops.
    *
    * @param partitionKeys how many leading keys form partitions, each counted apart
    */

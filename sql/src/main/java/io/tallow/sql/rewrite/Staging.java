@@ -29,7 +29,7 @@ public final class Staging {
 
   private static final int SHARE_READ_FIRST = 4;
 
-private final ColumnIds ids;
+  private final ColumnIds ids;
   private final Rewriter rewriter;
   private final Planner planner;
 
@@ -96,8 +96,11 @@ private final ColumnIds ids;
     List<Column> columns = read.stream().filter(Nodes.of(side)).toList();
     boolean onTrial = streams(side);
     // A wide side must be given up while there is still memory to join it in another way.
-long mostRows = Math.min(MOST_ROWS_READ_FIRST, planner.limits().heldValues() / SHARE_READ_FIRST / (1L + columns.size()));
-Node first = onTrial ? Node.Top.limit(side, mostRows + 1) : side;
+    long mostRows =
+        Math.min(
+            MOST_ROWS_READ_FIRST,
+            planner.limits().heldValues() / SHARE_READ_FIRST / (1L + columns.size()));
+    Node first = onTrial ? Node.Top.limit(side, mostRows + 1) : side;
     return new Plan.Staged(
         plan(new Projection(first, List.copyOf(columns))),
         rest.types(),

@@ -5,7 +5,6 @@ import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Plan;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A place in an order of rows, against which the rows of other pages are compared. */
 final class Boundary {

@@ -165,9 +165,11 @@ public final class Execution {
   }
 
   /** How many more values could be kept. */
-long room() { return mostHeld() - valuesHeld; }
+  long room() {
+    return mostHeld() - valuesHeld;
+  }
 
-/** Like {@link #hold}, but they count until they are released. */
+  /** Like {@link #hold}, but they count until they are released. */
   void keep(long values) {
     hold(values);
     valuesHeld += values;

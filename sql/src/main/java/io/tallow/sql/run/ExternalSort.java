@@ -1,17 +1,19 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tallow.sql.api.Page;
-import io.tallow.sql.api.Pages;
-import io.tallow.sql.plan.Plan;
-import io.tallow.sql.api.SpillFile;
-import java.util.function.UnaryOperator;
-import io.tallow.model.expression.ValueType;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
+import io.tallow.sql.api.SpillFile;
+import io.tallow.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sorts any number of rows. Whenever they fill its share of the statement's memory, it sorts them
  * and spills that run to disk. In the end it merges the runs. Equal rows keep their order.
@@ -34,7 +36,11 @@ final class ExternalSort {
   private @Nullable SpillFile file;
 
   /** {@code sorting} orders a run by the keys, and may drop rows that cannot be in the result. */
-  ExternalSort(Execution execution, List<ValueType> types, List<Plan.SortKey> keys, UnaryOperator<Page> sorting) {
+  ExternalSort(
+      Execution execution,
+      List<ValueType> types,
+      List<Plan.SortKey> keys,
+      UnaryOperator<Page> sorting) {
     this.execution = execution;
     this.types = types;
     this.keys = keys;
@@ -42,8 +48,10 @@ final class ExternalSort {
     this.held = new HeldRows(execution, types);
   }
 
-  static Pages of(Execution execution, Pages input, List<ValueType> types, List<Plan.SortKey> keys) {
-    return new ExternalSort(execution, types, keys, rows -> Sorter.sort(rows, keys, rows.size())).sort(input);
+  static Pages of(
+      Execution execution, Pages input, List<ValueType> types, List<Plan.SortKey> keys) {
+    return new ExternalSort(execution, types, keys, rows -> Sorter.sort(rows, keys, rows.size()))
+        .sort(input);
   }
 
   /** Gives all of the input in order, and reads it when the first page is asked for. */
@@ -51,7 +59,7 @@ final class ExternalSort {
     return Stages.later(() -> Draining.forEach(input, this::add).thenCompose(_ -> finish()));
   }
 
-/** How many values a step holds before it spills. */
+  /** How many values a step holds before it spills. */
   private static long shareOf(Execution execution) {
     return execution.mostHeld() / SHARE_OF_MEMORY;
   }
@@ -71,15 +79,20 @@ final class ExternalSort {
   CompletableFuture<?> add(Page page) {
     boolean spills = spillsWith(page);
     held.add(page);
-    if (!spills) { return completedFuture(page); }
-// The sorting may have dropped so many that there is no need.
-return sortHeld().thenCompose(_ -> held.values() > shareOf(execution) / 2 ? spill() : completedFuture(null));
+    if (!spills) {
+      return completedFuture(page);
+    }
+    // The sorting may have dropped so many that there is no need.
+    return sortHeld()
+        .thenCompose(_ -> held.values() > shareOf(execution) / 2 ? spill() : completedFuture(null));
   }
 
   /** Gives up a sort that has not spilled. */
-void clear() { held.clear(); }
+  void clear() {
+    held.clear();
+  }
 
-/** Sorts the rows in memory, which frees those that the sorting drops. */
+  /** Sorts the rows in memory, which frees those that the sorting drops. */
   CompletableFuture<?> sortHeld() {
     return execution.work(held.values(), () -> held.add(sorting.apply(held.removeAll())));
   }
@@ -99,7 +112,8 @@ void clear() { held.clear(); }
   CompletableFuture<Pages> finish() {
     return hasSpilled()
         ? sortHeld().thenCompose(_ -> spill()).thenCompose(_ -> merge())
-        : completedFuture(() -> execution.work(held.values(), () -> sorting.apply(held.removeAll())));
+        : completedFuture(
+            () -> execution.work(held.values(), () -> sorting.apply(held.removeAll())));
   }
 
   private CompletableFuture<Pages> merge() {
@@ -109,19 +123,24 @@ void clear() { held.clear(); }
     int atOnce = Math.clamp(shareOf(execution) / Math.max(1, block), 2, RUNS_IN_A_MERGE);
     if (all.size() <= atOnce) {
       Pages merged = new MergedPages(execution, types, keys, all);
-      return completedFuture(() -> merged.next().thenApply(page -> {
-        if (page.last()) {
-          source.close();
-        }
-        return page;
-      }));
+      return completedFuture(() ->
+          merged
+              .next()
+              .thenApply(page -> {
+                if (page.last()) {
+                  source.close();
+                }
+                return page;
+              }));
     }
     file = execution.backend().newSpillFile();
     runs = new ArrayList<>();
     CompletableFuture<?> done = completedFuture(all);
     for (int from = 0; from < all.size(); from += atOnce) {
       List<SpilledRows> some = all.subList(from, Math.min(all.size(), from + atOnce));
-      done = done.thenCompose(_ -> Draining.forEach(new MergedPages(execution, types, keys, some), newRun()::add));
+      done =
+          done.thenCompose(
+              _ -> Draining.forEach(new MergedPages(execution, types, keys, some), newRun()::add));
     }
     return done.thenRun(source::close).thenCompose(_ -> merge());
   }

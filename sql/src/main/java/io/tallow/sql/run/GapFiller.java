@@ -15,7 +15,7 @@ final class GapFiller {
   private GapFiller() {}
 
   /** The groups are sorted by their series and then their bucket. */
-static Page fill(Execution execution, Plan.FillGaps plan, Page groups) {
+  static Page fill(Execution execution, Plan.FillGaps plan, Page groups) {
     int[] starts =
         plan.seriesKeys().isEmpty() ? new int[] {0} : Sorter.runStarts(groups, plan.seriesKeys());
     execution.hold(plan.range().steps());

@@ -40,8 +40,10 @@ final class HeldRows {
 
   static long valuesIn(Page page) {
     long values = 0;
-for (int i = 0; i < page.columns().size(); i++) { values += page.column(i).weight(); }
-return Math.max(page.size(), values);
+    for (int i = 0; i < page.columns().size(); i++) {
+      values += page.column(i).weight();
+    }
+    return Math.max(page.size(), values);
   }
 
   /** Returns the number of rows now held. */
@@ -103,9 +105,14 @@ return Math.max(page.size(), values);
   }
 
   /** The rows of some pages, as one last page. */
-static Page concatenate(List<ValueType> types, List<Page> pages) {
-int rows = 0; for (Page page : pages) { rows += page.size(); }
-if (pages.size() == 1) { return new Page(pages.getFirst().columns(), rows, true); }
+  static Page concatenate(List<ValueType> types, List<Page> pages) {
+    int rows = 0;
+    for (Page page : pages) {
+      rows += page.size();
+    }
+    if (pages.size() == 1) {
+      return new Page(pages.getFirst().columns(), rows, true);
+    }
     List<Vector> columns = new ArrayList<>();
     for (ValueType type : types) {
       VectorBuilder column = new VectorBuilder(type, rows);
@@ -114,5 +121,6 @@ if (pages.size() == 1) { return new Page(pages.getFirst().columns(), rows, true)
       }
       columns.add(column.build());
     }
-    return new Page(columns, rows, true); }
+    return new Page(columns, rows, true);
+  }
 }

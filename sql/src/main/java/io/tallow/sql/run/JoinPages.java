@@ -1,6 +1,7 @@
 package io.tallow.sql.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
@@ -23,7 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one side of a join, and pairs each page of the other with it, a bounded number at a time. If that side outgrows the memory, a {@link SortedJoin} takes over.
+ * Holds one side of a join, and pairs each page of the other with it, a bounded number at a time.
+ * If that side outgrows the memory, a {@link SortedJoin} takes over.
  */
 final class JoinPages implements Pages {
   private static final int VALUES_IN_PAGE = 1 << 18;
@@ -31,31 +33,40 @@ final class JoinPages implements Pages {
   /** The index takes about this many values for each held row. */
   private static final int INDEX_VALUES = 2;
 
-  /** Sorting both sides is dear, so it begins only when less than this share of the memory is left. */
-private static final int LEAST_FREE_SHARE = 8;
+  /**
+   * Sorting both sides is dear, so it begins only when less than this share of the memory is left.
+   */
+  private static final int LEAST_FREE_SHARE = 8;
 
-private final Execution execution;
+  private final Execution execution;
   private final Plan.Join join;
   private final Pages streamed;
-  private final Pages heldPages; private final HeldRows heldRows;
+  private final Pages heldPages;
+  private final HeldRows heldRows;
   private final int width;
   private @Nullable Partners partners;
   private @Nullable Pairing pairing;
-  private @Nullable Pages sorted; private boolean streamEnded;
+  private @Nullable Pages sorted;
+  private boolean streamEnded;
 
-  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held) { this.execution = execution;
+  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held) {
+    this.execution = execution;
     this.join = join;
     this.width = Math.max(1, join.types().size());
-    this.streamed = new Slices(streamed, width); this.heldPages = held;
+    this.streamed = new Slices(streamed, width);
+    this.heldPages = held;
     this.heldRows = new HeldRows(execution, join.held().types());
   }
 
   @Override
   public CompletableFuture<Page> next() {
-    if (sorted != null) { return sorted.next(); }
+    if (sorted != null) {
+      return sorted.next();
+    }
     Partners held = partners;
     if (held == null) {
-      return Draining.forEach(() -> heldPages.next().thenApply(this::hold), CompletableFuture::completedFuture)
+      return Draining.forEach(
+              () -> heldPages.next().thenApply(this::hold), CompletableFuture::completedFuture)
           .thenCompose(_ -> sorted == null ? index() : sorted.next());
     }
     if (pairing != null) {
@@ -77,17 +88,22 @@ private final Execution execution;
   /** Returns a last page once no more are to be held. */
   private Page hold(Page page) {
     int rows = heldRows.add(page);
-    long free = execution.room() - HeldRows.valuesIn(page) - (long) INDEX_VALUES * (rows + page.size());
-    if (page.last() || free >= execution.mostHeld() / LEAST_FREE_SHARE || join.match().equalities().isEmpty()) {
+    long free =
+        execution.room() - HeldRows.valuesIn(page) - (long) INDEX_VALUES * (rows + page.size());
+    if (page.last()
+        || free >= execution.mostHeld() / LEAST_FREE_SHARE
+        || join.match().equalities().isEmpty()) {
       return page;
     }
-    Pages all = () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : heldPages.next();
+    Pages all =
+        () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : heldPages.next();
     sorted = new SortedJoin(execution, join).of(streamed, all);
     return page.range(0, 0, true);
   }
 
   private CompletableFuture<Page> index() {
-    return execution.work(heldRows.values(), () -> new Partners(heldRows.all()))
+    return execution
+        .work(heldRows.values(), () -> new Partners(heldRows.all()))
         .thenCompose(indexed -> {
           partners = indexed;
           return next();

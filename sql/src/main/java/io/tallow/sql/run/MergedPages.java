@@ -1,12 +1,13 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
-import io.tallow.model.expression.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Merges sorted runs, holding one page of each. Equal rows come in the order of their runs.
  *
@@ -30,19 +31,25 @@ final class MergedPages implements Pages {
     }
 
     CompletableFuture<?> refill() {
-      return pages.next().thenAccept(next -> {
-        execution.release(values);
-        values = 0;
-        long more = HeldRows.valuesIn(next);
-        execution.keep(more);
-        values = more;
-        page = next;
-        position = 0;
-      });
+      return pages
+          .next()
+          .thenAccept(next -> {
+            execution.release(values);
+            values = 0;
+            long more = HeldRows.valuesIn(next);
+            execution.keep(more);
+            values = more;
+            page = next;
+            position = 0;
+          });
     }
   }
 
-  MergedPages(Execution execution, List<ValueType> types, List<Plan.SortKey> keys, List<? extends Pages> sorted) {
+  MergedPages(
+      Execution execution,
+      List<ValueType> types,
+      List<Plan.SortKey> keys,
+      List<? extends Pages> sorted) {
     this.execution = execution;
     this.types = types;
     this.keys = keys;

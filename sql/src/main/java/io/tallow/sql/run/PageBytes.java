@@ -1,15 +1,19 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tallow.sql.api.Page;
-import io.tallow.model.memory.Scratch;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-/** The form of a page in a spill file. Only the process that wrote it reads it, so it has no version. */
+import io.tallow.model.memory.Scratch;
+import io.tallow.sql.api.Page;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form of a page in a spill file. Only the process that wrote it reads it, so it has no
+ * version.
+ */
 final class PageBytes {
   private static final int NULL = -1;
 
@@ -22,15 +26,18 @@ final class PageBytes {
     int size = page.size();
     long length = 0;
     for (Vector column : page.columns()) {
-      length += column instanceof Vector.Texts texts ? lengthOf(texts) : 1 + (Long.BYTES + 1L) * size;
+      length +=
+          column instanceof Vector.Texts texts ? lengthOf(texts) : 1 + (Long.BYTES + 1L) * size;
     }
     Scratch.charge(length);
     ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(length)).order(ByteOrder.nativeOrder());
     for (Vector column : page.columns()) {
       switch (column) {
         case Vector.Texts texts -> put(bytes, texts);
-        case Vector.Longs longs -> numbers(putNulls(bytes, longs), size).asLongBuffer().put(longs.values(), 0, size);
-        case Vector.Doubles doubles -> numbers(putNulls(bytes, doubles), size).asDoubleBuffer().put(doubles.values(), 0, size);
+        case Vector.Longs longs ->
+            numbers(putNulls(bytes, longs), size).asLongBuffer().put(longs.values(), 0, size);
+        case Vector.Doubles doubles ->
+            numbers(putNulls(bytes, doubles), size).asDoubleBuffer().put(doubles.values(), 0, size);
       }
     }
     return bytes.flip();
@@ -89,7 +96,9 @@ final class PageBytes {
 
   private static int headOf(Vector.Texts texts, int row) {
     String text = texts.values()[row];
-    return text == null ? NULL : row > 0 && text.equals(texts.values()[row - 1]) ? REPEATED : text.length();
+    return text == null
+        ? NULL
+        : row > 0 && text.equals(texts.values()[row - 1]) ? REPEATED : text.length();
   }
 
   private static long lengthOf(Vector.Texts texts) {

@@ -1,17 +1,19 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import io.tallow.sql.plan.Expressions;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import io.tallow.model.expression.ValueType;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Cuts sorted rows into pages of a few whole partitions. A step that needs all rows of a partition
  * can thus work page by page, and only the largest partition has to fit in memory. The last page is
@@ -30,7 +32,8 @@ final class PartitionPages implements Pages {
 
   private @Nullable Boundary openKey;
 
-  PartitionPages(Execution execution, Pages sorted, List<ValueType> types, List<Plan.SortKey> partition) {
+  PartitionPages(
+      Execution execution, Pages sorted, List<ValueType> types, List<Plan.SortKey> partition) {
     this.execution = execution;
     this.sorted = sorted;
     this.partition = partition;
@@ -39,13 +42,20 @@ final class PartitionPages implements Pages {
 
   /** Sorts the input first, by the partition and then by the order. */
   static Pages of(
-      Execution execution, Pages input, List<ValueType> types, List<Plan.SortKey> partition, List<Plan.SortKey> order) {
+      Execution execution,
+      Pages input,
+      List<ValueType> types,
+      List<Plan.SortKey> partition,
+      List<Plan.SortKey> order) {
     List<Plan.SortKey> keys = Expressions.concat(partition, order);
     // Scans give each series in the order of time, so gathering often leaves nothing to sort.
-    UnaryOperator<Page> sorting = rows -> Sorter.sort(Sorter.gather(rows, partition), keys, rows.size());
+    UnaryOperator<Page> sorting =
+        rows -> Sorter.sort(Sorter.gather(rows, partition), keys, rows.size());
     if (partition.isEmpty()) {
       HeldRows all = new HeldRows(execution, types);
-      return () -> all.addAll(input).thenCompose(_ -> execution.work(all.values(), () -> sorting.apply(all.removeAll())));
+      return () ->
+          all.addAll(input)
+              .thenCompose(_ -> execution.work(all.values(), () -> sorting.apply(all.removeAll())));
     }
     Pages inOrder = new ExternalSort(execution, types, keys, sorting).sort(input);
     return new PartitionPages(execution, inOrder, types, partition);
@@ -58,8 +68,13 @@ final class PartitionPages implements Pages {
       execution.release(HeldRows.valuesIn(batch));
       return completedFuture(batch);
     }
-    Pages untilReady = () -> sorted.next().thenCompose(page -> execution.work(HeldRows.valuesIn(page), () -> cut(page)));
-    return Draining.forEach(untilReady, CompletableFuture::completedFuture).thenCompose(_ -> next());
+    Pages untilReady =
+        () ->
+            sorted
+                .next()
+                .thenCompose(page -> execution.work(HeldRows.valuesIn(page), () -> cut(page)));
+    return Draining.forEach(untilReady, CompletableFuture::completedFuture)
+        .thenCompose(_ -> next());
   }
 
   /** Returns an empty page, which is the last if a batch is ready. */

@@ -15,9 +15,14 @@ final class Slices implements Pages {
   private int position;
 
   /** {@code width} is the number of values that each row will become. */
-  Slices(Pages input, int width) { this(input, VALUES_IN_SLICE, width); }
+  Slices(Pages input, int width) {
+    this(input, VALUES_IN_SLICE, width);
+  }
 
-private Slices(Pages input, int values, int width) { this.input = input; this.rowsInSlice = Math.max(1, values / Math.max(1, width)); }
+  private Slices(Pages input, int values, int width) {
+    this.input = input;
+    this.rowsInSlice = Math.max(1, values / Math.max(1, width));
+  }
 
   static Slices ofRows(Pages input, int rows) {
     return new Slices(input, rows, 1);

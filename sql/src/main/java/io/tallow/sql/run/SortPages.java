@@ -1,6 +1,7 @@
 package io.tallow.sql.run;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
@@ -80,10 +81,17 @@ final class SortPages implements Pages {
     if (sort.partitionKeys() == 0 || (sort.skip() == 0 && !rows.hasSpilled())) {
       return rows.finish();
     }
-    return rows.finish().thenApply(all -> {
-      Pages batches = new PartitionPages(execution, all, sort.types(), sort.keys().subList(0, sort.partitionKeys()));
-      return () -> batches.next().thenCompose(page -> execution.work(HeldRows.valuesIn(page), () -> best(page, sort.skip())));
-    });
+    return rows.finish()
+        .thenApply(all -> {
+          Pages batches =
+              new PartitionPages(
+                  execution, all, sort.types(), sort.keys().subList(0, sort.partitionKeys()));
+          return () ->
+              batches
+                  .next()
+                  .thenCompose(page ->
+                      execution.work(HeldRows.valuesIn(page), () -> best(page, sort.skip())));
+        });
   }
 
   /** Each part keeps only as many rows as those before it have left to give. */
@@ -102,10 +110,6 @@ final class SortPages implements Pages {
               return page.range(0, page.size(), page.last() || left[0] <= 0);
             });
   }
-
-  
-
-  
 
   private Page best(Page rows, long skip) {
     if (sort.partitionKeys() == 0) {

@@ -1,6 +1,5 @@
 package io.tallow.sql.run;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.expression.Expression;
@@ -31,7 +30,10 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
   private static final int MOST_TIME_PARTS = 4096;
   private static final Aggregate COUNT = new Aggregate(Aggregate.Function.COUNT, null, null);
 
-  /** Gives none unless the rows differ in a leading key that is the time, or a tag of few enough values. */
+  /**
+   * Gives none unless the rows differ in a leading key that is the time, or a tag of few enough
+   * values.
+   */
   CompletableFuture<List<Plan.Sort>> cut() {
     return sort.partitionKeys() > 0
         ? completedFuture(List.of())
@@ -63,7 +65,8 @@ record SortParts(Execution execution, Plan.Sort sort, long partRows) {
         .handle((found, failure) -> {
           if (failure != null) {
             // A tag may have more values than can be listed.
-return ScanPages.isTooLarge(failure) ? completedFuture(List.<ScanPlan>of())
+            return ScanPages.isTooLarge(failure)
+                ? completedFuture(List.<ScanPlan>of())
                 : CompletableFuture.<List<ScanPlan>>failedFuture(failure);
           }
           return found.size() == 1

@@ -1,6 +1,5 @@
 package io.tallow.sql.run;
 
-import io.tallow.sql.plan.Expressions;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Interval;
@@ -14,6 +13,7 @@ import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -33,7 +33,9 @@ final class SortedGroups {
 
   /** The planner has computed each key that is not a constant as a column. */
   static List<Plan.SortKey> keysOf(Plan.Group plan) {
-    return Expressions.columns(plan.keys()).stream().map(key -> Plan.SortKey.ascending(key.id(), key.type())).toList();
+    return Expressions.columns(plan.keys()).stream()
+        .map(key -> Plan.SortKey.ascending(key.id(), key.type()))
+        .toList();
   }
 
   /** The rows are sorted by {@link #keysOf}. */

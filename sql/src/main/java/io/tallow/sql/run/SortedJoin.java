@@ -1,27 +1,28 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
-import io.tallow.sql.plan.Expressions;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import io.tallow.sql.api.Page;
-import io.tallow.sql.api.Pages;
-import io.tallow.sql.plan.Plan;
+import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.tallow.model.expression.Expression.Column;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Comparison;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A join on equal keys whose held side does not fit in memory. It sorts both sides by those keys, on
- * disk, and then joins one stretch of keys after another in memory.
+ * A join on equal keys whose held side does not fit in memory. It sorts both sides by those keys,
+ * on disk, and then joins one stretch of keys after another in memory.
  */
 final class SortedJoin {
   private final Execution execution;
@@ -30,7 +31,10 @@ final class SortedJoin {
   private final List<Expression> streamedKeys = new ArrayList<>();
   private final List<Expression> heldKeys = new ArrayList<>();
 
-  /** The same join, where each side's keys come before its columns, and a streamed row's number after them. */
+  /**
+   * The same join, where each side's keys come before its columns, and a streamed row's number
+   * after them.
+   */
   private final Plan.Join keyed;
 
   private final List<Plan.SortKey> byKeys = new ArrayList<>();
@@ -53,7 +57,10 @@ final class SortedJoin {
       equalities.add(new Comparison(key, equality.operation(), key));
       heldKeys.add(equality.left());
       // The key of a row that looks for no partner need not be computable.
-      streamedKeys.add(match.onStreamed() == null ? equality.right() : Expressions.onlyIf(match.onStreamed(), equality.right()));
+      streamedKeys.add(
+          match.onStreamed() == null
+              ? equality.right()
+              : Expressions.onlyIf(match.onStreamed(), equality.right()));
     }
     List<ValueType> streamedTypes = Expressions.concat(keyTypes, join.streamed().types());
     streamedTypes.add(ValueType.BIGINT);
@@ -73,10 +80,17 @@ final class SortedJoin {
     return new Plan.Match(
         equalities,
         match.order().stream()
-            .map(key -> new Plan.SortKey(inSide.applyAsInt(key.column()), key.type(), key.descending(), key.nullsFirst()))
+            .map(key ->
+                new Plan.SortKey(
+                    inSide.applyAsInt(key.column()),
+                    key.type(),
+                    key.descending(),
+                    key.nullsFirst()))
             .toList(),
         match.bounds().stream()
-            .map(bound -> new Comparison(moved(bound.left(), inSide), bound.operation(), moved(bound.right(), inSide)))
+            .map(bound ->
+                new Comparison(
+                    moved(bound.left(), inSide), bound.operation(), moved(bound.right(), inSide)))
             .toList(),
         match.onStreamed() == null ? null : moved(match.onStreamed(), inSide),
         match.onPairs() == null ? null : moved(match.onPairs(), this::inPair));
@@ -95,17 +109,36 @@ final class SortedJoin {
 
   Pages of(Pages streamed, Pages held) {
     Pages stretches =
-        PartitionPages.of(execution, Steps.map(execution, held, keyed.held().types().size(), page -> withKeys(heldKeys, page)), keyed.held().types(), byKeys, List.of());
-    Pages numbered = Steps.map(execution, streamed, keyed.streamed().types().size(), page -> numbered(withKeys(streamedKeys, page)));
-    Pages pairs = pairs(ExternalSort.of(execution, numbered, keyed.streamed().types(), byKeys), stretches);
+        PartitionPages.of(
+            execution,
+            Steps.map(
+                execution, held, keyed.held().types().size(), page -> withKeys(heldKeys, page)),
+            keyed.held().types(),
+            byKeys,
+            List.of());
+    Pages numbered =
+        Steps.map(
+            execution,
+            streamed,
+            keyed.streamed().types().size(),
+            page -> numbered(withKeys(streamedKeys, page)));
+    Pages pairs =
+        pairs(ExternalSort.of(execution, numbered, keyed.streamed().types(), byKeys), stretches);
     if (join.partners() != Plan.Partners.ALL) {
       // Plans rely on such a join to keep the order of its streamed rows.
       var number = Plan.SortKey.ascending(byKeys.size() + streamedWidth, ValueType.BIGINT);
       pairs = ExternalSort.of(execution, pairs, keyed.types(), List.of(number));
     }
     int width = join.types().size();
-    return Steps.map(execution, pairs, width,
-        page -> new Page(IntStream.range(0, width).map(this::inPair).mapToObj(page::column).toList(), page.size(), page.last()));
+    return Steps.map(
+        execution,
+        pairs,
+        width,
+        page ->
+            new Page(
+                IntStream.range(0, width).map(this::inPair).mapToObj(page::column).toList(),
+                page.size(),
+                page.last()));
   }
 
   private static Page withKeys(List<Expression> keys, Page page) {
@@ -126,12 +159,16 @@ final class SortedJoin {
 
       @Override
       CompletableFuture<Pages> nextPart() {
-        return stretches.next().thenApply(stretch -> {
-          inLastStretch = stretch.last();
-          Boundary end = inLastStretch ? null : new Boundary(stretch, stretch.size() - 1, byKeys);
-          Page whole = stretch.range(0, stretch.size(), true);
-          return new JoinPages(execution, keyed, () -> upTo(end, streamed), () -> completedFuture(whole));
-        });
+        return stretches
+            .next()
+            .thenApply(stretch -> {
+              inLastStretch = stretch.last();
+              Boundary end =
+                  inLastStretch ? null : new Boundary(stretch, stretch.size() - 1, byKeys);
+              Page whole = stretch.range(0, stretch.size(), true);
+              return new JoinPages(
+                  execution, keyed, () -> upTo(end, streamed), () -> completedFuture(whole));
+            });
       }
 
       @Override

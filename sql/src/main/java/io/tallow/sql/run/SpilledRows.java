@@ -1,14 +1,16 @@
 package io.tallow.sql.run;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.util.List;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.SpillFile;
-import io.tallow.model.expression.ValueType;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Rows in a spill file, in blocks that are read back one at a time, in order and once. */
 final class SpilledRows implements Pages {
   private record Block(long position, int bytes, int rows) {}
@@ -44,7 +46,8 @@ final class SpilledRows implements Pages {
         .work(values, () -> PageBytes.encode(block))
         .thenCompose(bytes -> {
           int length = bytes.remaining();
-          return file.append(bytes).thenAccept(at -> blocks.add(new Block(at, length, block.size())));
+          return file.append(bytes)
+              .thenAccept(at -> blocks.add(new Block(at, length, block.size())));
         });
   }
 
@@ -60,7 +63,9 @@ final class SpilledRows implements Pages {
       return completedFuture(HeldRows.none(types));
     }
     return file.read(block.position, block.bytes)
-        .thenCompose(bytes -> execution.work(block.bytes / Long.BYTES, () -> PageBytes.decode(bytes, types, block.rows)))
+        .thenCompose(bytes ->
+            execution.work(
+                block.bytes / Long.BYTES, () -> PageBytes.decode(bytes, types, block.rows)))
         .thenApply(page -> page.range(0, page.size(), blocks.isEmpty()));
   }
 }

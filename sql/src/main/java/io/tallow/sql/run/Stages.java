@@ -143,7 +143,6 @@ record Stages(Execution execution) {
     return execution.work(PLANNING + values, plan).thenApply(new Steps(execution)::pages);
   }
 
-
   /** Pages whose source is made when the first is asked for. */
   static Pages later(Supplier<CompletableFuture<Pages>> source) {
     return new Chain() {

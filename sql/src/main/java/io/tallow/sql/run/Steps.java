@@ -1,8 +1,8 @@
 package io.tallow.sql.run;
 
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
@@ -37,16 +37,26 @@ record Steps(Execution execution) {
       case Plan.Limit limit -> execution.freeingAtEnd(new LimitPages(pages(limit.input()), limit));
       case Plan.Sort sort -> new SortPages(execution, pages(sort.input()), sort);
       case Plan.FillGaps fill ->
-          byPartition(fill.input(), fill.seriesKeys(), List.of(Plan.SortKey.ascending(fill.bucket(), ValueType.TIMESTAMP)),
+          byPartition(
+              fill.input(),
+              fill.seriesKeys(),
+              List.of(Plan.SortKey.ascending(fill.bucket(), ValueType.TIMESTAMP)),
               GapFiller.mostBuckets(fill),
               page -> GapFiller.fill(execution, fill, page));
       case Plan.Group group -> group(group, null);
       case Plan.GroupWithScan both -> group(both.group(), both.scan());
-      case Plan.Percentiles groups -> PercentilePages.of(execution, groups); case Plan.Weigh weigh ->
-          () -> new WeighedRows(execution, weigh).group(pages(weigh.input()));
+      case Plan.Percentiles groups -> PercentilePages.of(execution, groups);
+      case Plan.Weigh weigh -> () -> new WeighedRows(execution, weigh).group(pages(weigh.input()));
       case Plan.Nearest nearest -> () -> WeighedRows.nearest(execution, nearest);
-      case Plan.Window window -> byPartition(window.input(), window.partition(), window.order(), window.calls().size(), page -> WindowFunctions.apply(execution, window, page));
-      case Plan.Join join -> new JoinPages(execution, join, pages(join.streamed()), pages(join.held()));
+      case Plan.Window window ->
+          byPartition(
+              window.input(),
+              window.partition(),
+              window.order(),
+              window.calls().size(),
+              page -> WindowFunctions.apply(execution, window, page));
+      case Plan.Join join ->
+          new JoinPages(execution, join, pages(join.streamed()), pages(join.held()));
       case Plan.Expand expand -> new SeriesPages(execution, expand);
       case Plan.Concatenate parts -> new Stages(execution).concatenate(parts);
       case Plan.Staged staged -> new Stages(execution).staged(staged);
@@ -67,7 +77,12 @@ record Steps(Execution execution) {
   private Pages group(Plan.Group group, Plan.@Nullable Scan others) {
     List<Aggregate> aggregates = Reduction.mergeable(group.reductions());
     if (aggregates == null) {
-      return byPartition(group.input(), SortedGroups.keysOf(group), List.of(), group.reductions().size(), page -> SortedGroups.reduce(group, page));
+      return byPartition(
+          group.input(),
+          SortedGroups.keysOf(group),
+          List.of(),
+          group.reductions().size(),
+          page -> SortedGroups.reduce(group, page));
     }
     ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
     Aggregator aggregator = new Aggregator(groups, Aggregator.NO_TIME);
@@ -108,21 +123,35 @@ record Steps(Execution execution) {
   /** A step that works page by page, making {@code width} values of each row. */
   static Pages map(Execution execution, Pages source, int width, UnaryOperator<Page> change) {
     Pages input = new Slices(source, width);
-    return () -> input.next().thenCompose(page -> execution.work((long) page.size() * width, () -> change.apply(page)));
+    return () ->
+        input
+            .next()
+            .thenCompose(
+                page -> execution.work((long) page.size() * width, () -> change.apply(page)));
   }
 
-  /** A step that needs whole partitions in order, and makes up to {@code added} more values of each. */
+  /**
+   * A step that needs whole partitions in order, and makes up to {@code added} more values of each.
+   */
   private Pages byPartition(
-      Plan plan, List<Plan.SortKey> partition, List<Plan.SortKey> order, long added, UnaryOperator<Page> change) {
+      Plan plan,
+      List<Plan.SortKey> partition,
+      List<Plan.SortKey> order,
+      long added,
+      UnaryOperator<Page> change) {
     Pages input = PartitionPages.of(execution, pages(plan), plan.types(), partition, order);
     return () ->
-        input.next().thenCompose(page -> {
-          long values = HeldRows.valuesIn(page);
-          execution.keep(values);
-          return execution.work((values + 1) * (added + 1), () -> change.apply(page)).thenApply(made -> {
-            execution.release(values);
-            return made.range(0, made.size(), page.last());
-          });
-        });
+        input
+            .next()
+            .thenCompose(page -> {
+              long values = HeldRows.valuesIn(page);
+              execution.keep(values);
+              return execution
+                  .work((values + 1) * (added + 1), () -> change.apply(page))
+                  .thenApply(made -> {
+                    execution.release(values);
+                    return made.range(0, made.size(), page.last());
+                  });
+            });
   }
 }

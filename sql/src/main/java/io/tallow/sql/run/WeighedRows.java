@@ -17,7 +17,6 @@ import io.tallow.model.scan.Span;
 import io.tallow.model.scan.Weigher;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
-import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.syntax.Errors;
@@ -42,8 +41,10 @@ final class WeighedRows {
     List<Plan.SortKey> byTime = List.of(Plan.SortKey.ascending(plan.time(), ValueType.TIMESTAMP));
     Pages series = PartitionPages.of(execution, input, plan.input().types(), plan.series(), byTime);
     long width = 1L + plan.measures().size();
-    return Draining.forEach(series, rows -> execution.work((HeldRows.valuesIn(rows) + 1) * width, () -> add(rows)))
-        .thenCompose(_ -> execution.work(groups.heapBytes() / Execution.BYTES_PER_VALUE, groups::finish))
+    return Draining.forEach(
+            series, rows -> execution.work((HeldRows.valuesIn(rows) + 1) * width, () -> add(rows)))
+        .thenCompose(
+            _ -> execution.work(groups.heapBytes() / Execution.BYTES_PER_VALUE, groups::finish))
         .thenApply(result -> new Page(result.columns(), result.size(), true));
   }
 
@@ -68,7 +69,11 @@ final class WeighedRows {
       for (int row = starts[series]; row < end; row++) {
         Long time = times.isNull(row) ? null : times.values()[row];
         boolean isInRange = time == null || plan.weighing().contains(time);
-        if (time == null) { weigher.addRowWithoutTime(row); } else if (isInRange) { weigher.addRow(row, time); }
+        if (time == null) {
+          weigher.addRowWithoutTime(row);
+        } else if (isInRange) {
+          weigher.addRow(row, time);
+        }
         if (time != null && isInRange && row > starts[series] && times.values()[row - 1] == time) {
           throw Errors.invalid(
               "a time-weighted aggregate met two rows of one series at "
@@ -87,7 +92,8 @@ final class WeighedRows {
       weigher.endSeries();
     }
     weigher.flush();
-    return rows; }
+    return rows;
+  }
 
   static CompletableFuture<Page> nearest(Execution execution, Plan.Nearest plan) {
     ScanPlan scan = plan.scan().scan();

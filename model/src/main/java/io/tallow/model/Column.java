@@ -3,6 +3,8 @@ package io.tallow.model;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.version.Since;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One column. Stored data is keyed by {@code id}, which its table never reuses. */
@@ -27,6 +29,16 @@ public record Column(
 
   public Declaration declaration() {
     return requireNonNullElse(declared, Declaration.NONE);
+  }
+
+  /** How many columns at the start of the two lists are equal. */
+  public static int commonStart(List<Column> one, List<Column> other) {
+    int most = Math.min(one.size(), other.size());
+    int count = 0;
+    while (count < most && Objects.equals(one.get(count), other.get(count))) {
+      count++;
+    }
+    return count;
   }
 
   /** An equal column, often one that is already in memory. A fleet's tables are much alike. */

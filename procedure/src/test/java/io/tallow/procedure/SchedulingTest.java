@@ -59,6 +59,28 @@ class SchedulingTest {
   }
 
   @Test
+  void aBusyHostStartsNoMoreOfTheTenantsProceduresAndFinishesTheOthers() {
+    ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
+    long started = host.submit("a", "wait");
+    host.settle();
+
+    host.admits = false;
+    host.script.put("wait", ScriptedHost::done);
+    long later = host.submit("b", "done");
+    long failover = host.submit(null, "done");
+    host.executor.setHolds(List.of());
+    host.settle();
+    assertThat(host.status(started)).isEqualTo(Status.SUCCEEDED);
+    assertThat(host.status(failover)).isEqualTo(Status.SUCCEEDED);
+    assertThat(host.progress(later).waitingFor()).isEqualTo("admission");
+
+    host.admits = true;
+    host.executor.entryClosed();
+    host.settle();
+    assertThat(host.status(later)).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
   void aFailoverPassesTheClustersOtherWork() {
     ScriptedHost host = new ScriptedHost(Limits.DEFAULT);
     host.script.put("failover", ScriptedHost::done);

@@ -36,6 +36,7 @@ final class ScriptedHost implements Host<ScriptedHost.TestStep, String> {
   final Map<String, Supplier<Outcome<TestStep, String>>> script = new HashMap<>();
   final List<String> changes = new ArrayList<>();
   final List<Long> ran = new ArrayList<>();
+  boolean admits = true;
   final List<Event<TestStep>> log = new ArrayList<>();
   Ledger<TestStep> ledger = new Ledger<>();
   Executor<TestStep, String> executor;
@@ -127,6 +128,11 @@ final class ScriptedHost implements Host<ScriptedHost.TestStep, String> {
   public void record(Event<TestStep> event) {
     ledger.apply(event);
     log.add(event);
+  }
+
+  @Override
+  public boolean admitsMore() {
+    return admits;
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * A table's version as its difference from an earlier one. The log, every owner and every gateway
@@ -17,9 +16,9 @@ import java.util.Objects;
 public record TableRevision(long baseVersion, TableSchema outline, int keptFirst, int keptLast) {
   public static TableRevision between(TableSchema base, TableSchema next) {
     List<Column> columns = next.columns();
-    int first = commonStart(base.columns(), columns);
+    int first = Column.commonStart(base.columns(), columns);
     int last =
-        commonStart(
+        Column.commonStart(
             base.columns().subList(first, base.columns().size()).reversed(),
             columns.subList(first, columns.size()).reversed());
     TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
@@ -51,14 +50,5 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
     columns.addAll(outline.columns());
     columns.addAll(earlier.subList(earlier.size() - keptLast, earlier.size()));
     return outline.withColumns(columns);
-  }
-
-  private static int commonStart(List<Column> one, List<Column> other) {
-    int count = 0;
-    while (count < Math.min(one.size(), other.size())
-        && Objects.equals(one.get(count), other.get(count))) {
-      count++;
-    }
-    return count;
   }
 }

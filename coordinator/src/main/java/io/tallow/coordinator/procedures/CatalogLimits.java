@@ -1,10 +1,8 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.state.Node;
 import io.tallow.model.Database;
 import io.tallow.model.draft.Checks;
-import io.tallow.wire.Role;
 import java.util.LongSummaryStatistics;
 
 /** What the catalog refuses to hold. */
@@ -48,8 +46,7 @@ public final class CatalogLimits {
 
   /** Keeps room for the regions of any one node that fails, unless there is no other. */
   private static int room(ClusterState state) {
-    LongSummaryStatistics nodes =
-        state.nodes(Role.STORAGE).stream().mapToLong(Node::capacity).summaryStatistics();
+    LongSummaryStatistics nodes = state.capacities();
     long room = nodes.getSum() - (nodes.getCount() > 1 ? nodes.getMax() : 0);
     return nodes.getCount() == 0 ? Integer.MAX_VALUE : Math.clamp(room, 0, Integer.MAX_VALUE);
   }

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -70,6 +71,9 @@ public final class ClusterState {
   private final LockTable sessionLocks;
   private final ChangeHistory history;
   private final Sites sites = new Sites();
+  private final TopologyMemo<LongSummaryStatistics> capacities =
+      new TopologyMemo<>(
+          this, () -> nodes(Role.STORAGE).stream().mapToLong(Node::capacity).summaryStatistics());
   private long nodeChanges;
   private int diskChanges;
   private long index;
@@ -257,6 +261,11 @@ public final class ClusterState {
     return catalog.tablesOf(databaseId).stream()
         .flatMap(table -> regions.ofTable(table.id()).stream())
         .toList();
+  }
+
+  /** How many regions each storage node may own. */
+  public LongSummaryStatistics capacities() {
+    return capacities.get();
   }
 
   /** Returns how many more regions a lease's node can hold. */

@@ -96,9 +96,18 @@ record Views(CatalogDraft draft) {
 
   /** The columns that are gone, or have another type. */
   private static List<Column> lost(TableSchema old, TableSchema altered) {
+    // Most changes leave all but a few columns of a wide table as they are.
+    List<Column> before = old.columns();
+    List<Column> after = altered.columns();
+    int first = Column.commonStart(before, after);
+    int last =
+        Column.commonStart(
+            before.subList(first, before.size()).reversed(),
+            after.subList(first, after.size()).reversed());
     Map<Integer, ValueType> types =
-        altered.columns().stream().collect(Collectors.toMap(Column::id, ValueType::shownFor));
-    return old.columns().stream()
+        after.subList(first, after.size() - last).stream()
+            .collect(Collectors.toMap(Column::id, ValueType::shownFor));
+    return before.subList(first, before.size() - last).stream()
         .filter(column -> types.get(column.id()) != ValueType.shownFor(column))
         .toList();
   }

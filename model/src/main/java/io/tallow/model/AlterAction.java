@@ -2,6 +2,7 @@ package io.tallow.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.version.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One part of an ALTER TABLE statement. */
@@ -20,12 +21,38 @@ public sealed interface AlterAction {
 
   record RenameTable(String newName) implements AlterAction {}
 
-  /** Gives a column a type that holds all of its old one's values, and stores them alike. */
+  /** Gives a column a type that holds all of its old one's values. */
   @Since(5)
   record WidenColumn(ColumnDefinition column) implements AlterAction {}
 
   @Since(5)
-  record SetComment(String column, @Nullable String comment) implements AlterAction {}
+  record SetDefault(String column, Declaration.@Nullable Default byDefault)
+      implements AlterAction {}
+
+  @Since(5)
+  record SetNotNull(String column, boolean notNull) implements AlterAction {}
+
+  /**
+   * See {@link TableDeclaration.Index}. Without a name, it gets the one that PostgreSQL would
+   * choose.
+   */
+  @Since(5)
+  record AddIndex(@Nullable String name, List<String> columns, boolean unique, boolean constraint)
+      implements AlterAction {}
+
+  @Since(5)
+  record DropIndex(String name, boolean ifExists) implements AlterAction {}
+
+  /** Only for a table that its block has made, and not yet filled. */
+  @Since(5)
+  record AddPrimaryKey(List<String> columns) implements AlterAction {}
+
+  @Since(5)
+  record NameKey(String name) implements AlterAction {}
+
+  /** Without a column, it is the table's comment. */
+  @Since(5)
+  record SetComment(@Nullable String column, @Nullable String comment) implements AlterAction {}
 
   record SetTtl(long ttlNanos) implements AlterAction {}
 

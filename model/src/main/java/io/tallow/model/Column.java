@@ -41,6 +41,18 @@ public record Column(
     return count;
   }
 
+  public boolean isHidden() {
+    return name.isEmpty() || (declared != null && declared.hidden());
+  }
+
+  public Column withDeclaration(Declaration other) {
+    return new Column(id, name, type, role, other);
+  }
+
+  public ColumnDefinition definition() {
+    return new ColumnDefinition(name, type, role, declared);
+  }
+
   /** An equal column, often one that is already in memory. A fleet's tables are much alike. */
   Column shared() {
     int slot = (id * 0x9e3779b1 + name.hashCode()) & (RECENT.length - 1);

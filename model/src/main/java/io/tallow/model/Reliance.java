@@ -25,11 +25,11 @@ public enum Reliance {
 
   private boolean survives(Kind kind) {
     return switch (kind) {
-      case FIELDS_ADDED, TAGS_ADDED, VIEWS -> this != SCAN && this != PLAN;
+      case FIELDS_ADDED, TAGS_ADDED, VIEWS, DESCRIPTION -> this != SCAN && this != PLAN;
       // A read that went on would see the rows of a block whose other changes it has missed.
       case ROWS_ADDED -> this == WRITE || this == ROWS;
       case LIMITS -> this != SCAN && this != WRITE;
-      case FIELDS_ALTERED, KEY_ALTERED, NAME, EXPIRY, ROLLUPS -> this == ROWS;
+      case FIELDS_ALTERED, KEY_ALTERED, NAME, EXPIRY, ROLLUPS, CONSTRAINTS -> this == ROWS;
       case TTL_RAISED, ROWS_REPLACED -> false;
     };
   }

@@ -48,8 +48,20 @@ public sealed interface SchemaChange {
       @Nullable String firstTag,
       int regions,
       long ttlNanos,
-      boolean ifNotExists)
-      implements SchemaChange {}
+      boolean ifNotExists,
+      @Since(5) @Nullable List<AlterAction> constraints)
+      implements SchemaChange {
+    public CreateTable(
+        String database,
+        String table,
+        List<ColumnDefinition> columns,
+        @Nullable String firstTag,
+        int regions,
+        long ttlNanos,
+        boolean ifNotExists) {
+      this(database, table, columns, firstTag, regions, ttlNanos, ifNotExists, null);
+    }
+  }
 
   /**
    * Creates the table, or adds those of the columns whose names it lacks, on behalf of a write. It
@@ -193,6 +205,19 @@ public sealed interface SchemaChange {
    */
   @Since(5)
   record AttachRows(String database, String table, String staged, List<Column> columns)
+      implements SchemaChange {}
+
+  /** In a block, says that its rows have used the values of a serial column up to {@code last}. */
+  @Since(5)
+  record AdvanceSerial(String database, String table, long last) implements SchemaChange {}
+
+  /**
+   * Fails a block if anyone has written to a table since the block checked its rows.
+   *
+   * @param counts each region's id, epoch and count of writes from before that check
+   */
+  @Since(5)
+  record RequireUnwritten(String database, String table, List<Long> counts)
       implements SchemaChange {}
 
   @Since(5)

@@ -39,6 +39,10 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     ROWS_ADDED,
     /** As by TRUNCATE, or by UNDROP into the table. */
     ROWS_REPLACED,
+    /** Something that no row depends on, such as a comment or an index that is not unique. */
+    DESCRIPTION,
+    /** A default, NOT NULL or UNIQUE, which a write must follow whatever columns it names. */
+    CONSTRAINTS,
     /** A rollup was made, changed or dropped. */
     ROLLUPS
   }
@@ -56,6 +60,10 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     if (old.ttlNanos() != 0 && (next.ttlNanos() == 0 || next.ttlNanos() > old.ttlNanos())) {
       kinds.add(Kind.TTL_RAISED);
     }
+    if (!next.declaration().equals(old.declaration())) {
+      kinds.add(
+          next.uniqueIndexes().equals(old.uniqueIndexes()) ? Kind.DESCRIPTION : Kind.CONSTRAINTS);
+    }
     if (!next.allRollups().equals(old.allRollups())) {
       kinds.add(Kind.ROLLUPS);
     }
@@ -63,6 +71,9 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     int lastOldId = old.columns().stream().mapToInt(Column::id).max().orElse(-1);
     for (Column column : differing) {
       boolean isNew = column.id() > lastOldId;
+      if (column.declaration().notNull() || column.declaration().byDefault() != null) {
+        kinds.add(Kind.CONSTRAINTS);
+      }
       if (column.role() == ColumnRole.FIELD) {
         kinds.add(isNew ? Kind.FIELDS_ADDED : Kind.FIELDS_ALTERED);
       } else {

@@ -1,5 +1,7 @@
 package io.tallow.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.model.version.Since;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     requests are planned again.
  * @param ttlCut null unless a shortening of the TTL may still be taken back
  * @param rollups null if it has none
+ * @param declared null if it declares nothing beyond its columns
  */
 public record TableSchema(
     long id,
@@ -43,7 +46,8 @@ public record TableSchema(
     @Since(4) long alteredSince,
     @Since(value = 5, hint = true) @Nullable List<TableChange> changes,
     @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut,
-    @Since(Rollup.SINCE) @Nullable List<Rollup> rollups) {
+    @Since(Rollup.SINCE) @Nullable List<Rollup> rollups,
+    @Since(5) @Nullable TableDeclaration declared) {
   public static final int NO_TAG = -1;
   public static final int MOST_COLUMNS = 4096;
 
@@ -54,7 +58,10 @@ public record TableSchema(
    */
   private static final int MOST_COLUMNS_IN_CHANGES = 32;
 
-  /** The name of the time column of a table that shows none. All its rows have the time 0. */
+  /**
+   * The name of the time column of a table that shows none. With a key, all its rows have the time
+   * 0.
+   */
   public static final String HIDDEN_TIME = "";
 
   /** A table. */
@@ -85,6 +92,7 @@ public record TableSchema(
         0,
         null,
         null,
+        null,
         null);
   }
 
@@ -105,12 +113,41 @@ public record TableSchema(
         0,
         null,
         null,
+        null,
         null);
   }
 
   public TableSchema {
     columns = SharedColumns.of(columns);
     rollups = rollups == null || rollups.isEmpty() ? null : List.copyOf(rollups);
+    declared = TableDeclaration.NONE.equals(declared) ? null : declared;
+  }
+
+  public TableDeclaration declaration() {
+    return declared == null ? TableDeclaration.NONE : declared;
+  }
+
+  public TableSchema withDeclaration(TableDeclaration other) {
+    return other.equals(declaration())
+        ? this
+        : new TableSchema(
+            id,
+            databaseId,
+            name,
+            version,
+            additiveSince,
+            columns,
+            firstTagId,
+            nextColumnId,
+            ttlNanos,
+            expiredBefore,
+            view,
+            rowsSince,
+            alteredSince,
+            changes,
+            ttlCut,
+            rollups,
+            other);
   }
 
   public List<Rollup> allRollups() {
@@ -142,7 +179,8 @@ public record TableSchema(
         alteredSince,
         changes,
         ttlCut,
-        others);
+        others,
+        declared);
   }
 
   /** Makes the same change to the expiry of the rows and to that of each rollup. */
@@ -189,7 +227,8 @@ public record TableSchema(
         alteredSince,
         changes,
         newCut,
-        rollups);
+        rollups,
+        declared);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -221,7 +260,88 @@ public record TableSchema(
 
   /** The columns that users see. */
   public List<Column> visibleColumns() {
-    return view != null || hasTime() ? columns : columns.subList(1, columns.size());
+    for (Column column : columns) {
+      if (column.isHidden()) {
+        return columns.stream()
+            .filter(each -> !each.isHidden())
+            .sorted(Comparator.comparingInt(this::placeOf))
+            .toList();
+      }
+    }
+    return columns;
+  }
+
+  /** A field that has changed its type keeps the place of its former self. */
+  private int placeOf(Column column) {
+    Column hidden = fallbackOf(column);
+    return hidden == null ? column.id() : Math.min(column.id(), placeOf(hidden));
+  }
+
+  /** The hidden column that is read where a row has no value for this one, if there is one. */
+  public @Nullable Column fallbackOf(Column column) {
+    Declaration.Fallback fallback = column.declaration().fallback();
+    return fallback == null || fallback.source() == Declaration.Fallback.Source.CONSTANT
+        ? null
+        : column(fallback.columnId());
+  }
+
+  public Column column(int columnId) {
+    return columns.stream().filter(column -> column.id() == columnId).findFirst().orElseThrow();
+  }
+
+  /** Whether it has no primary key. A hidden tag and its hidden time then number its rows. */
+  public boolean isKeyless() {
+    return columns.size() > 1
+        && columns.get(1).role() == ColumnRole.TAG
+        && columns.get(1).isHidden();
+  }
+
+  /** Whether the same row, written twice, can become two rows or get other values. */
+  public boolean generatesValues() {
+    return isKeyless()
+        || columns.stream()
+            .anyMatch(column ->
+                column.declaration().byDefault() != null
+                    && !column.declaration().hasDefault(Declaration.Default.Kind.CONSTANT));
+  }
+
+  public @Nullable Column serialColumn() {
+    return columns.stream()
+        .filter(column -> column.declaration().hasDefault(Declaration.Default.Kind.SERIAL))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** A column that has changed its type since stands in for its former self. */
+  public List<Column> columnsOf(TableDeclaration.Index index) {
+    List<Column> visible = visibleColumns();
+    return index.columnIds().stream()
+        .map(id -> visible.stream().filter(column -> reads(column, id)).findAny().orElseThrow())
+        .toList();
+  }
+
+  private boolean reads(@Nullable Column column, int storedId) {
+    return column != null && (column.id() == storedId || reads(fallbackOf(column), storedId));
+  }
+
+  /** The unique indexes that do not follow from the primary key. */
+  public List<TableDeclaration.Index> uniqueIndexes() {
+    return declared == null
+        ? List.of()
+        : declared.indexes().stream()
+            .filter(index ->
+                index.unique()
+                    && !rowKey().stream()
+                        .allMatch(column -> index.columnIds().contains(column.id())))
+            .toList();
+  }
+
+  /**
+   * Whether a write depends on the table's other rows, through a serial column or a unique index.
+   * Such a write is always part of a block, which commits only if no other block came between.
+   */
+  public boolean isWrittenInTurn() {
+    return !hasTime() && (serialColumn() != null || !uniqueIndexes().isEmpty());
   }
 
   /** The primary key, in the order of its declaration as far as that matters. */
@@ -236,16 +356,16 @@ public record TableSchema(
 
   /** The stored columns that tell rows apart. */
   public List<Column> rowKey() {
-    return key();
+    return isKeyless() ? columns.subList(0, 2).reversed() : key();
   }
 
   public List<Column> fields() {
     return columns.stream().filter(column -> column.role() == ColumnRole.FIELD).toList();
   }
 
-  /** The name that PostgreSQL would give to the primary key. */
+  /** The name of the primary key, which by default is the one that PostgreSQL would give it. */
   public String keyName() {
-    return name + "_pkey";
+    return requireNonNullElse(declaration().keyName(), name + "_pkey");
   }
 
   /** Whether every row must have a value for the column. */
@@ -272,7 +392,8 @@ public record TableSchema(
         alteredSince,
         changes,
         ttlCut,
-        rollups);
+        rollups,
+        declared);
   }
 
   /** Returns this version with other columns, as when only some of them are sent. */
@@ -300,7 +421,8 @@ public record TableSchema(
         0,
         null,
         ttlCut,
-        rollups);
+        rollups,
+        declared);
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */
@@ -398,7 +520,8 @@ public record TableSchema(
         newAlteredSince,
         newChanges,
         ttlCut,
-        rollups);
+        rollups,
+        declared);
   }
 
   /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */

@@ -9,14 +9,13 @@ import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.InsertValues;
-import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
-import io.tallow.sql.modify.Clearing;
+import io.tallow.sql.modify.Constraints;
+import io.tallow.sql.modify.PreparedRows;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -76,16 +75,8 @@ public final class Inserts {
 
   /** Fails as {@link #store} would for a bad value or a refused row, and stores nothing. */
   public CompletableFuture<?> check() {
-    return inTurn((run, table, values) -> {
-      WaitingRows waiting = session.waitingRows();
-      if (waiting != null) {
-        values.forEach(each -> each.addTo(waiting));
-      }
-      Joined rows = joined(run, values);
-      return new StoredTimes(session)
-          .match(table, rows, rows::key)
-          .thenCompose(matched -> session.backend().rehearse(table, matched));
-    });
+    return inTurn(
+        (run, table, values) -> prepare(run, table, values).thenCompose(PreparedRows::rehearse));
   }
 
   public CompletableFuture<?> store() {
@@ -143,21 +134,27 @@ public final class Inserts {
     return used;
   }
 
-  private CompletableFuture<?> write(Run run, TableSchema table, List<InsertValues> values) {
+  private CompletableFuture<PreparedRows> prepare(
+      Run run, TableSchema table, List<InsertValues> values) {
     Joined rows = joined(run, values);
-    return new StoredTimes(session)
-        .match(table, rows, rows::key)
-        .thenCompose(matched ->
-            write(table, matched, row -> rows.rows().get(row).source().targets(), values));
+    return PreparedRows.of(
+        session,
+        new StoredTimes(session),
+        table,
+        rows,
+        row -> rows.rows().get(row).source().targets());
+  }
+
+  private CompletableFuture<?> write(Run run, TableSchema table, List<InsertValues> values) {
+    return prepare(run, table, values)
+        .thenCompose(rows -> write(table, rows, values))
+        .thenCompose(_ -> Constraints.requireUnique(session, table));
   }
 
   private CompletableFuture<?> write(
-      TableSchema table,
-      InsertedRows rows,
-      IntFunction<Targets> targets,
-      List<InsertValues> values) {
+      TableSchema table, PreparedRows rows, List<InsertValues> values) {
     boolean isDeferred = session.defers(table);
-    return Clearing.write(session, table, rows, targets)
+    return rows.write()
         .whenComplete((_, failure) -> {
           if (!isDeferred
               && (failure == null || !Replanning.isStale(failure))
@@ -193,10 +190,6 @@ public final class Inserts {
 
   private record Joined(List<Row> rows, Set<Column> columnsUsed, boolean areFromTables)
       implements InsertedRows {
-    RowKey key(int row) {
-      return rows.get(row).source().key(rows.get(row).index());
-    }
-
     @Override
     public int size() {
       return rows.size();

@@ -47,7 +47,7 @@ final class LiteralRows {
             return false;
           }
         }
-      } else if (!(value instanceof Syntax.Numeral)) {
+      } else if (!(value instanceof Syntax.Numeral) && !value.equals(Syntax.useDefault())) {
         return false;
       }
     }
@@ -58,23 +58,22 @@ final class LiteralRows {
     return literal;
   }
 
-  boolean dependsOnTable() {
-    return literal && !mustBeText.isEmpty();
-  }
-
   boolean isRepeatableInAnyTable() {
     return literal && mustBeText.isEmpty();
   }
 
   /** Judges by the table as the session's catalog has it now. */
   boolean isRepeatable(Session session) {
-    if (!dependsOnTable() || !(statement instanceof Statement.Insert insert)) {
+    if (!literal || !(statement instanceof Statement.Insert insert)) {
       return literal;
     }
     Catalog catalog = new Catalog(session);
     TableName name = insert.table();
     TableSchema table = catalog.find(catalog.databaseName(name.qualifier()), name.name());
-    return table != null
+    if (table == null) {
+      return mustBeText.isEmpty();
+    }
+    return !table.generatesValues()
         && mustBeText.stream()
             .allMatch(
                 position -> isText(table.visibleColumns(), insert.into().columns(), position));

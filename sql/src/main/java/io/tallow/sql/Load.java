@@ -16,13 +16,12 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
-import io.tallow.sql.api.WaitingRows;
-import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
-import io.tallow.sql.modify.Clearing;
+import io.tallow.sql.modify.Constraints;
+import io.tallow.sql.modify.PreparedRows;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
@@ -61,6 +60,7 @@ public final class Load {
   private final boolean isDeferred;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
+  private TableSchema latest;
   private long heldBytes;
   private long stored;
   private boolean writing;
@@ -80,7 +80,8 @@ public final class Load {
     this.sources = new Sources(sources, targets);
     // A query of the target would otherwise come upon the rows that it inserts.
     this.holdsAll = sources.contains(targets.table());
-    this.isDeferred = session.defers(targets.table());
+    this.isDeferred = session.defers(targets.table()) || targets.table().isWrittenInTurn();
+    this.latest = targets.table();
     session.transaction().block().noteCopyOf(sources);
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
@@ -127,6 +128,7 @@ public final class Load {
   /** Stores the rest, and gives the number of all rows. */
   public CompletableFuture<Long> finish() {
     return storeHeld()
+        .thenCompose(_ -> Constraints.requireUnique(session, latest))
         .thenApply(_ -> {
           memory.close();
           session.transaction().noteChanges(stored > 0 && !isDeferred ? 1 : 0, null);
@@ -222,10 +224,6 @@ public final class Load {
       IntStream.range(0, next.rows().size()).forEach(row -> rows.add(new Row(next.rows(), row)));
       bytes += next.bytes();
     }
-    WaitingRows waiting = session.waitingRows();
-    if (waiting != null) {
-      rows.forEach(row -> waiting.add(targets.table(), columns(), row.values(targets)));
-    }
     long taken = bytes;
     return write(new Piece(targets, rows, stored, !sources.read().isEmpty()))
         .thenCompose(_ -> {
@@ -248,15 +246,11 @@ public final class Load {
           }
           sources.requireStorable(session.backend());
           return () ->
-              storedTimes
-                  .match(table, piece, piece::key)
+              PreparedRows.of(session, storedTimes, table, piece, _ -> targets)
                   .thenCompose(rows -> {
                     writing = true;
-                    Backend backend = session.backend();
-                    return (rehearsing
-                            ? backend.rehearse(table, rows)
-                            : Clearing.write(session, table, rows, _ -> targets))
-                        .thenApply(_ -> piece);
+                    latest = table;
+                    return (rehearsing ? rows.rehearse() : rows.write()).thenApply(_ -> piece);
                   });
         });
   }
@@ -271,10 +265,6 @@ public final class Load {
 
   private record Piece(Targets targets, List<Row> rows, long rowsBefore, boolean areFromTables)
       implements InsertedRows {
-
-    RowKey key(int position) {
-      return RowKey.of(targets.columns(), rows.get(position).values(targets));
-    }
 
     @Override
     public Set<Column> columnsUsed() {

@@ -3,9 +3,11 @@ package io.tallow.sql;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.Column;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.StoredValues;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
@@ -145,7 +147,7 @@ final class Queries {
             return completedFuture(Optional.empty());
           }
           var sources = new Sources(bound.read(), bound.targets());
-          return firstTwoRows(execution, planned.columns())
+          return firstTwoRows(execution, bound.targets().columns())
               .thenApply(rows ->
                   rows.size() == 1
                       ? Optional.of(
@@ -155,7 +157,7 @@ final class Queries {
   }
 
   private static CompletableFuture<List<List<Syntax>>> firstTwoRows(
-      Execution execution, List<ResultColumn> columns) {
+      Execution execution, List<Column> columns) {
     List<List<Syntax>> rows = new ArrayList<>();
     Pages pages =
         () ->
@@ -170,9 +172,12 @@ final class Queries {
             page -> {
               for (int row = 0; row < page.size(); row++) {
                 List<Syntax> values = new ArrayList<>();
-                for (ResultColumn column : columns) {
+                for (Column column : columns) {
                   Vector vector = page.column(values.size());
-                  values.add(new Syntax.Bound(Expression.Constant.at(column.type(), vector, row)));
+                  values.add(
+                      new Syntax.Bound(
+                          StoredValues.shown(
+                              column, Expression.Constant.at(ValueType.of(column), vector, row))));
                 }
                 rows.add(values);
               }

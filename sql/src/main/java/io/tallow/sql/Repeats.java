@@ -43,7 +43,10 @@ final class Repeats {
   }
 
   CompletableFuture<Result> run(TableName table, @Nullable String key) {
-    if (key == null || (!session.keysLiterals() && rows.isRepeatableInAnyTable())) {
+    if (key == null
+        || (!session.keysLiterals()
+            && rows.isRepeatableInAnyTable()
+            && rows.isRepeatable(session))) {
       return attempt();
     }
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
@@ -81,7 +84,7 @@ final class Repeats {
                   "this statement was not run, since its text has succeeded under this Idempotency-Key, perhaps with another db"));
     }
     CompletableFuture<?> current =
-        rows.dependsOnTable() ? session.backend().refreshCatalog() : completedFuture(this);
+        rows.isLiteral() ? session.backend().refreshCatalog() : completedFuture(this);
     return current.thenCompose(
         _ -> rows.isRepeatable(session) ? attempt(own, source) : failedFuture(notRunAgain(first)));
   }

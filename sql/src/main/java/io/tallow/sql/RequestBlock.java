@@ -51,6 +51,10 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
                 ? commit(tables.getFirst(), key)
                 : SchemaChanges.refuse(session, tables.getFirst(), COMMAND, failure, key))
         .thenCompose(result -> result)
+        .thenApply(result ->
+            all.size() == 1 && all.getFirst() instanceof Definition only
+                ? Result.done(SchemaChanges.command(only))
+                : result)
         .whenComplete((_, _) -> transaction.abandon());
   }
 

@@ -83,11 +83,14 @@ public final class SqlEngine {
     session.setText(sql);
     CompletableFuture<Result> result = executeText(session, sql, arguments, idempotencyKey);
     Transaction transaction = session.transaction();
+    if (session.isLasting()) {
+      return result;
+    }
     return result
-        .handle((_, _) ->
-            transaction.locks().isEmpty() || transaction.state() != Transaction.State.IDLE
-                ? result
-                : transaction.releaseLocks().thenCompose(_ -> result))
+        .handle((_, _) -> {
+          transaction.abandon();
+          return transaction.locks().released().thenCompose(_ -> result);
+        })
         .thenCompose(ended -> ended);
   }
 
@@ -95,8 +98,10 @@ public final class SqlEngine {
       Session session, String sql, List<Argument> arguments, @Nullable String idempotencyKey) {
     return parse(session, sql)
         .thenCompose(statements -> {
-          if (statements.size() > 1) {
-            return new RequestBlock(session, each -> run(session, each, List.of(), null))
+          if (statements.size() > 1
+              || (statements.getFirst() instanceof Definition only && only.dependsOnCatalog())) {
+            List<Argument> given = statements.size() > 1 ? List.of() : arguments;
+            return new RequestBlock(session, each -> run(session, each, given, null))
                 .run(statements, idempotencyKey);
           }
           Statement statement = statements.getFirst();
@@ -104,7 +109,13 @@ public final class SqlEngine {
             throw Errors.syntax("the statement is empty");
           }
           Supplier<CompletableFuture<Result>> work =
-              () -> run(session, statement, arguments, idempotencyKey);
+              () ->
+                  run(session, statement, arguments, idempotencyKey)
+                      .thenCompose(result ->
+                          commitOwnBlock(
+                                  session,
+                                  statement instanceof Modification ? idempotencyKey : null)
+                              .thenApply(_ -> result));
           return switch (statement) {
             case Statement.Insert insert ->
                 new Repeats(session, insert, work).run(insert.table(), idempotencyKey);
@@ -116,6 +127,17 @@ public final class SqlEngine {
             }
           };
         });
+  }
+
+  /** A write to a table with a serial column or a unique index has made itself a block. */
+  private static CompletableFuture<?> commitOwnBlock(
+      Session session, @Nullable String idempotencyKey) {
+    Transaction transaction = session.transaction();
+    if (session.isLasting() || transaction.block().isEmpty()) {
+      return completedFuture(session);
+    }
+    session.setSafeToRepeat(idempotencyKey != null);
+    return transaction.commitBlock(session.backend(), idempotencyKey);
   }
 
   /** The statements of a text, at least one. They hold no state and can be run many times. */
@@ -192,7 +214,8 @@ public final class SqlEngine {
               into.table(),
               Backend.Access.WRITE,
               table -> {
-                Targets targets = new Targets(table, into, Integer.MAX_VALUE);
+                Targets targets =
+                    new Targets(table, into, Integer.MAX_VALUE, Context.clock(session));
                 return Replanning.confirmed(session, table, targets.use(), targets);
               })
           .thenApply(targets -> new Load(session, into.table(), targets, List.of()));
@@ -251,7 +274,7 @@ public final class SqlEngine {
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
     session.transaction().admit(statement);
-    return switch (statement) {
+    return switch (Modifications.withUniqueIndexes(session, statement)) {
       case Query query -> run(Context.running(session, arguments), query);
       case Statement.Explain explain ->
           queries.explain(Context.running(session, arguments), explain);
@@ -277,7 +300,7 @@ public final class SqlEngine {
               .show(show)
               .thenApply(Result::of);
       case Definition definition ->
-          recorded(session, () -> define(session, definition, idempotencyKey));
+          recorded(session, () -> define(session, definition, arguments, idempotencyKey));
       case SessionCommand.Commit commit
           when !commit.chain() || session.transaction().state() != Transaction.State.IDLE ->
           session
@@ -311,10 +334,14 @@ public final class SqlEngine {
         });
   }
 
-  private static CompletableFuture<Result> define(
-      Session session, Definition definition, @Nullable String idempotencyKey) {
+  private CompletableFuture<Result> define(
+      Session session,
+      Definition definition,
+      List<Argument> arguments,
+      @Nullable String idempotencyKey) {
+    var definitions = new Definitions(session, queries, arguments);
     if (!(definition instanceof Definition.CreateView create)) {
-      return SchemaChanges.run(session, definition, null, idempotencyKey);
+      return definitions.run(definition, null, idempotencyKey);
     }
     // A table that the query names may have come or gone since, and so may a column that * stands
     // for.
@@ -331,7 +358,7 @@ public final class SqlEngine {
                 }))
         .handle((view, failure) ->
             failure == null
-                ? SchemaChanges.run(session, definition, view, idempotencyKey)
+                ? definitions.run(definition, view, idempotencyKey)
                 : SchemaChanges.refuse(
                     session, create.name(), SchemaChanges.command(create), failure, idempotencyKey))
         .thenCompose(result -> result);

@@ -52,7 +52,7 @@ class RefusalTest {
           SELECT 'open @ unterminated
           SELECT 1; SELECT 2 @ one statement
           MERGE INTO fleet @ MERGE
-          CREATE INDEX i ON fleet (farm) @ CREATE INDEX
+          CREATE INDEX i ON fleet (lower(farm)) @ an expression
           BEGIN ISOLATION LEVEL SERIALIZABLE @ isolation level
           SET client_encoding = 'LATIN1' @ client_encoding
           INSERT INTO fleet (farm) VALUES ('a') @ not-null
@@ -60,11 +60,11 @@ class RefusalTest {
           INSERT INTO fleet (time, power) VALUES (now(), 1), (now()) @ row 2
           INSERT INTO fleet (time, energy) VALUES (now(), -1) @ out of range
           DROP TABLE system.nodes @ system table
-          CREATE TABLE t (time TIMESTAMP, farm TEXT) @ PRIMARY KEY
+          CREATE TABLE t (time TIMESTAMP, farm TEXT REFERENCES farms) @ REFERENCES
           CREATE TABLE t (time TIMESTAMP, built TIMESTAMP, PRIMARY KEY (time, built)) @ one TIMESTAMP
-          CREATE TABLE t (farm TEXT) @ PRIMARY KEY
+          CREATE TABLE t (a TEXT PRIMARY KEY, b TEXT PRIMARY KEY) @ multiple primary keys
           CREATE TABLE t (time TIMESTAMP, id FLOAT8, PRIMARY KEY (id, time)) @ must be TEXT
-          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, v FLOAT8 NOT NULL) @ NOT NULL
+          CREATE TABLE t (time TIMESTAMP PRIMARY KEY, v FLOAT8 CHECK (v > 0)) @ CHECK
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY, k VARCHAR(0)) @ at least 1
           CREATE TABLE t (time TIMESTAMPTZ(0) PRIMARY KEY) @ a precision
           CREATE TABLE t (time TIMESTAMP PRIMARY KEY) WITH (shards = 2) @ shards

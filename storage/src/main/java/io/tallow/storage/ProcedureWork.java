@@ -14,6 +14,7 @@ import io.tallow.storage.upkeep.Rewriter;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ final class ProcedureWork {
 
   CompletableFuture<?> handle(RegionRequest<?> request) {
     return switch (request) {
-      case RegionRequest.ReportLoad _ -> CompletableFuture.completedFuture(load());
+      case RegionRequest.ReportLoad _ -> heldWritesApplied().thenApply(_ -> load());
       case RegionRequest.SampleKeys sample -> {
         long[] keys = require(sample.region(), RegionState.SERVING).store().sampleKeys();
         yield CompletableFuture.completedFuture(
@@ -61,6 +62,15 @@ final class ProcedureWork {
       case RegionRequest.FindOldest find -> copies.findOldest(find);
       case RegionRequest.Import copy -> copies.importObject(copy);
     };
+  }
+
+  /** A block that holds a table must learn of every write that the table will still apply. */
+  private CompletableFuture<?> heldWritesApplied() {
+    return CompletableFuture.allOf(
+        regions.all().stream()
+            .filter(region -> region.spec().mark() == RegionSpec.Mark.HELD)
+            .map(Region::writesApplied)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private RegionRequest.Load load() {

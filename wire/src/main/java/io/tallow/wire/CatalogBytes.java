@@ -1,12 +1,12 @@
 package io.tallow.wire;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tallow.model.Column;
 import io.tallow.model.Database;
-import io.tallow.model.Rollup;
+import io.tallow.model.Declaration;
+import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog's entries are charged: about what one copy takes in a node, with its indexes.
@@ -32,14 +32,33 @@ public final class CatalogBytes {
     for (Column column : table.columns()) {
       bytes += ofName(column.name());
       if (column.declared() != null) {
-        bytes += ofName(requireNonNullElse(column.declared().comment(), ""));
+        bytes += of(column.declared());
       }
     }
-    for (Rollup rollup : table.allRollups()) {
-      bytes += ofName(rollup.name()) + ofName(rollup.contents().query()) + of(rollup.view());
+    if (table.declared() != null) {
+      bytes += of(table.declared());
     }
     View view = table.view();
     return view == null ? bytes : bytes + of(view);
+  }
+
+  private static long of(Declaration column) {
+    return NAME
+        + ofText(column.comment())
+        + (column.byDefault() == null ? 0 : ofText(column.byDefault().value()))
+        + (column.fallback() == null ? 0 : ofText(column.fallback().value()));
+  }
+
+  private static long of(TableDeclaration table) {
+    return ofText(table.comment())
+        + ofText(table.keyName())
+        + table.indexes().stream()
+            .mapToLong(index -> ofName(index.name()) + (long) NAME * index.columnIds().size())
+            .sum();
+  }
+
+  private static long ofText(@Nullable String text) {
+    return text == null ? 0 : ofName(text);
   }
 
   public static long of(View view) {

@@ -96,7 +96,7 @@ class DeclarationsTest extends InDatabase {
   @Test
   void aColumnCanOnlyBeWidened() throws SQLException {
     refuse("ALTER TABLE m ALTER code TYPE VARCHAR(1)", "0A000", "wider");
-    refuse("ALTER TABLE m ALTER turbine TYPE TEXT", "0A000", "wider");
+    refuse("ALTER TABLE m ALTER turbine TYPE SMALLINT", "0A000", "wider");
     run("COMMENT ON COLUMN public.m.seconds IS 's'");
     run(
         "ALTER TABLE m ALTER seconds TYPE BIGINT, ALTER COLUMN code SET DATA TYPE TEXT, ALTER turbine TYPE BIGINT");

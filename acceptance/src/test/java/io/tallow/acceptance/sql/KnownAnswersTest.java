@@ -66,7 +66,7 @@ class KnownAnswersTest {
         "SELECT (SELECT max((SELECT i.n FROM t i WHERE i.n = o.n))) FROM t o",
         "SELECT (n << 32)::oid FROM t",
         "ALTER TABLE t SET (ttl = '12m')",
-        "CREATE TABLE u (time TIMESTAMPTZ, turbine TEXT NOT NULL, PRIMARY KEY (time))",
+        "CREATE TABLE u (time TIMESTAMPTZ, turbine TEXT UNIQUE, PRIMARY KEY (time))",
         "CREATE TABLE u (time TIMESTAMPTZ, turbine CHAR(3), PRIMARY KEY (turbine, time))"
       })
   void whatIsNotHonouredIsRefused(String statement) throws IOException {

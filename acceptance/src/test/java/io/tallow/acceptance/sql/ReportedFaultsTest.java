@@ -68,9 +68,9 @@ class ReportedFaultsTest {
     settle(settling);
     assertThat(http.sql(database, "ALTER TABLE t ADD b BIGINT, ADD a BIGINT").status())
         .isEqualTo(409);
-    assertThat(http.sql(database, "ALTER TABLE t ALTER a TYPE TEXT").error())
+    assertThat(http.sql(database, "ALTER TABLE t ALTER a TYPE BIGINT").error())
         .contains("ALTER COLUMN");
-    assertThat(http.sql(database, "ALTER TABLE t ADD e BIGINT DEFAULT 42").error())
+    assertThat(http.sql(database, "ALTER TABLE t ADD e TEXT DEFAULT current_user").error())
         .contains("DEFAULT");
     assertThat(http.sql(database, "MERGE INTO t USING t ON true").error()).contains("MERGE");
     sql("ALTER TABLE t ADD c BIGINT, ADD d BIGINT");

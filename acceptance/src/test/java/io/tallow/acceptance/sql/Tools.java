@@ -17,7 +17,29 @@ final class Tools {
   /** Debian installs its modules for this Python, and not for another on the path. */
   private static final String PYTHON = "/usr/bin/python3";
 
+  static final String NODE_POSTGRES = "pg@8.16.3";
+
   private Tools() {}
+
+  /** Installs packages from npm, and returns the folder that has them. */
+  static Path nodeModules(String... packages) throws IOException {
+    Path folder = Files.createDirectories(Path.of("target", "npm", packages[0]).toAbsolutePath());
+    if (!Files.exists(folder.resolve("package-lock.json"))) {
+      var install =
+          Stream.of(
+              require("npm", "npm").toString(),
+              "install",
+              "--ignore-scripts",
+              "--no-audit",
+              "--prefix=" + folder);
+      try {
+        Programs.run(Stream.concat(install, Stream.of(packages)).toList());
+      } catch (IOException offline) {
+        throw skipped("cannot install " + packages[0] + ": " + offline.getMessage());
+      }
+    }
+    return folder.resolve("node_modules");
+  }
 
   static Path require(String program, String debianPackage) throws IOException {
     List<Path> folders = new ArrayList<>();

@@ -107,7 +107,9 @@ sealed interface ChangeTables extends Task {
 
     private Outcome<Task, Change> prepareCorrections(Context context, int from) {
       if (from == job.corrections().size()) {
-        return next(context, new Commit(job), List.of());
+        List<Change> holds =
+            UnwrittenTables.of(context, job.block()).markings(RegionSpec.Mark.HELD);
+        return next(context, holds.isEmpty() ? new Commit(job) : new CheckWrites(job), holds);
       }
       CorrectRows.Job correction = job.corrections().get(from);
       byte[] encoded = new BlockPlan(context, job.block()).encodedCorrection(correction.tableId());
@@ -137,6 +139,32 @@ sealed interface ChangeTables extends Task {
     @Override
     public Task rollback() {
       return new Rollback(job.marked(), job.prepared(), job.corrections());
+    }
+  }
+
+  /** In place of {@link Commit}, while the tables that get a new constraint are held. */
+  @Since(SINCE)
+  record CheckWrites(Job job) implements ChangeTables, Reversible {
+    @Override
+    public boolean interruptsService() {
+      return true;
+    }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      return UnwrittenTables.of(context, job.block()).confirm(() -> new Commit(job).run(context));
+    }
+
+    @Override
+    public Outcome<Task, Change> pause(Context context) {
+      return context.next(
+          new AwaitMarks(job),
+          UnwrittenTables.of(context, job.block()).markings(RegionSpec.Mark.FULL));
+    }
+
+    @Override
+    public Task rollback() {
+      return new Commit(job).rollback();
     }
   }
 

@@ -83,6 +83,8 @@ public final class SchemaChanges {
       case SchemaChange.TruncateTable c -> Stream.of(c.table());
       case SchemaChange.DropTable c -> Stream.of(c.table());
       case SchemaChange.PutRows c -> Stream.of(c.table());
+      case SchemaChange.AdvanceSerial c -> Stream.of(c.table());
+      case SchemaChange.RequireUnwritten c -> Stream.of(c.table());
       case SchemaChange.AttachRows c -> Stream.of(c.table(), c.staged());
       case SchemaChange.AlterTable c ->
           Stream.concat(

@@ -161,6 +161,7 @@ public final class WriteEndpoints {
     RowSource permitted =
         plan -> {
           call.principal().require(database, Access.WRITE);
+          plan.sentBy(call.principal().token().name());
           rows.encode(plan);
         };
     return latencies

@@ -51,7 +51,7 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRe
       try {
         long time = rows.fill(i, row);
         if (table.admits(time)) {
-          table.append(row, time);
+          table.appendAsDeclared(row, time);
         }
       } catch (BadLine bad) {
         plan.refusals().add("row", i + 1, String.valueOf(bad.getMessage()), planned.name());

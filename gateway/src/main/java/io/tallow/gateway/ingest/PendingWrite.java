@@ -105,6 +105,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
       return;
     }
     WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
+    plan.keepPartialRowsOf(latest);
     releasePlan();
     latest = plan;
     plan.chargeTo(job.memory());
@@ -138,10 +139,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     List<EnsureTable> missing = plan.missing();
     List<TableSchema> backfilled = plan.backfilled();
     if (!missing.isEmpty()) {
-      var made =
-          missing.stream()
-              .limit(CHANGES_PER_ROUND)
-              .map(change -> make(plan.database().id(), change));
+      var made = missing.stream().limit(CHANGES_PER_ROUND).map(change -> make(plan, change));
       planAfter(
           CompletableFuture.allOf(made.toArray(CompletableFuture[]::new)),
           "new tables or columns",
@@ -151,6 +149,11 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
           writer.backfills.prepare(database, backfilled.getFirst()),
           "the removal of rows that expired under the table's earlier TTL",
           plan);
+    } else if (plan.hasRowsToLookUp()) {
+      planAfter(
+          plan.partialRows().lookUp(router, job.tenant(), deadline),
+          "the rows that its lines correct",
+          null);
     } else if (plan.needsConfirmation() && !confirmed) {
       confirmThenPlan(plan);
     } else {
@@ -159,9 +162,9 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   }
 
   /** A final refusal, such as of too many columns, costs only the lines that needed the change. */
-  private CompletableFuture<Catalog> make(long databaseId, EnsureTable change) {
+  private CompletableFuture<Catalog> make(WritePlan plan, EnsureTable change) {
     return writer
-        .ensure(databaseId, change)
+        .ensure(plan.database().id(), change, plan.token())
         .exceptionallyCompose(failure -> {
           TallowException error = TallowException.of(failure);
           ErrorCode code = error.code();

@@ -80,10 +80,14 @@ public final class TablePlan {
       throw refuse(
           table.schema().isView()
               ? "'" + name + "' is a view, not a table"
-              : "table '" + name + "' has no time column; write to it with INSERT or COPY");
+              : "table '"
+                  + name
+                  + "' has no time column in a primary key; write to it with INSERT or COPY");
     }
     Column found = table == null ? null : table.column(column);
-    if (found != null) {
+    if (found != null && found.isHidden()) {
+      throw refuse("the name '" + column + "' is reserved");
+    } else if (found != null) {
       use(found);
       requireFit(column, role, type, found.role(), found.type());
     } else if (table == null && column.equals(TIME_COLUMN)) {
@@ -195,19 +199,22 @@ public final class TablePlan {
             + (wrongUnit ? " (is `precision` right?)" : ""));
   }
 
-  /** Adds a row, all of whose columns were found, to the batch of its region. */
+  /** Adds a collector's row, all of whose columns were found, to the batch of its region. */
   public void append(RowBuilder row, long time) {
+    RowRules rules = requireNonNull(table).rules();
+    if (rules == null || plan.partialRows().admit(this, table, rules, row, time, plan.nowNanos())) {
+      appendAsDeclared(row, time);
+    }
+  }
+
+  /** The same for a row that already follows its table's declarations. */
+  void appendAsDeclared(RowBuilder row, long time) {
     TableView view = requireNonNull(table);
     if (row.size() > plan.mostRowBytes()) {
       throw new BadLine(
           "the row is larger than "
               + plan.mostRowBytes()
               + " bytes, which the smallest node's memory allows");
-    }
-    RowRules rules = view.rules();
-    String fault = rules == null ? null : rules.faultOf(row);
-    if (fault != null) {
-      throw refuse(fault);
     }
     if (activeSeries != null
         && !activeSeries.admit(

@@ -49,6 +49,8 @@ public final class WritePlan {
   private final List<TableSchema> backfilled = new ArrayList<>(0);
   private @Nullable UsualLines usualLines;
   private @Nullable ActiveSeries activeSeries;
+  private @Nullable PartialRows partialRows;
+  private String token = "";
   private final List<ByteSink> sinks = new ArrayList<>();
 
   /** The samples that earlier plans have stored, by table. */
@@ -225,6 +227,32 @@ public final class WritePlan {
 
   void limitTo(@Nullable ActiveSeries series) {
     activeSeries = series;
+  }
+
+  /** Takes over what an earlier plan of the same request has looked up. */
+  void keepPartialRowsOf(@Nullable WritePlan earlier) {
+    partialRows = earlier == null ? null : earlier.partialRows;
+    if (partialRows != null) {
+      partialRows.beginAttempt();
+    }
+  }
+
+  /** Names the token under which new tables and columns are recorded. */
+  public void sentBy(String tokenName) {
+    token = tokenName;
+  }
+
+  String token() {
+    return token;
+  }
+
+  PartialRows partialRows() {
+    partialRows = partialRows == null ? new PartialRows(memory) : partialRows;
+    return partialRows;
+  }
+
+  boolean hasRowsToLookUp() {
+    return partialRows != null && partialRows.hasUnknown();
   }
 
   public Refusals refusals() {

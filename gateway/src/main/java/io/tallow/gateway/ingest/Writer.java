@@ -3,13 +3,16 @@ package io.tallow.gateway.ingest;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
+import io.tallow.model.ColumnDefinition;
 import io.tallow.model.SchemaChange.EnsureTable;
+import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.fair.Job;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Stores requests' rows, planning each again until it fits the catalog. Use it on its loop. */
 public final class Writer {
@@ -46,17 +49,22 @@ public final class Writer {
   }
 
   /** Collectors that bring the same new columns at once share one schema change. */
-  CompletableFuture<Catalog> ensure(long databaseId, EnsureTable change) {
+  CompletableFuture<Catalog> ensure(long databaseId, EnsureTable change, String token) {
     Need need = new Need(databaseId, change);
     CompletableFuture<Catalog> running = ensuring.get(need);
     if (running == null) {
+      String names =
+          change.columns().stream().map(ColumnDefinition::name).collect(Collectors.joining(", "));
       running =
           router
               .changeSchema(
                   new ChangeSchema(
                       need.change().seenAt(router.mirror().current().index()),
                       router.randomKey(),
-                      need.databaseId()),
+                      need.databaseId(),
+                      null,
+                      false,
+                      Author.of(token, "a write with the new columns " + names)),
                   Router.PATIENCE)
               .whenComplete((_, _) -> ensuring.remove(need));
       ensuring.put(need, running);

@@ -16,6 +16,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ final class BinaryArguments {
           throw new TallowException(
               ErrorCode.NOT_SUPPORTED,
               "a vector of the catalog as a binary parameter is not supported");
+      case UUID ->
+          ValueText.parse(ValueType.UUID, HexFormat.of().formatHex(value), ZoneOffset.UTC).asText();
       case BOOL -> Boolean.toString(value[0] != 0);
       case INT2, INT4, INT8 -> new BigInteger(value).toString();
       case FLOAT4 -> Float.toString(Float.intBitsToFloat(fields.integer()));

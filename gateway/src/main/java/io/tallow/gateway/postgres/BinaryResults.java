@@ -11,6 +11,7 @@ import io.tallow.sql.pgcatalog.PgType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class BinaryResults {
     ByteBuffer bytes = ByteBuffer.allocate(Math.max(0, wire.length));
     return (switch (wire) {
           case INT2VECTOR, OIDVECTOR -> ByteBuffer.wrap(encodeVector(wire, (String) value));
+          case UUID -> bytes.put(HexFormat.of().parseHex(((String) value).replace("-", "")));
           case BOOL -> bytes.put(((Long) value).byteValue());
           case INT2 -> bytes.putShort(((Long) value).shortValue());
           case INT4, OID -> bytes.putInt(((Long) value).intValue());

@@ -15,8 +15,10 @@ import io.tallow.sql.api.Description;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Context;
+import io.tallow.sql.modify.Modifications;
 import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
@@ -436,6 +438,9 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   private CompletableFuture<?> executeOrDefer(Portal portal, int mostRows) {
+    if (Modifications.withUniqueIndexes(session, portal.statement()) instanceof Modification) {
+      return storeBatch().thenCompose(_ -> execute(portal, mostRows));
+    }
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
       return defer(portal, new ListedRows(insert, null));
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.StoredValues;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
@@ -13,9 +14,9 @@ import io.tallow.model.expression.VectorBuilder;
 import io.tallow.sql.Load;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.bind.DeclaredValues;
 import io.tallow.sql.pgcatalog.PgType;
 import io.tallow.sql.syntax.CopyFormat;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -163,9 +164,11 @@ final class CopyIn {
   private @Nullable Object valueOf(String cell, int position) {
     ValueType type = types.get(position);
     try {
-      return type == ValueType.TEXT
-          ? DeclaredValues.textToStore(load.columns().get(position), cell)
-          : Values.of(ValueText.parse(type, cell, session.settings().zone()));
+      Column column = load.columns().get(position);
+      ZoneId zone = session.settings().zone();
+      return column.declared() == null
+          ? ValueText.read(type, cell, zone)
+          : Values.of(StoredValues.parse(column, cell, zone));
     } catch (TallowException bad) {
       throw new TallowException(
           bad.code(),

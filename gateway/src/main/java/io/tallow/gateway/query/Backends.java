@@ -5,6 +5,7 @@ import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
 import io.tallow.gateway.security.Principal;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.NewIds;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Backends {
 
   final QueryQuotas quotas;
   final SpillSpace spills;
+  final NewIds newIds;
   private final Authenticator authenticator;
 
   public Backends(
@@ -32,6 +34,7 @@ public final class Backends {
     this.router = router;
     this.quotas = new QueryQuotas(router.loop());
     this.writer = writer;
+    this.newIds = new NewIds(router.loop().random());
     this.authenticator = authenticator;
   }
 

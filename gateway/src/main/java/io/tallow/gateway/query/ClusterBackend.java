@@ -28,6 +28,7 @@ import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.LockService;
+import io.tallow.sql.api.NewIds;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.StagingLease;
@@ -280,6 +281,11 @@ final class ClusterBackend implements Backend {
   @Override
   public void recordAs(List<String> statements) {
     recordedAs = statements;
+  }
+
+  @Override
+  public NewIds newIds() {
+    return shared.newIds;
   }
 
   private Author author() {

@@ -6,6 +6,7 @@ import io.tallow.model.Column;
 import io.tallow.model.RowEffect;
 import io.tallow.model.RowValues;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.batch.RowRules;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression.Constant;
@@ -65,14 +66,7 @@ public record CarriedRows(RowEffect effect, List<Column> columns, RowValues valu
       switch (column.role()) {
         case TIME -> time = value.asLong();
         case TAG -> builder.tag(column.id(), value.asText());
-        case FIELD -> {
-          switch (column.type()) {
-            case DOUBLE -> builder.doubleField(column.id(), value.asDouble());
-            case TEXT -> builder.textField(column.id(), value.asText());
-            case BIGINT, UNSIGNED, BOOLEAN, TIMESTAMP ->
-                builder.integerField(column.id(), value.asLong());
-          }
-        }
+        case FIELD -> RowRules.addField(builder, column, value);
       }
     }
     return time;

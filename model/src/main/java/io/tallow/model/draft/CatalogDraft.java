@@ -2,6 +2,7 @@ package io.tallow.model.draft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
@@ -58,7 +59,19 @@ public final class CatalogDraft {
     } catch (TallowException failure) {
       throw block.seen().isEmpty() ? failure : SeenTable.conflict(failure.getMessage());
     }
+    block.seen().forEach(draft::requireInTurn);
     return draft;
+  }
+
+  /** Every block that writes to a table gives it a new version. */
+  private void requireInTurn(SeenTable asSeen) {
+    DraftTable table = touched.get(asSeen.id());
+    if (table != null
+        && !table.rows.isEmpty()
+        && table.schema.isWrittenInTurn()
+        && table.schema.version() != asSeen.version()) {
+      throw SeenTable.conflict("another client wrote to \"" + asSeen.name() + "\"");
+    }
   }
 
   /** Applies one change, or throws the error that a user should see. */
@@ -77,6 +90,14 @@ public final class CatalogDraft {
       case SchemaChange.RenameView rename -> new ViewEditor(this, new Views(this)).rename(rename);
       case SchemaChange.PutRows put -> put(put);
       case SchemaChange.AttachRows attach -> attach(attach);
+      case SchemaChange.AdvanceSerial(_, String name, long last) -> {
+        TableSchema table = require(name);
+        redefine(table, table.withDeclaration(table.declaration().withSerialPast(last)));
+      }
+      case SchemaChange.RequireUnwritten(_, String name, List<Long> counts) -> {
+        DraftTable table = touch(require(name));
+        table.writeCounts = table.writeCounts == null ? counts : table.writeCounts;
+      }
       case SchemaChange.Refusal(_, String code, String message) ->
           throw new TallowException(ErrorCode.valueOf(code), message);
       default -> throw new IllegalArgumentException("no part of a block: " + change);
@@ -151,6 +172,15 @@ public final class CatalogDraft {
       return;
     }
     TableSchema old = require(request.table());
+    if (old.isKeyless()
+        && request.actions().stream().anyMatch(AlterAction.AddPrimaryKey.class::isInstance)
+        && (old.id() > 0
+            || touch(old).staged != null
+            || !new Views(this).reading(old.name()).isEmpty())) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "a primary key can be added only in the transaction that makes the table, before it has rows or views; make a table with the key, and copy the rows");
+    }
     TableSchema altered = SchemaEditor.edit(old, request.actions());
     if (altered.equals(old)) {
       return;

@@ -2,6 +2,7 @@ package io.tallow.model.draft;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import org.jspecify.annotations.Nullable;
 
 /** The checks and errors that all definitions share. */
 public final class Checks {
@@ -14,6 +15,10 @@ public final class Checks {
       throw invalid("a " + kind + " needs a name");
     }
     checkCount("characters in a " + kind + " name", name.length(), NAME_LENGTH);
+  }
+
+  static void checkText(String what, @Nullable String text) {
+    checkCount("characters in " + what, text == null ? 0 : text.length(), NAME_LENGTH);
   }
 
   public static void checkCount(String what, long count, int limit) {

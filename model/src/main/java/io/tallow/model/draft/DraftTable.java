@@ -16,6 +16,7 @@ public final class DraftTable {
   boolean purged;
   boolean needsAnchor;
   @Nullable String staged;
+  @Nullable List<Long> writeCounts;
 
   DraftTable(@Nullable TableSchema origin, TableSchema schema) {
     this.origin = origin;
@@ -70,7 +71,13 @@ public final class DraftTable {
     return rows;
   }
 
+  /** What its regions must still report at the commit, if the block has checked its stored rows. */
+  public @Nullable List<Long> writeCounts() {
+    return writeCounts;
+  }
+
   void forgetRows(boolean purge) {
+    writeCounts = null;
     purged |= purge;
     rows.clear();
     staged = null;

@@ -10,84 +10,57 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
+import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.ValueType;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Works out a table's first or next version, or throws the error that a user should see. */
 public final class SchemaEditor {
-  private static final int LONGEST_COMMENT = 1024;
-  private static final List<ValueType> WIDER_INTEGERS =
-      List.of(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT);
-
-  private final List<Column> columns;
-  private final Set<String> names = new HashSet<>();
+  private ColumnEditor columns;
+  private TableDeclaration declared;
   private String name;
-  private int nextColumnId;
+  private int firstTagId;
   private long ttlNanos;
   private boolean forgetsExpired;
 
-  private SchemaEditor(String name, List<Column> columns, int nextColumnId, long ttlNanos) {
-    this.name = name;
-    this.columns = new ArrayList<>(columns);
-    columns.forEach(column -> names.add(column.name()));
-    this.nextColumnId = nextColumnId;
-    this.ttlNanos = ttlNanos;
+  private SchemaEditor(TableSchema old) {
+    columns = new ColumnEditor(old.name(), old.columns(), old.nextColumnId());
+    declared = old.declaration();
+    name = old.name();
+    firstTagId = old.firstTagId();
+    ttlNanos = old.ttlNanos();
   }
 
   public static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
     Checks.checkName("table", request.table());
     Checks.checkNotNegative("ttl", request.ttlNanos());
-    SchemaEditor editor = new SchemaEditor(request.table(), List.of(), 0, request.ttlNanos());
-    if (request.columns().stream().noneMatch(column -> column.role() == ColumnRole.TIME)) {
-      if (request.firstTag() == null) {
-        throw invalid("a table needs a time column or a tag");
-      }
-      editor.columns.add(
-          new Column(
-              editor.nextColumnId++,
-              TableSchema.HIDDEN_TIME,
-              ColumnType.TIMESTAMP,
-              ColumnRole.TIME));
-    }
-    request.columns().forEach(editor::add);
-    editor.checkTtl();
-    int firstTagId = TableSchema.NO_TAG;
-    if (request.firstTag() != null) {
-      Column tag = editor.columns.get(editor.require(request.firstTag()));
-      if (tag.role() != ColumnRole.TAG) {
-        throw invalid("column \"" + tag.name() + "\" is not a tag");
-      }
-      firstTagId = tag.id();
-    }
-    return new TableSchema(
-        id,
-        databaseId,
-        editor.name,
-        1,
-        1,
-        editor.columns,
-        firstTagId,
-        editor.nextColumnId,
-        editor.ttlNanos,
-        Long.MIN_VALUE);
+    var empty =
+        new TableSchema(
+            id,
+            databaseId,
+            request.table(),
+            1,
+            1,
+            List.of(),
+            TableSchema.NO_TAG,
+            0,
+            request.ttlNanos(),
+            Long.MIN_VALUE);
+    var editor = new SchemaEditor(empty);
+    editor.define(request.columns(), request.firstTag());
+    TableSchema made = editor.result(empty);
+    return request.constraints() == null ? made : edit(made, request.constraints());
   }
 
   /** Returns the table as the actions leave it, still under its old version and limit of expiry. */
   public static TableSchema edit(TableSchema old, List<AlterAction> actions) {
-    SchemaEditor editor =
-        new SchemaEditor(old.name(), old.columns(), old.nextColumnId(), old.ttlNanos());
+    var editor = new SchemaEditor(old);
     actions.forEach(action -> editor.apply(action, old));
-    return old.redefined(editor.name, editor.columns, editor.nextColumnId)
-        .withExpiry(
-            editor.ttlNanos,
-            editor.forgetsExpired ? Long.MIN_VALUE : old.expiredBefore(),
-            old.ttlCut());
+    return editor.result(old);
   }
 
   /** Decides which hidden rows stay gone when a table gets another TTL. */
@@ -112,6 +85,7 @@ public final class SchemaEditor {
         && edited.expiredBefore() == old.expiredBefore()
         && edited.name().equals(old.name())
         && edited.allRollups().equals(old.allRollups())
+        && edited.declaration().equals(old.declaration())
         && edited.columns().equals(old.columns())) {
       return old;
     }
@@ -122,6 +96,7 @@ public final class SchemaEditor {
     return expiring
         .redefined(edited.name(), edited.columns(), edited.nextColumnId())
         .withRollups(Rollups.committed(old, edited, rule))
+        .withDeclaration(edited.declaration())
         .succeeding(old, besides.toArray(TableChange.Kind[]::new));
   }
 
@@ -143,7 +118,8 @@ public final class SchemaEditor {
         0,
         null,
         null,
-        source.rollups());
+        source.rollups(),
+        source.declared());
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
@@ -162,7 +138,64 @@ public final class SchemaEditor {
             old.ttlNanos(),
             old.expiredBefore())
         .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut())
-        .withRollups(old.allRollups());
+        .withRollups(old.allRollups())
+        .withDeclaration(old.declaration());
+  }
+
+  private void define(List<ColumnDefinition> definitions, @Nullable String firstTag) {
+    columns = new ColumnEditor(name, List.of(), 0);
+    firstTagId = TableSchema.NO_TAG;
+    if (definitions.stream().noneMatch(column -> column.role() == ColumnRole.TIME)) {
+      columns.addHiddenTime();
+      if (firstTag == null) {
+        if (definitions.isEmpty()
+            || definitions.stream().anyMatch(column -> column.role() == ColumnRole.TAG)) {
+          throw Checks.invalid(
+              "a table needs a column, and a first tag if it has tags but no time");
+        }
+        firstTagId = columns.addHidden(ColumnType.TEXT, ColumnRole.TAG, Declaration.NONE).id();
+      }
+    }
+    definitions.forEach(columns::add);
+    if (firstTag != null) {
+      Column tag = columns.require(firstTag);
+      if (tag.role() != ColumnRole.TAG) {
+        throw Checks.invalid("column \"" + tag.name() + "\" is not a tag");
+      }
+      firstTagId = tag.id();
+    }
+  }
+
+  private TableSchema result(TableSchema old) {
+    if (ttlNanos != 0 && !columns.hasTime()) {
+      throw Checks.invalid("a table without a time column cannot have a ttl");
+    }
+    // Only a table that is still being made can get another first tag.
+    TableSchema base =
+        firstTagId == old.firstTagId()
+            ? old
+            : new TableSchema(
+                old.id(),
+                old.databaseId(),
+                name,
+                1,
+                1,
+                List.of(),
+                firstTagId,
+                0,
+                ttlNanos,
+                Long.MIN_VALUE);
+    TableSchema edited =
+        base.redefined(name, columns.columns(), columns.nextId())
+            .withExpiry(
+                ttlNanos, forgetsExpired ? Long.MIN_VALUE : old.expiredBefore(), old.ttlCut())
+            .withDeclaration(declared);
+    if (columns.hasTime() && !edited.uniqueIndexes().isEmpty()) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "UNIQUE in a table with a time in its key must include the whole key, since collectors write without reading");
+    }
+    return edited;
   }
 
   private void apply(AlterAction action, TableSchema table) {
@@ -173,30 +206,41 @@ public final class SchemaEditor {
         }
       }
       case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
-        if (!ifNotExists || !names.contains(column.name())) {
-          add(column);
-          if (column.role() == ColumnRole.TAG && !table.hasTime()) {
-            throw invalid("the key of a table without a time column cannot grow");
+        if (!ifNotExists || !columns.has(column.name())) {
+          columns.add(column);
+          if (column.role() == ColumnRole.TAG && !columns.hasTime()) {
+            throw Checks.invalid("the key of a table without a time column cannot grow");
           }
         }
       }
       case AlterAction.DropColumn(String column, boolean ifExists, _) -> {
-        if (!ifExists || names.contains(column)) {
-          drop(column);
+        if (!ifExists || columns.has(column)) {
+          columns.drop(columns.require(column));
+          declared = indexes().withoutThoseOfDroppedColumns();
         }
       }
-      case AlterAction.RenameColumn(String column, String newName) -> {
-        int index = require(column);
-        claim(newName);
-        names.remove(column);
-        Column old = columns.get(index);
-        columns.set(index, new Column(old.id(), newName, old.type(), old.role(), old.declared()));
-      }
-      case AlterAction.WidenColumn(ColumnDefinition column) -> widen(column);
+      case AlterAction.RenameColumn(String column, String newName) ->
+          columns.rename(columns.require(column), newName);
+      case AlterAction.WidenColumn(ColumnDefinition column) ->
+          columns.widen(columns.require(column.name()), column);
+      case AlterAction.SetDefault(String column, var byDefault) ->
+          redeclare(column, old -> old.withDefault(byDefault));
+      case AlterAction.SetNotNull(String column, boolean notNull) ->
+          setNotNull(columns.require(column), notNull);
       case AlterAction.SetComment(String column, String comment) -> {
-        Checks.checkCount(
-            "characters in a comment", comment == null ? 0 : comment.length(), LONGEST_COMMENT);
-        redeclare(column, old -> new Declaration(old.type(), old.length(), old.notNull(), comment));
+        if (column == null) {
+          Checks.checkText("a comment", comment);
+          declared = declared.withComment(comment);
+        } else {
+          redeclare(column, old -> old.withComment(comment));
+        }
+      }
+      case AlterAction.AddIndex index -> declared = indexes().add(index);
+      case AlterAction.DropIndex index -> declared = indexes().drop(index);
+      case AlterAction.AddPrimaryKey(List<String> key) -> addPrimaryKey(table, key);
+      case AlterAction.NameKey(String keyName) -> {
+        Checks.checkName("constraint", keyName);
+        declared = declared.withKeyName(keyName);
       }
       case AlterAction.RenameTable(String newName) -> {
         Checks.checkName("table", newName);
@@ -208,107 +252,57 @@ public final class SchemaEditor {
       case AlterAction.SetTtl(long newTtlNanos) -> {
         Checks.checkNotNegative("ttl", newTtlNanos);
         ttlNanos = newTtlNanos;
-        checkTtl();
       }
     }
   }
 
-  private void add(ColumnDefinition column) {
-    claim(column.name());
-    Checks.checkCount("columns in a table", columns.size() + 1L, TableSchema.MOST_COLUMNS);
-    boolean isTime = column.role() == ColumnRole.TIME;
-    if (isTime != (column.type() == ColumnType.TIMESTAMP) || (isTime && hasTimeColumn())) {
-      throw invalid(
-          "column \""
-              + column.name()
-              + "\": a table can have only one timestamp column, as part of its key");
-    }
-    if (column.role() == ColumnRole.TAG && column.type() != ColumnType.TEXT) {
-      throw invalid("tag \"" + column.name() + "\" must be TEXT");
-    }
-    columns.add(
-        new Column(nextColumnId++, column.name(), column.type(), column.role(), column.declared()));
-  }
-
-  private void widen(ColumnDefinition wanted) {
-    Column old = columns.get(require(wanted.name()));
-    Declaration next = wanted.declaration();
-    ValueType from = ValueType.shownFor(old);
-    ValueType to =
-        ValueType.shownFor(new Column(old.id(), old.name(), wanted.type(), wanted.role(), next));
-    int oldLength = old.declaration().length();
-    boolean holdsAll =
-        from == to
-            ? next.length() == 0 || (oldLength != 0 && oldLength <= next.length())
-            : WIDER_INTEGERS.contains(from)
-                && WIDER_INTEGERS.indexOf(from) < WIDER_INTEGERS.indexOf(to);
-    if (!holdsAll || wanted.type() != old.type()) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED,
-          "ALTER COLUMN can only make "
-              + describe(old.name())
-              + " a wider integer or a longer text; add a new column instead");
-    }
-    redeclare(
-        old.name(),
-        kept -> new Declaration(next.type(), next.length(), kept.notNull(), kept.comment()));
+  private IndexEditor indexes() {
+    return new IndexEditor(name, columns, declared);
   }
 
   private void redeclare(String column, UnaryOperator<Declaration> change) {
-    int index = require(column);
-    Column old = columns.get(index);
-    columns.set(
-        index,
-        new Column(old.id(), old.name(), old.type(), old.role(), change.apply(old.declaration())));
+    Column old = columns.require(column);
+    columns.redeclare(old, change.apply(old.declaration()));
   }
 
-  private void drop(String column) {
-    int index = require(column);
-    if (columns.get(index).role() != ColumnRole.FIELD) {
-      throw invalid("column \"" + column + "\" is part of the primary key and cannot be dropped");
-    }
-    names.remove(columns.remove(index).name());
-  }
-
-  private void checkTtl() {
-    if (ttlNanos != 0 && indexOf(TableSchema.HIDDEN_TIME) >= 0) {
-      throw invalid("a table without a time column cannot have a ttl");
+  private void setNotNull(Column column, boolean notNull) {
+    if (column.role() != (columns.hasTime() ? ColumnRole.TIME : ColumnRole.TAG)) {
+      columns.redeclare(column, column.declaration().withNotNull(notNull));
+    } else if (!notNull) {
+      throw Checks.invalid("column \"" + column.name() + "\" is in a primary key");
     }
   }
 
-  private boolean hasTimeColumn() {
-    return columns.stream().anyMatch(column -> column.role() == ColumnRole.TIME);
-  }
-
-  private int require(String column) {
-    int index = indexOf(column);
-    if (index < 0) {
-      throw new TallowException(ErrorCode.UNKNOWN_COLUMN, describe(column) + " does not exist");
+  /** Makes the table again, since the key decides how every column is stored. */
+  private void addPrimaryKey(TableSchema table, List<String> key) {
+    if (!table.isKeyless()) {
+      throw Checks.invalid("multiple primary keys are not allowed");
     }
-    return index;
-  }
-
-  private void claim(String column) {
-    Checks.checkName("column", column);
-    if (!names.add(column)) {
-      throw new TallowException(ErrorCode.DUPLICATE_COLUMN, describe(column) + " already exists");
+    ColumnEditor old = columns;
+    List<ColumnDefinition> inKey =
+        key.stream().map(column -> old.require(column).definition().inKey()).toList();
+    define(
+        old.columns().stream()
+            .filter(column -> !column.isHidden())
+            .map(column ->
+                key.contains(column.name())
+                    ? inKey.get(key.indexOf(column.name()))
+                    : column.definition().withDeclaration(column.declaration().withFallback(null)))
+            .toList(),
+        inKey.stream()
+            .filter(column -> column.role() == ColumnRole.TAG)
+            .map(ColumnDefinition::name)
+            .findFirst()
+            .orElse(null));
+    List<TableDeclaration.Index> kept = declared.indexes();
+    declared = declared.withIndexes(List.of());
+    for (TableDeclaration.Index index : kept) {
+      List<String> names = index.columnIds().stream().map(id -> old.withId(id).name()).toList();
+      declared =
+          indexes()
+              .add(
+                  new AlterAction.AddIndex(
+                      index.name(), names, index.unique(), index.constraint()));
     }
-  }
-
-  private int indexOf(String column) {
-    for (int i = 0; i < columns.size(); i++) {
-      if (columns.get(i).name().equals(column)) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  private String describe(String column) {
-    return "column \"" + column + "\" of table \"" + name + "\"";
-  }
-
-  private static TallowException invalid(String message) {
-    return new TallowException(ErrorCode.INVALID_DEFINITION, message);
   }
 }

@@ -65,6 +65,7 @@ record Views(CatalogDraft draft) {
 
   /** Refuses to take a column from under a view, unless the statement says CASCADE for it. */
   void check(TableSchema old, TableSchema altered, List<AlterAction> actions) {
+    requireRollupsReadAlike(old, altered);
     for (Column column : lost(old, altered)) {
       if (actions.stream()
           .noneMatch(action ->
@@ -74,6 +75,23 @@ record Views(CatalogDraft draft) {
         requireNone(
             using(old, column),
             "column \"%s\" of table \"%s\"".formatted(column.name(), old.name()));
+      }
+    }
+  }
+
+  /** A rollup is bound once, so the way in which its columns are read must not change. */
+  private void requireRollupsReadAlike(TableSchema old, TableSchema altered) {
+    for (Column column :
+        old.allRollups().isEmpty() ? List.<Column>of() : altered.visibleColumns()) {
+      if (column.declaration().fallback() != null
+          && column.id() < old.nextColumnId()
+          && !column
+              .declaration()
+              .fallback()
+              .equals(old.column(column.id()).declaration().fallback())) {
+        requireNone(
+            using(old, column).stream().filter(TableSchema::isMaterialized).toList(),
+            "the default of column \"" + column.name() + "\"");
       }
     }
   }
@@ -106,6 +124,7 @@ record Views(CatalogDraft draft) {
             after.subList(first, after.size()).reversed());
     Map<Integer, ValueType> types =
         after.subList(first, after.size() - last).stream()
+            .filter(column -> !column.isHidden())
             .collect(Collectors.toMap(Column::id, ValueType::shownFor));
     return before.subList(first, before.size() - last).stream()
         .filter(column -> types.get(column.id()) != ValueType.shownFor(column))

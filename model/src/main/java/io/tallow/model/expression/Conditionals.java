@@ -64,6 +64,10 @@ final class Conditionals {
   }
 
   static Vector coalesce(Expression.Call call, Rows rows) {
+    if (call.arguments().size() == 2 && call.argument(1).children().isEmpty()) {
+      return filled(
+          Evaluator.evaluate(call.argument(0), rows), Evaluator.evaluate(call.argument(1), rows));
+    }
     Branches branches = new Branches(call.type(), rows);
     for (Expression operand : call.arguments().subList(0, call.arguments().size() - 1)) {
       Vector values = Evaluator.evaluate(operand, branches.undecided());
@@ -71,6 +75,34 @@ final class Conditionals {
       branches.decide(chosen, values.take(chosen));
     }
     return branches.otherwise(call.arguments().getLast());
+  }
+
+  /** A column or a constant cannot fail, so it may be read at every row. Defaults are read so. */
+  private static Vector filled(Vector first, Vector second) {
+    int size = first.size();
+    if (first instanceof Vector.Texts texts) {
+      @Nullable String[] values = new String[size];
+      for (int row = 0; row < size; row++) {
+        values[row] = (texts.isNull(row) ? (Vector.Texts) second : texts).values()[row];
+      }
+      return new Vector.Texts(values, size);
+    }
+    boolean[] nulls = new boolean[size];
+    for (int row = 0; row < size; row++) {
+      nulls[row] = first.isNull(row) && second.isNull(row);
+    }
+    if (first instanceof Vector.Longs longs) {
+      long[] values = new long[size];
+      for (int row = 0; row < size; row++) {
+        values[row] = (longs.isNull(row) ? (Vector.Longs) second : longs).values()[row];
+      }
+      return new Vector.Longs(values, nulls, size);
+    }
+    double[] values = new double[size];
+    for (int row = 0; row < size; row++) {
+      values[row] = ((Vector.Doubles) (first.isNull(row) ? second : first)).values()[row];
+    }
+    return new Vector.Doubles(values, nulls, size);
   }
 
   private static int[] allRows(Rows rows) {

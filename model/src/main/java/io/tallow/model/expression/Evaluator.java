@@ -52,6 +52,7 @@ public final class Evaluator {
       case CASE -> Conditionals.choose(call, rows);
       case LABEL -> evaluate(call.argument(0), rows);
       case LOOKUP -> Conditionals.lookUp(call, rows);
+      case UNMARK -> NullMark.remove(evaluate(call.argument(0), rows));
       case COALESCE -> Conditionals.coalesce(call, rows);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           Comparisons.compare(call, rows);

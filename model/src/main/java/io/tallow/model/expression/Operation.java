@@ -25,6 +25,9 @@ public enum Operation {
   /** Pairs of condition and result, then the result when no condition holds. */
   CASE(CHOICE),
   COALESCE(CHOICE),
+  /** Null for a {@link NullMark}, and else its operand. */
+  @Since(5)
+  UNMARK(CHOICE),
   /** A value, and a constant that says how it is shown. It gives the value. */
   LABEL(CHOICE),
   /**

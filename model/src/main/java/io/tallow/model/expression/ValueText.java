@@ -19,6 +19,8 @@ public final class ValueText {
   private static final Pattern ZERO = Pattern.compile("[+-]?[0.]++([eE].*)?");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
 
+  private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+
   private ValueText() {}
 
   /** The text of a row that is not null. */
@@ -32,7 +34,7 @@ public final class ValueText {
   public static String format(ValueType type, Object value, ZoneId zone) {
     return switch (type) {
       case BOOLEAN -> Boolean.toString((Long) value != 0);
-      case SMALLINT, INTEGER, BIGINT, OID, TEXT, INTERVAL -> value.toString();
+      case SMALLINT, INTEGER, BIGINT, OID, TEXT, INTERVAL, UUID -> value.toString();
       case UNSIGNED -> Long.toUnsignedString((Long) value);
       case DOUBLE -> format((Double) value);
       case REAL -> withExponentFrom(6, Float.toString(((Double) value).floatValue()));
@@ -74,13 +76,15 @@ public final class ValueText {
     return Values.constant(type, read(type, text, zone));
   }
 
-  static Object read(ValueType type, String text, ZoneId zone) {
+  /** Gives one of {@link Values}. */
+  public static Object read(ValueType type, String text, ZoneId zone) {
     return switch (type) {
       case BOOLEAN -> readBoolean(text);
       case SMALLINT, INTEGER, BIGINT, OID, UNSIGNED -> readInteger(type, text.strip());
       case DOUBLE, REAL -> readDouble(type, text.strip());
       case NUMERIC -> readNumeric(text.strip());
       case TEXT -> text;
+      case UUID -> readUuid(text);
       case TIMESTAMP -> Timestamps.parse(text, zone);
       case LOCAL_TIMESTAMP -> Timestamps.parseLocal(text);
       case DATE -> Dates.parse(text);
@@ -94,6 +98,16 @@ public final class ValueText {
         yield elements;
       }
     };
+  }
+
+  private static String readUuid(String text) {
+    String bare =
+        text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+    if (!UUID_DIGITS.matcher(bare).matches()) {
+      throw Failures.invalidText(ValueType.UUID, text);
+    }
+    var digits = new StringBuilder(bare.replace("-", "").toLowerCase(Locale.ROOT));
+    return digits.insert(20, '-').insert(16, '-').insert(12, '-').insert(8, '-').toString();
   }
 
   private static long readBoolean(String text) {

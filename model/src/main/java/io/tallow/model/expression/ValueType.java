@@ -1,11 +1,11 @@
 package io.tallow.model.expression;
 
 import io.tallow.model.Column;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /** The type of an expression. Columns store only those that {@link #of} gives. */
@@ -49,7 +49,12 @@ public enum ValueType {
 
   /** The id of an object in pg_catalog. It is a bigint to all but drivers. */
   OID("oid", Storage.LONGS),
-  OID_ARRAY(OID);
+  OID_ARRAY(OID),
+  /** Held as its usual text, in lower case. */
+  @Since(5)
+  UUID("uuid", Storage.TEXTS),
+  @Since(5)
+  UUID_ARRAY(UUID);
 
   /** Which kind of {@link Vector} holds the values. */
   public enum Storage {
@@ -87,7 +92,7 @@ public enum ValueType {
 
   /** The type of a column's values in scans and writes, where every tag is a text. */
   public static ValueType of(Column column) {
-    return column.role() == ColumnRole.TAG ? TEXT : shownFor(column);
+    return column.type() == ColumnType.BIGINT ? shownFor(column) : of(column.type());
   }
 
   /** The type that a column has for its users. */

@@ -62,7 +62,7 @@ public final class Values {
   public static Object unpack(ValueType type, String packed) {
     TextLimits.read(type == ValueType.TEXT ? 0 : WORK_PER_PACKED_CHARACTER * packed.length());
     return switch (type) {
-      case TEXT -> packed;
+      case TEXT, UUID -> packed;
       case NUMERIC -> Numerics.ofPlainText(packed);
       case INTERVAL -> unpackInterval(packed);
       case DOUBLE, REAL -> Double.valueOf(packed);

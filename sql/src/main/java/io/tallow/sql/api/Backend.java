@@ -121,6 +121,10 @@ public interface Backend {
   /** Gives the texts under which {@code system.changes} shows what this backend changes next. */
   default void recordAs(List<String> statements) {}
 
+  default NewIds newIds() {
+    throw new TallowException(ErrorCode.NOT_SUPPORTED, "ids cannot be made here");
+  }
+
   default LockService locks() {
     throw new TallowException(ErrorCode.NOT_SUPPORTED, "locks cannot be taken here");
   }

@@ -79,6 +79,8 @@ public final class Block {
   private final SequencedMap<String, Integer> statements = new LinkedHashMap<>();
 
   private List<SeenTable> seen = List.of();
+  private boolean dependsOnCatalog;
+  private @Nullable TableSchema beforeLastAlter;
   private @Nullable Database database;
   private @Nullable CatalogDraft draft;
   private @Nullable Reservation memory;
@@ -139,12 +141,45 @@ public final class Block {
     Entry entry = entryFor(change);
     CatalogDraft changed = draft();
     draft = null;
+    beforeLastAlter =
+        change instanceof SchemaChange.AlterTable alter ? changed.find(alter.table()) : null;
     changed.apply(change);
     memory = memory == null ? connection.reserve(of.name()) : memory;
     memory.charge(Math.max(0, entry.memory() - memory.held()));
     entries.add(entry);
     seen = changed.seen();
     draft = changed;
+  }
+
+  /**
+   * Each INSERT does this, so it replaces the last such change in place of lengthening the list.
+   */
+  public void advanceSerial(Database of, TableSchema table, long last) {
+    var change = new SchemaChange.AdvanceSerial(of.name(), table.name(), last);
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      Entry entry = entries.get(i);
+      if (entry.change() instanceof SchemaChange.AdvanceSerial earlier) {
+        if (earlier.table().equals(table.name())) {
+          draft().apply(change);
+          entries.set(i, new Entry(change, entry.definitions(), entry.rowBytes(), entry.memory()));
+          return;
+        }
+      } else if (!(entry.change() instanceof SchemaChange.PutRows)) {
+        break;
+      }
+    }
+    add(of, change);
+  }
+
+  /** The table as the latest change found it, if that was an ALTER TABLE. */
+  public @Nullable TableSchema beforeLastAlter() {
+    return beforeLastAlter;
+  }
+
+  /** What the block has made of a table, under whatever name. */
+  public TableSchema drafted(TableSchema table) {
+    DraftTable drafted = touched(table);
+    return drafted == null ? table : drafted.schema();
   }
 
   private Entry entryFor(SchemaChange change) {
@@ -185,6 +220,11 @@ public final class Block {
    */
   public CompletableFuture<?> watchRemovedRows(Backend statement) {
     return removed.watch(statement, draft());
+  }
+
+  /** Has the commit fail if a table has changed, even if the block is a single statement. */
+  public void noteDependsOnCatalog() {
+    dependsOnCatalog = true;
   }
 
   public int size() {
@@ -239,7 +279,10 @@ public final class Block {
    */
   CompletableFuture<?> commit(Backend statement, @Nullable String key, boolean clientHasSeen) {
     SchemaChange whole =
-        !clientHasSeen && entries.size() == 1 && entries.getFirst().definitions() == 1
+        !clientHasSeen
+                && entries.size() == 1
+                && entries.getFirst().definitions() == 1
+                && !dependsOnCatalog
             ? entries.getFirst().change()
             : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
@@ -303,6 +346,7 @@ public final class Block {
     staged.handOver().run();
     entries.clear();
     copied.clear();
+    dependsOnCatalog = false;
     statements.clear();
     removed.clear();
     draft = null;

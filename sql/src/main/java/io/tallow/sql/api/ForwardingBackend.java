@@ -169,4 +169,9 @@ abstract class ForwardingBackend implements Backend {
   public LockService locks() {
     return cluster.locks();
   }
+
+  @Override
+  public NewIds newIds() {
+    return cluster.newIds();
+  }
 }

@@ -31,7 +31,7 @@ import java.util.Set;
  * An UPDATE or a DELETE, as the query that finds its rows.
  *
  * @param source the step of that query that reads the table
- * @param assigned the fields that it sets, to the {@code values}
+ * @param assigned the columns that it sets, to the {@code values}
  * @param returning over the rows as they will be
  */
 public record BoundUpdate(
@@ -45,7 +45,7 @@ public record BoundUpdate(
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
     TableSchema table = tables.stored(update.table(), Backend.Access.ADMIN);
-    List<Column> assigned = fieldsOf(table, update.assignments());
+    List<Column> assigned = assignedBy(table, update.assignments(), !table.hasTime());
     Relation found = QueryBinder.bind(context, tables, ids, queryOf(update));
     if (context.draws() > 0) {
       throw Errors.unsupported("random() in " + update.command());
@@ -61,12 +61,15 @@ public record BoundUpdate(
     for (Column field : assigned) {
       Syntax written = update.assignments().get(values.size()).value();
       // These take their type from the column.
-      boolean isOpen = written instanceof Syntax.Parameter || written instanceof Syntax.Numeral;
+      boolean isOpen = isBoundApart(written) || written instanceof Syntax.Numeral;
       values.add(
-          Targets.assign(
-              binder,
-              isOpen ? written : found.columns().get(width + values.size()).syntax(),
-              field));
+          DeclaredValues.replacing(
+              table,
+              field,
+              Targets.assign(
+                  binder,
+                  isOpen ? written : found.columns().get(width + values.size()).syntax(),
+                  field)));
       changed.put(source.column(field), values.getLast());
     }
     int first = width + values.size();
@@ -77,11 +80,15 @@ public record BoundUpdate(
         table, found.node(), source, assigned, values, Relation.of(found.node(), names, returned));
   }
 
-  static List<Column> fieldsOf(TableSchema table, List<Modification.Assignment> assignments) {
+  static List<Column> assignedBy(
+      TableSchema table, List<Modification.Assignment> assignments, boolean mayChangeKey) {
     Set<Column> fields = new LinkedHashSet<>();
     for (Modification.Assignment each : assignments) {
       Column column = Targets.named(table, each.column());
-      if (column.role() != ColumnRole.FIELD) {
+      if (column.equals(table.serialColumn())) {
+        throw Errors.unsupported("updating a serial column");
+      }
+      if (column.role() != ColumnRole.FIELD && !mayChangeKey) {
         throw new TallowException(
             ErrorCode.NOT_SUPPORTED,
             "column "
@@ -93,6 +100,10 @@ public record BoundUpdate(
       }
     }
     return List.copyOf(fields);
+  }
+
+  private static boolean isBoundApart(Syntax value) {
+    return value instanceof Syntax.Parameter || value.equals(Syntax.useDefault());
   }
 
   private static Query queryOf(Modification.Update update) {
@@ -107,8 +118,7 @@ public record BoundUpdate(
             null));
     for (Modification.Assignment each : update.assignments()) {
       items.add(
-          new Body.Item(
-              each.value() instanceof Syntax.Parameter ? Syntax.Untyped.NULL : each.value(), null));
+          new Body.Item(isBoundApart(each.value()) ? Syntax.Untyped.NULL : each.value(), null));
     }
     items.addAll(update.returning());
     var select =

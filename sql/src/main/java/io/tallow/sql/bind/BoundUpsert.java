@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
@@ -21,28 +22,33 @@ import java.util.stream.Stream;
 
 /**
  * What an upsert does with a row whose key is taken. Its expressions name columns by position:
- * first the table's visible columns, and then the same for the row that was to be inserted.
+ * first the table's stored columns, and then the same for the row that was to be inserted.
  *
  * @param assigned the fields that it sets, to the {@code values}
  * @param condition whether it does so. For DO NOTHING it is false.
+ * @param arbiters the unique indexes by which a row counts as taken
  * @param returning over the first of those rows, as it will be
  */
 public record BoundUpsert(
-    List<Column> assigned, List<Expression> values, Expression condition, Relation returning) {
+    List<Column> assigned,
+    List<Expression> values,
+    Expression condition,
+    Relation returning,
+    List<TableDeclaration.Index> arbiters) {
 
   public static BoundUpsert bind(Context context, Targets targets, Modification.Upsert upsert) {
     TableSchema table = targets.table();
     List<Column> columns = table.visibleColumns();
-    Relation stored = rowAt(0, columns).as(new TableName(null, upsert.alias()), List.of());
+    Relation stored = rowAt(0, table).as(new TableName(null, upsert.alias()), List.of());
     Relation excluded =
-        rowAt(columns.size(), columns)
+        rowAt(table.columns().size(), table)
             .as(new TableName(null, new Name("excluded", false)), List.of());
     Relation returning = returning(context, stored, upsert.returning());
     Modification.Conflict conflict = upsert.conflict();
     if (conflict == null) {
-      return merging(targets, stored.values(), excluded.values(), returning);
+      return merging(targets, returning);
     }
-    targets.requireKey(conflict.key(), conflict.constraint());
+    var arbiters = targets.arbiters(conflict.key(), conflict.constraint());
     var both =
         new Relation(
             Node.ONE_ROW,
@@ -56,42 +62,50 @@ public record BoundUpsert(
       Expression value = Targets.assign(binder, each.value(), column);
       // Generated statements often set the key to itself.
       if (column.role() == ColumnRole.FIELD
-          || !value.equals(excluded.values().get(columns.indexOf(column)))) {
+          || !value.equals(
+              DeclaredValues.toStore(column, excluded.values().get(columns.indexOf(column))))) {
         changes.add(each);
-        values.add(value);
+        values.add(DeclaredValues.replacing(table, column, value));
       }
     }
     Expression condition =
         conflict.where() != null
             ? binder.bind(conflict.where(), ValueType.BOOLEAN, "WHERE")
             : conflict.assignments().isEmpty() ? Constant.FALSE : Constant.TRUE;
-    return new BoundUpsert(BoundUpdate.fieldsOf(table, changes), values, condition, returning);
+    return new BoundUpsert(
+        BoundUpdate.assignedBy(table, changes, false), values, condition, returning, arbiters);
   }
 
   /** Does what a plain INSERT does. */
-  private static BoundUpsert merging(
-      Targets targets, List<Expression> stored, List<Expression> given, Relation returning) {
+  private static BoundUpsert merging(Targets targets, Relation returning) {
+    TableSchema table = targets.table();
     List<Column> fields =
         targets.columns().stream().filter(column -> column.role() == ColumnRole.FIELD).toList();
     List<Expression> values = new ArrayList<>();
     for (Column field : fields) {
-      int position = targets.table().visibleColumns().indexOf(field);
-      Expression value = given.get(position);
+      Expression value = storedAt(table.columns().size(), table, field);
       values.add(
           targets.isClearedByNull(field)
               ? value
-              : Expression.Call.of(Operation.COALESCE, value.type(), value, stored.get(position)));
+              : Expression.Call.of(
+                  Operation.COALESCE, value.type(), value, storedAt(0, table, field)));
     }
-    return new BoundUpsert(fields, values, Constant.TRUE, returning);
+    return new BoundUpsert(fields, values, Constant.TRUE, returning, List.of());
   }
 
-  private static Relation rowAt(int first, List<Column> columns) {
-    List<Expression> values = new ArrayList<>();
-    columns.forEach(column ->
-        values.add(
-            DeclaredValues.shown(
-                column, new Expression.Column(first + values.size(), ValueType.of(column)))));
-    return Relation.of(Node.ONE_ROW, columns.stream().map(Column::name).toList(), values);
+  private static Relation rowAt(int first, TableSchema table) {
+    List<Column> columns = table.visibleColumns();
+    return Relation.of(
+        Node.ONE_ROW,
+        columns.stream().map(Column::name).toList(),
+        columns.stream()
+            .map(
+                column -> DeclaredValues.shown(table, column, each -> storedAt(first, table, each)))
+            .toList());
+  }
+
+  private static Expression storedAt(int first, TableSchema table, Column column) {
+    return new Expression.Column(first + table.columns().indexOf(column), ValueType.of(column));
   }
 
   private static Relation returning(Context context, Relation row, List<Body.Item> items) {

@@ -14,6 +14,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.parse.Parser;
 import io.tallow.sql.pgcatalog.Oids;
+import io.tallow.sql.pgcatalog.PgIndex;
 import io.tallow.sql.pgcatalog.PgRelation;
 import io.tallow.sql.pgcatalog.Snapshot;
 import io.tallow.sql.plan.Node;
@@ -36,12 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class CatalogFunctions {
   private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
 
-  /** They describe what Tallow does not have: tables' comments, defaults, triggers and so on. */
+  /** They describe what Tallow does not have: sequences, triggers and so on. */
   private static final Set<String> ABOUT_NOTHING =
       Set.of(
-          "obj_description",
           "shobj_description",
-          "pg_get_expr",
           "pg_get_serial_sequence",
           "pg_get_partkeydef",
           "pg_get_triggerdef",
@@ -67,6 +66,12 @@ final class CatalogFunctions {
            WHEN abs(a) < 10239.5 * 2 ^ 20 THEN round(a / 1048576.0) || ' MB'
            WHEN abs(a) < 10239.5 * 2 ^ 30 THEN round(a / 1073741824.0) || ' GB'
            ELSE round(a / 1099511627776.0) || ' TB' END
+      """;
+
+  private static final String TYPE_WITH_MODIFIER =
+      """
+      a || CASE WHEN c < 4 OR c IS NULL THEN '' WHEN b = 1043 THEN '(' || c - 4 || ')'
+        WHEN b = 1700 THEN '(' || (c - 4) / 65536 || ',' || (c - 4) % 65536 || ')' ELSE '' END
       """;
 
   private static final String JSON_TEXT =
@@ -98,7 +103,15 @@ final class CatalogFunctions {
       return new Privileges(arguments).bind();
     }
     return switch (name) {
-      case "format_type" -> values.text(Label.REGTYPE, arguments.expect(2, 2).get(0, OID));
+      case "format_type" ->
+          inSql(
+              TYPE_WITH_MODIFIER,
+              values.text(Label.REGTYPE, arguments.expect(2, 2).get(0, OID)),
+              arguments.get(0, OID),
+              arguments.get(1, BIGINT));
+      // The catalog holds an expression as its text.
+      case "pg_get_expr" -> arguments.expect(2, 3).get(0, TEXT);
+      case "obj_description" -> comment(arguments.expect(1, 2).get(0, OID), Calls.integer(0));
       case "pg_get_userbyid" ->
           inSql(
               "CASE WHEN a = " + Oids.OWNER + " THEN current_user END",
@@ -109,9 +122,9 @@ final class CatalogFunctions {
       case "pg_get_viewdef" ->
           describe(Snapshot::views, PgRelation.Table::oid, table -> requireNonNull(table.query()));
       case "pg_get_constraintdef" ->
-          describe(
-              Snapshot::keyed, PgRelation.Table::constraintOid, PgRelation.Table::keyDefinition);
-      case "col_description" -> columnComment();
+          describe(Snapshot::constraints, PgIndex::constraintOid, PgIndex::constraintDefinition);
+      case "col_description" ->
+          comment(arguments.expect(2, 2).get(0, OID), arguments.get(1, BIGINT));
       case "pg_get_indexdef" -> indexDefinition();
       case "pg_table_is_visible" -> isVisible();
       case "pg_type_is_visible",
@@ -142,24 +155,15 @@ final class CatalogFunctions {
     return value;
   }
 
-  private Expression columnComment() {
+  private Expression comment(Expression oid, Expression column) {
     Map<Long, String> comments = new LinkedHashMap<>();
-    for (PgRelation.Table table : binder.tables().snapshot().keyed()) {
-      long position = table.oid() * KEY_POSITIONS;
-      for (var column : table.schema().visibleColumns()) {
-        String comment = column.declaration().comment();
-        position++;
-        if (comment != null) {
-          comments.put(position, comment);
-        }
-      }
-    }
-    Expression key =
-        inSql(
-            "a::bigint * " + KEY_POSITIONS + " + b",
-            arguments.expect(2, 2).get(0, OID),
-            arguments.get(1, BIGINT));
-    return CatalogValues.textByOid(key, comments);
+    binder
+        .tables()
+        .snapshot()
+        .comments()
+        .forEach(each -> comments.put(each.oid() * KEY_POSITIONS + each.column(), each.text()));
+    return CatalogValues.textByOid(
+        inSql("a::bigint * " + KEY_POSITIONS + " + b", oid, column), comments);
   }
 
   private Expression named(Label label) {
@@ -172,10 +176,8 @@ final class CatalogFunctions {
     return binder.convert(Label.strip(values.cast(first, TypeName.of("regclass"))), OID);
   }
 
-  private Expression describe(
-      Function<Snapshot, List<PgRelation.Table>> which,
-      Function<PgRelation.Table, Long> oid,
-      Function<PgRelation.Table, String> text) {
+  private <T> Expression describe(
+      Function<Snapshot, List<T>> which, Function<T, Long> oid, Function<T, String> text) {
     return CatalogValues.textByOid(
         subject(),
         which.apply(binder.tables().snapshot()).stream().collect(Collectors.toMap(oid, text)));
@@ -185,10 +187,10 @@ final class CatalogFunctions {
   private Expression indexDefinition() {
     Expression position = arguments.count() > 1 ? arguments.get(1, BIGINT) : Calls.integer(0);
     Map<Long, String> texts = new LinkedHashMap<>();
-    for (PgRelation.Table table : binder.tables().snapshot().keyed()) {
-      long key = table.indexOid() * KEY_POSITIONS;
-      texts.put(key, table.indexDefinition());
-      for (String column : table.keyNames()) {
+    for (PgIndex index : binder.tables().snapshot().indexes()) {
+      long key = index.oid() * KEY_POSITIONS;
+      texts.put(key, index.definition());
+      for (String column : index.columnNames()) {
         texts.put(++key, column);
       }
     }
@@ -240,11 +242,12 @@ final class CatalogFunctions {
     return Label.of(value) == null ? value : binder.convert(value, TEXT);
   }
 
-  /** Binds an expression in which the operands are called a and b. */
+  /** Binds an expression in which the operands are called a, b and c. */
   private Expression inSql(String expression, Expression... operands) {
     Query query = (Query) PARSER.parse("SELECT " + expression).getFirst();
     Relation named =
-        Relation.of(Node.ONE_ROW, List.of("a", "b").subList(0, operands.length), List.of(operands));
+        Relation.of(
+            Node.ONE_ROW, List.of("a", "b", "c").subList(0, operands.length), List.of(operands));
     return new Binder(binder.context(), named, arguments.function())
         .bind(((Body.Select) query.body()).items().getFirst().value());
   }

@@ -144,8 +144,9 @@ final class Grouping {
     ViewBinder view = scope.context().view();
     return (view == null || view.typesAsDeclared)
         && !sets.isEmpty()
+        && !table.schema().isKeyless()
         && table.schema().key().stream()
-            .map(column -> keys.get(DeclaredValues.shown(column, table.column(column))))
+            .map(column -> keys.get(DeclaredValues.shown(table.schema(), column, table::column)))
             .allMatch(key -> key != null && sets.stream().allMatch(set -> set.contains(key)));
   }
 

@@ -22,7 +22,8 @@ public record InsertSelect(Relation rows, Targets targets, List<TableSchema> rea
     Relation given = QueryBinder.bind(context, tables, ids, insert.query());
     List<TableSchema> read = tables.named();
     TableSchema table = tables.stored(insert.into().table(), Backend.Access.WRITE);
-    Targets targets = new Targets(table, insert.into(), given.columns().size());
+    Targets targets =
+        new Targets(table, insert.into(), given.columns().size(), context.startTime());
     if (given.columns().size() != targets.columns().size()) {
       throw Errors.syntax(
           "INSERT has %d values for %d columns"

@@ -1,11 +1,11 @@
 package io.tallow.sql.bind;
 
 import io.tallow.model.Column;
+import io.tallow.model.Declaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.InsertedRows;
-import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
@@ -20,7 +20,8 @@ public final class InsertValues implements InsertedRows {
   private final List<List<Expression.Constant>> rows = new ArrayList<>();
 
   public InsertValues(Context context, TableSchema table, Statement.Insert insert) {
-    targets = new Targets(table, insert.into(), insert.rows().getFirst().size());
+    targets =
+        new Targets(table, insert.into(), insert.rows().getFirst().size(), context.startTime());
     List<Column> columns = targets.columns();
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
     UpsertedKeys keys = targets.upsertedKeys();
@@ -32,7 +33,13 @@ public final class InsertValues implements InsertedRows {
       }
       List<Expression.Constant> row = new ArrayList<>(columns.size());
       for (Column column : columns) {
-        Expression value = Targets.assign(binder, written.get(row.size()), column);
+        Syntax cell = written.get(row.size());
+        if (Defaults.isRandomUuid(cell)
+            || (column.declaration().hasDefault(Declaration.Default.Kind.RANDOM_UUID)
+                && cell.equals(Syntax.useDefault()))) {
+          cell = new Syntax.Untyped(context.session().backend().newIds().uuid());
+        }
+        Expression value = Targets.assign(binder, cell, column);
         row.add(value instanceof Expression.Constant constant ? constant : Evaluator.fold(value));
       }
       if (!context.describing()) {
@@ -49,16 +56,8 @@ public final class InsertValues implements InsertedRows {
     return targets.needsLatestVersion();
   }
 
-  public RowKey key(int row) {
-    return RowKey.of(targets.columns(), rows.get(row)::get);
-  }
-
   public Targets targets() {
     return targets;
-  }
-
-  public void addTo(WaitingRows waiting) {
-    rows.forEach(row -> waiting.add(targets.table(), targets.columns(), row::get));
   }
 
   @Override

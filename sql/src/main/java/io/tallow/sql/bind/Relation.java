@@ -66,7 +66,9 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return of(
         table,
         visible.stream().map(each -> each.name()).toList(),
-        visible.stream().map(each -> DeclaredValues.shown(each, table.column(each))).toList());
+        visible.stream()
+            .map(each -> DeclaredValues.shown(table.schema(), each, table::column))
+            .toList());
   }
 
   static Relation of(Tables.Listed table, ColumnIds ids) {

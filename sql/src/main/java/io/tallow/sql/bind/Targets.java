@@ -4,11 +4,14 @@ import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
+import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
+import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.StoredValues;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Errors;
@@ -16,6 +19,7 @@ import io.tallow.sql.syntax.Into;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Targets {
   private final TableSchema table;
   private final Into into;
+  private final long now;
   private final List<Column> columns;
   private final boolean needsLatestVersion;
   private final boolean takesEveryColumn;
@@ -44,7 +49,8 @@ public final class Targets {
   private final Set<Column> replaced = new HashSet<>();
 
   /** Unless columns are named, at most {@code given} are taken. */
-  public Targets(TableSchema table, Into into, int given) {
+  public Targets(TableSchema table, Into into, int given, long now) {
+    this.now = now;
     this.table = table;
     this.into = into;
     List<Column> all = table.visibleColumns();
@@ -58,17 +64,36 @@ public final class Targets {
         (into.onConflict() != null && !into.onConflict().key().isEmpty())
             || IntStream.range(0, into.columns().size())
                 .anyMatch(i -> !into.columns().get(i).text().equals(columns.get(i).name()));
-    required =
-        table.hasTime()
-            ? table.columns().stream()
-                .filter(
-                    column -> column.role() == ColumnRole.TIME || column.declaration().notNull())
-                .toList()
-            : table.key();
+    required = requiredColumns();
     upserts = into.onConflict() != null && !into.onConflict().updates().isEmpty();
     if (into.onConflict() != null) {
       requireMerge(into.onConflict());
     }
+  }
+
+  /**
+   * A field that is left out is not among them, since its row may exist. A serial column is not
+   * either: it takes NULL for its next value.
+   */
+  private List<Column> requiredColumns() {
+    ColumnRole neverNull = table.hasTime() ? ColumnRole.TIME : ColumnRole.TAG;
+    List<Column> found = new ArrayList<>(1);
+    for (Column column : table.columns()) {
+      Declaration declared = column.declaration();
+      if ((declared.notNull() || column.role() == neverNull)
+          && !column.isHidden()
+          && (used.contains(column)
+              ? !declared.hasDefault(Declaration.Default.Kind.SERIAL)
+              : column.role() != ColumnRole.FIELD && declared.byDefault() == null)) {
+        found.add(column);
+      }
+    }
+    return found;
+  }
+
+  /** The statement's {@code now()}, for defaults. */
+  public long now() {
+    return now;
   }
 
   public TableSchema table() {
@@ -117,7 +142,7 @@ public final class Targets {
 
   private boolean bindAlikeIn(TableSchema later) {
     try {
-      return new Targets(later, into, columns.size()).columns.equals(columns);
+      return new Targets(later, into, columns.size(), now).columns.equals(columns);
     } catch (TallowException _) {
       return false;
     }
@@ -133,9 +158,7 @@ public final class Targets {
     for (Column column : required) {
       int position = columns.indexOf(column);
       if (position < 0 || isNull.test(position)) {
-        throw new TallowException(
-            ErrorCode.NOT_NULL_VIOLATION,
-            "null value in column \"" + column.name() + "\" violates not-null constraint");
+        throw DeclaredValues.nullIn(column);
       }
     }
   }
@@ -153,12 +176,18 @@ public final class Targets {
   public boolean isClearedByNull(Column column) {
     return upserts
         ? replaced.contains(column)
-        : !table.hasTime() && column.role() == ColumnRole.FIELD;
+        : !table.hasTime() && column.role() == ColumnRole.FIELD && !column.isHidden();
   }
 
   /** Binds a value for a column, converted as INSERT does. */
   static Expression assign(Binder binder, Syntax syntax, Column column) {
     ValueType type = ValueType.shownFor(column);
+    if (syntax instanceof Syntax.Call && syntax.equals(Syntax.useDefault())) {
+      if (column.declaration().hasDefault(Declaration.Default.Kind.RANDOM_UUID)) {
+        throw Errors.unsupported("setting a column to a random default");
+      }
+      return StoredValues.defaultOf(column, binder.context().now(), binder.context().zone());
+    }
     if (type == ValueType.DOUBLE && syntax instanceof Syntax.Numeral(String digits)) {
       // Most values are these, and by way of a numeric they would lose time and the sign of zero.
       return ValueText.parse(type, digits, ZoneOffset.UTC);
@@ -196,8 +225,27 @@ public final class Targets {
     return column;
   }
 
-  void requireKey(List<Name> key, @Nullable Name constraint) {
-    if ((constraint != null && !constraint.text().equals(table.keyName()))
+  /**
+   * The unique indexes on which ON CONFLICT acts. If it names none, those are all of them. If it
+   * names the primary key, there are none.
+   */
+  List<TableDeclaration.Index> arbiters(List<Name> key, @Nullable Name constraint) {
+    List<TableDeclaration.Index> found =
+        table.uniqueIndexes().stream()
+            .filter(index ->
+                constraint == null
+                    ? key.isEmpty()
+                        || Set.copyOf(named(key)).equals(Set.copyOf(table.columnsOf(index)))
+                    : constraint.text().equals(index.name()))
+            .toList();
+    if (found.isEmpty()) {
+      requireKey(key, constraint);
+    }
+    return found;
+  }
+
+  private void requireKey(List<Name> key, @Nullable Name constraint) {
+    if ((constraint != null && (table.isKeyless() || !constraint.text().equals(table.keyName())))
         || (!key.isEmpty() && !Set.copyOf(named(key)).equals(Set.copyOf(table.key())))) {
       throw new TallowException(
           ErrorCode.INVALID_DEFINITION,

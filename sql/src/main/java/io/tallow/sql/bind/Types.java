@@ -28,7 +28,10 @@ final class Types {
           List.of(SMALLINT, INTEGER, ValueType.OID, BIGINT, NUMERIC, REAL, DOUBLE),
           List.of(UNSIGNED, NUMERIC, REAL, DOUBLE),
           List.of(DATE, LOCAL_TIMESTAMP, TIMESTAMP),
-          List.of(TIME, INTERVAL));
+          List.of(TIME, INTERVAL),
+          // Programs keep UUIDs in text columns too, and their drivers declare the parameter's
+          // type.
+          List.of(ValueType.UUID, TEXT));
 
   private Types() {}
 

@@ -94,6 +94,19 @@ public final class Catalog {
     return exact != null ? exact : table.find(backend.tables(database), TableSchema::name);
   }
 
+  /** The table that has an index or a primary key of exactly this name. */
+  @Nullable TableSchema withIndex(String databaseName, String index) {
+    Database database = backend.database(databaseName);
+    return database == null
+        ? null
+        : backend.tables(database).stream()
+            .filter(table ->
+                table.declaration().index(index) != null
+                    || (table.keyName().equals(index) && !table.key().isEmpty()))
+            .findAny()
+            .orElse(null);
+  }
+
   /** Whether the name's database, if it has one, is known under exactly that name. */
   boolean hasExactDatabase(TableName table) {
     Name qualifier = table.qualifier();

@@ -1,80 +1,78 @@
 package io.tallow.sql.catalog;
 
+import io.tallow.model.AlterAction;
+import io.tallow.model.Column;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
-import io.tallow.model.ColumnType;
 import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableDeclaration;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Definition;
-import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.TableName;
+import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each column of a CREATE TABLE its role. */
+/** Gives each column of a CREATE TABLE its role, and lists the table's constraints. */
 final class NewTable {
-  private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final List<ColumnDefinition> fields = new ArrayList<>();
+  private final List<AlterAction> constraints = new ArrayList<>();
   private final List<String> key = new ArrayList<>();
+  private final List<ColumnDefinition> columns;
 
-  /** Widths bind only where the cluster can store declarations. */
-  NewTable(Definition.CreateTable create, boolean bindsWidths) {
-    List<String> names = create.columns().stream().map(column -> column.name().text()).toList();
-    for (Name written : create.key()) {
-      String name = written.find(names, each -> each);
-      if (name == null && names.contains(written.text())) {
-        throw invalid("column " + written + " specified more than once");
+  /** {@code sources} finds the tables that LIKE names. */
+  NewTable(
+      Definition.CreateTable create, NewColumns binder, Function<TableName, TableSchema> sources) {
+    List<String> tags = new ArrayList<>();
+    for (Definition.Element element : create.elements()) {
+      switch (element) {
+        case Definition.Like like -> copy(sources.apply(like.source()), like.including());
+        case Definition.NewColumn column -> {
+          fields.add(binder.field(column.name().text(), column, column.isTag()));
+          if (column.isTag()) {
+            tags.add(column.name().text());
+          }
+        }
       }
-      if (name == null) {
-        throw new TallowException(
-            ErrorCode.UNKNOWN_COLUMN, "column " + written + " named in key does not exist");
-      }
-      if (key.contains(name)) {
-        throw invalid("column " + written + " appears twice in the primary key");
-      }
-      key.add(name);
     }
-    List<Definition.NewColumn> times =
-        create.columns().stream()
-            .filter(column -> column.type().stored() == ValueType.TIMESTAMP)
-            .toList();
-    // A table whose key has no time keeps one row for each key, and its timestamps are fields.
-    boolean timeless =
-        times.stream()
-            .noneMatch(time -> create.key().isEmpty() || key.contains(time.name().text()));
-    for (Definition.NewColumn column : create.columns()) {
-      String name = column.name().text();
-      // Without PRIMARY KEY, the only time column is the key's.
-      boolean impliedTime = create.key().isEmpty() && times.equals(List.of(column));
-      if ((column.isTag() || impliedTime) && !key.contains(name)) {
-        key.add(name);
-      }
-      columns.add(column(name, column, key.contains(name), timeless, bindsWidths));
-    }
-    if (!create.key().isEmpty() && key.size() > create.key().size()) {
-      throw invalid("tag \"" + key.getLast() + "\" must be in the primary key");
-    }
-    if (times.isEmpty() && key.isEmpty()) {
+    create.constraints().forEach(constraint -> add(constraint, binder.bindsWidths()));
+    addToKey(tags);
+    if (key.isEmpty() && !binder.bindsWidths()) {
       throw invalid(
-          "a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
+          "before cluster version 5, a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
     }
-    if (!timeless
-        && columns.stream().filter(column -> column.role() == ColumnRole.TIME).count() != 1) {
+    long times =
+        fields.stream().filter(field -> isTimestamp(field) && key.contains(field.name())).count();
+    if (times > 1) {
       throw invalid(
           "the primary key must have exactly one TIMESTAMP column, as in PRIMARY KEY (farm, time)");
     }
-    if (key.size() == 1
-        && create.columns().stream().noneMatch(Definition.NewColumn::isTag)
-        && create.key().isEmpty()) {
-      // Rows of different devices at one time would silently merge.
-      throw invalid("a table needs a PRIMARY KEY of its tags and its time column");
-    }
+    // Without a time, no tag can be NULL anyway.
+    columns =
+        fields.stream()
+            .map(field ->
+                !key.contains(field.name())
+                    ? field
+                    : (times > 0
+                            ? field
+                            : field.withDeclaration(field.declaration().withNotNull(false)))
+                        .inKey())
+            .toList();
   }
 
   List<ColumnDefinition> columns() {
     return columns;
+  }
+
+  /** Null if there are none, as an earlier cluster version needs it. */
+  @Nullable List<AlterAction> constraints() {
+    return constraints.isEmpty() ? null : constraints;
   }
 
   @Nullable String firstTag() {
@@ -86,69 +84,94 @@ final class NewTable {
         .orElse(null);
   }
 
-  static ColumnDefinition column(
-      String name,
-      Definition.NewColumn column,
-      boolean inKey,
-      boolean timeless,
-      boolean bindsWidths) {
-    ValueType type = column.type().stored();
-    if (column.notNull() && !inKey) {
-      throw Errors.unsupported(
-          "NOT NULL on " + column.name() + ", since any write may leave a field out,");
+  private void copy(TableSchema source, Set<String> including) {
+    for (Column column : source.visibleColumns()) {
+      Declaration declared = column.declaration();
+      ColumnDefinition field = NewColumns.ofType(column.name(), TypeName.of(column));
+      fields.add(
+          field.withDeclaration(
+              field
+                  .declaration()
+                  .withNotNull(source.requires(column))
+                  .withComment(including.contains("comments") ? declared.comment() : null)
+                  .withDefault(including.contains("defaults") ? declared.byDefault() : null)));
     }
-    int length = lengthOf(column);
-    if (inKey && type == ValueType.TIMESTAMP) {
-      return new ColumnDefinition(name, ColumnType.TIMESTAMP, ColumnRole.TIME);
+    if (including.contains("indexes")) {
+      declareKey(source.key().stream().map(Column::name).toList());
+      for (TableDeclaration.Index index : source.declaration().indexes()) {
+        constraints.add(
+            new AlterAction.AddIndex(
+                null,
+                source.columnsOf(index).stream().map(Column::name).toList(),
+                index.unique(),
+                index.constraint()));
+      }
     }
-    if (inKey) {
-      Declaration.Type declared =
-          switch (type) {
-            case TEXT -> null;
-            case SMALLINT, INTEGER, BIGINT -> Declaration.Type.valueOf(type.name());
-            default ->
-                throw invalid(
-                    "key column "
-                        + column.name()
-                        + " must be TEXT or TIMESTAMP, or a signed integer");
-          };
-      return new ColumnDefinition(
-          name,
-          ColumnType.TEXT,
-          ColumnRole.TAG,
-          new Declaration(declared, length, column.notNull() && !timeless, null));
-    }
-    return switch (type) {
-      case SMALLINT, INTEGER, TIMESTAMP, DATE ->
-          new ColumnDefinition(
-              name,
-              ColumnType.BIGINT,
-              ColumnRole.FIELD,
-              bindsWidths || !type.isInteger()
-                  ? new Declaration(Declaration.Type.valueOf(type.name()), 0, false, null)
-                  : null);
-      default ->
-          new ColumnDefinition(
-              name,
-              ColumnType.valueOf(type.name()),
-              ColumnRole.FIELD,
-              new Declaration(null, length, false, null));
-    };
   }
 
-  private static int lengthOf(Definition.NewColumn column) {
-    List<Integer> modifiers = column.type().modifiers();
-    if (modifiers.isEmpty()) {
-      return 0;
+  private void add(Definition.Action constraint, boolean keepsNames) {
+    if (constraint instanceof Definition.AddPrimaryKey(Name name, List<Name> written)) {
+      declareKey(resolve(written));
+      if (name != null && keepsNames) {
+        constraints.add(new AlterAction.NameKey(name.text()));
+      }
+    } else if (constraint instanceof Definition.AddIndex index) {
+      constraints.add(
+          new AlterAction.AddIndex(
+              index.index() == null ? null : index.index().text(),
+              resolve(index.columns()),
+              true,
+              true));
     }
-    if (!column.type().name().equals("varchar")) {
-      throw Errors.unsupported(
-          "a precision for " + column.name() + ", whose values are stored whole,");
+  }
+
+  private void declareKey(List<String> names) {
+    if (!key.isEmpty() && !names.isEmpty()) {
+      throw invalid("multiple primary keys are not allowed");
     }
-    if (modifiers.getFirst() < 1) {
-      throw Errors.invalid("length for type varchar must be at least 1");
+    key.addAll(names);
+  }
+
+  private List<String> resolve(List<Name> all) {
+    List<String> names = fields.stream().map(ColumnDefinition::name).toList();
+    List<String> found = new ArrayList<>();
+    for (Name written : all) {
+      String name = written.find(names, each -> each);
+      if (name == null && names.contains(written.text())) {
+        throw invalid("column " + written + " specified more than once");
+      }
+      if (name == null) {
+        throw new TallowException(
+            ErrorCode.UNKNOWN_COLUMN, "column " + written + " named in key does not exist");
+      }
+      if (found.contains(name)) {
+        throw invalid(
+            "column " + written + " appears twice in the primary key or in a unique constraint");
+      }
+      found.add(name);
     }
-    return modifiers.getFirst();
+    return found;
+  }
+
+  /**
+   * Without PRIMARY KEY, the columns that are marked TAG make up the key, with the only timestamp.
+   */
+  private void addToKey(List<String> tags) {
+    if (!key.isEmpty()) {
+      tags.stream()
+          .filter(tag -> !key.contains(tag))
+          .findFirst()
+          .ifPresent(tag -> {
+            throw invalid("tag \"" + tag + "\" must be in the primary key");
+          });
+    } else if (!tags.isEmpty()) {
+      key.addAll(tags);
+      fields.stream().filter(NewTable::isTimestamp).forEach(field -> key.add(field.name()));
+    }
+  }
+
+  private static boolean isTimestamp(ColumnDefinition field) {
+    return field.declaration().type() == Declaration.Type.TIMESTAMP;
   }
 
   static TallowException invalid(String message) {

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.AlterAction;
-import io.tallow.model.ColumnDefinition;
-import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
@@ -20,8 +18,6 @@ import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
-import io.tallow.sql.syntax.TypeName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +33,10 @@ public final class SchemaChanges {
   private final Catalog catalog;
   private final @Nullable BoundView view;
 
-  private SchemaChanges(Session session, @Nullable BoundView view) {
+  private final DefaultBinder defaults;
+
+  private SchemaChanges(Session session, @Nullable BoundView view, DefaultBinder defaults) {
+    this.defaults = defaults;
     this.view = view;
     this.backend = session.backend();
     this.catalog = new Catalog(session);
@@ -48,10 +47,13 @@ public final class SchemaChanges {
       Session session,
       Definition definition,
       @Nullable BoundView view,
+      DefaultBinder defaults,
       @Nullable String idempotencyKey) {
-    SchemaChanges changes = new SchemaChanges(session, view);
+    SchemaChanges changes = new SchemaChanges(session, view, defaults);
     // What is refused in any catalog is refused without the coordinators.
-    var _ = changes.bind(definition);
+    if (!definition.dependsOnCatalog() && session.backend().isVersionOn(5)) {
+      var _ = changes.bind(definition);
+    }
     Backend backend = session.backend();
     if (session.transaction().state() == Transaction.State.IDLE
         && session.transaction().block().isEmpty()) {
@@ -76,6 +78,9 @@ public final class SchemaChanges {
     Backend backend = session.backend();
     if (backend.isVersionOn(Block.SINCE) && transaction.defersDefinitions()) {
       if (definition instanceof Definition.InBlock) {
+        if (change instanceof SchemaChange.Block) {
+          return completedFuture(change);
+        }
         transaction.block().add(new Catalog(session).database(change.database()), change);
         return transaction.state() == Transaction.State.IN_BLOCK
             ? transaction.block().watchRemovedRows(backend)
@@ -126,7 +131,10 @@ public final class SchemaChanges {
       case Definition.AlterDatabase _ -> "ALTER DATABASE";
       case Definition.DropDatabase _ -> "DROP DATABASE";
       case Definition.CreateTable _ -> "CREATE TABLE";
-      case Definition.AlterTable _ -> "ALTER TABLE";
+      case Definition.CreateTableAs _ -> "CREATE TABLE AS";
+      case Definition.AlterTable alter -> alter.command();
+      case Definition.DropIndex _ -> "DROP INDEX";
+      case Definition.EnsureSchema _ -> "CREATE SCHEMA";
       case Definition.TruncateTable _ -> "TRUNCATE TABLE";
       case Definition.DropTable _ -> "DROP TABLE";
       case Definition.UndropTable _ -> "UNDROP TABLE";
@@ -152,6 +160,10 @@ public final class SchemaChanges {
       case Definition.DropDatabase drop ->
           new SchemaChange.DropDatabase(owned(drop.name().text()), drop.ifExists());
       case Definition.CreateTable create -> createTable(create);
+      case Definition.CreateTableAs _ ->
+          throw new IllegalArgumentException("it must be spelled out first");
+      case Definition.DropIndex drop -> dropIndex(drop);
+      case Definition.EnsureSchema(TableName name) -> nothingIn(administered(name));
       case Definition.AlterTable alter -> alterTable(destroys(alter) ? exactly(alter) : alter);
       case Definition.TruncateTable truncate ->
           new SchemaChange.TruncateTable(
@@ -279,7 +291,8 @@ public final class SchemaChanges {
   private SchemaChange createTable(Definition.CreateTable create) {
     String database = administered(create.name());
 
-    NewTable table = new NewTable(create, backend.isVersionOn(5));
+    NewTable table =
+        new NewTable(create, new NewColumns(defaults, backend.isVersionOn(5)), this::readable);
     Options options = new Options(create.options());
     int regions = options.regions();
     long ttl = options.ttl(() -> ttlOf(database));
@@ -291,7 +304,34 @@ public final class SchemaChanges {
         table.firstTag(),
         regions,
         ttl,
-        create.ifNotExists());
+        create.ifNotExists(),
+        table.constraints());
+  }
+
+  private TableSchema readable(TableName name) {
+    String database = catalog.authorize(name, Backend.Access.READ);
+    TableSchema table = catalog.find(database, name.name());
+    if (table == null) {
+      throw catalog.missing(database, name.name());
+    }
+    return table.requireTable();
+  }
+
+  private SchemaChange dropIndex(Definition.DropIndex drop) {
+    String database = administered(drop.name());
+    String index = drop.name().name().text();
+    TableSchema table = catalog.withIndex(database, index);
+    if (table == null && !drop.ifExists()) {
+      throw new TallowException(ErrorCode.UNKNOWN_OBJECT, "index \"" + index + "\" does not exist");
+    }
+    return table == null
+        ? nothingIn(database)
+        : new SchemaChange.AlterTable(
+            database, table.name(), List.of(new AlterAction.DropIndex(index, false)), false);
+  }
+
+  private static SchemaChange nothingIn(String database) {
+    return new SchemaChange.Block(database, List.of(), List.of());
   }
 
   private SchemaChange alterTable(Definition.AlterTable alter) {
@@ -303,63 +343,17 @@ public final class SchemaChanges {
         && alter.actions().getFirst() instanceof Definition.RenameTable(Name newName)) {
       return new SchemaChange.RenameView(database, table.name(), newName.text());
     }
-    var columns = new ColumnNames();
-    if (table != null) {
-      table.visibleColumns().forEach(column -> columns.add(column.name()));
-    }
-    List<AlterAction> actions = new ArrayList<>();
-    alter.actions().forEach(action -> actions.add(action(action, database, table, columns)));
+    List<AlterAction> actions =
+        new TableActions(
+                table,
+                new NewColumns(defaults, backend.isVersionOn(5)),
+                () -> ttlOf(database),
+                name ->
+                    catalog.withIndex(database, name) != null
+                        || catalog.find(database, new Name(name, true)) != null)
+            .bind(alter.actions());
     return new SchemaChange.AlterTable(
         database, tableName(database, alter.name().name()), actions, alter.ifExists());
-  }
-
-  /** Keeps {@code columns} as the statement's next action will find them. */
-  private AlterAction action(
-      Definition.Action action, String database, @Nullable TableSchema table, ColumnNames columns) {
-    return switch (action) {
-      case Definition.AddColumn add -> {
-        String name = exact(add.column().name(), columns.find(add.column().name()));
-        columns.add(name);
-        ColumnDefinition column =
-            NewTable.column(
-                name, add.column(), add.column().isTag(), false, backend.isVersionOn(5));
-        if (column.role() == ColumnRole.TIME) {
-          throw NewTable.invalid("only a text or an integer column can be added as a tag");
-        }
-        yield new AlterAction.AddColumn(column, add.ifNotExists());
-      }
-      case Definition.DropColumn drop ->
-          new AlterAction.DropColumn(
-              removeColumn(exactly(drop.column()), columns), drop.ifExists(), drop.cascade());
-      case Definition.RenameColumn rename -> {
-        String column = removeColumn(rename.column(), columns);
-        columns.add(rename.newName().text());
-        yield new AlterAction.RenameColumn(column, rename.newName().text());
-      }
-      case Definition.RenameTable rename -> new AlterAction.RenameTable(rename.newName().text());
-      case Definition.SetComment(Name column, String comment) ->
-          new AlterAction.SetComment(exact(column, columns.find(column)), comment);
-      case Definition.SetType(Name column, TypeName type) -> {
-        String name = exact(column, columns.find(column));
-        boolean inKey =
-            table != null && table.key().stream().anyMatch(each -> each.name().equals(name));
-        yield new AlterAction.WidenColumn(
-            NewTable.column(
-                name, new Definition.NewColumn(column, type, false, false), inKey, false, true));
-      }
-      case Definition.SetOptions set -> {
-        Options options = new Options(set.options());
-        long ttl = options.ttl(() -> ttlOf(database));
-        options.refuseOthers("ttl");
-        yield new AlterAction.SetTtl(ttl);
-      }
-    };
-  }
-
-  private String removeColumn(Name written, ColumnNames columns) {
-    String name = exact(written, columns.find(written));
-    columns.remove(name);
-    return name;
   }
 
   private long ttlOf(String databaseName) {

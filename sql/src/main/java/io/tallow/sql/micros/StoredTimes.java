@@ -46,9 +46,9 @@ public final class StoredTimes {
     this.session = session;
   }
 
-  /** Gives the rows with their stored times. {@code keys} gives each row's key as it was sent. */
-  public CompletableFuture<InsertedRows> match(
-      TableSchema table, InsertedRows rows, IntFunction<RowKey> keys) {
+  /** Gives the rows with their stored times. */
+  public CompletableFuture<InsertedRows> match(TableSchema table, InsertedRows rows) {
+    IntFunction<RowKey> keys = row -> RowKey.of(rows.columnsOf(row), rows.valuesOf(row));
     if (!session.readsMicroseconds() || !table.hasTime()) {
       return completedFuture(rows);
     }

@@ -41,7 +41,7 @@ record CarriedEdits(Session session, TableSchema table) {
           carry(
               asCommitted,
               Correction.Edit::before,
-              fields(),
+              table.fields(),
               RowEffect.COMMITTED,
               RowEffect.NOT_COMMITTED);
           carry(
@@ -64,7 +64,7 @@ record CarriedEdits(Session session, TableSchema table) {
    * Takes away the fields with some ids under each key. Only a committed value needs a correction.
    */
   CompletableFuture<?> clear(List<RowKey> keys, Function<RowKey, Set<Integer>> idsOf) {
-    List<Column> fields = fields();
+    List<Column> fields = table.fields();
     return committed(new LinkedHashSet<>(keys))
         .thenAccept(found -> {
           List<Correction.Edit> corrected = new ArrayList<>();
@@ -95,7 +95,7 @@ record CarriedEdits(Session session, TableSchema table) {
   }
 
   private CompletableFuture<Map<RowKey, List<Constant>>> committed(Set<RowKey> keys) {
-    return Edits.stored(session.withoutCarriedRows(), table, keys, fields());
+    return Edits.stored(session.withoutCarriedRows(), table, keys, table.fields());
   }
 
   /** Carries one side of the edits: with its values where it has a row, and else the key alone. */
@@ -119,21 +119,19 @@ record CarriedEdits(Session session, TableSchema table) {
     session.carry(table, ofNone, keyColumns(), keys);
   }
 
-  /** In the order of an edit's: the tags, and then the time if the table shows one. */
+  /** In the order of an edit's: the tags, and then the time if that tells rows apart. */
   private List<Column> keyColumns() {
     List<Column> tags =
         table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
-    return table.hasTime() ? Expressions.concat(tags, List.of(table.timeColumn())) : tags;
+    return table.hasTime() || table.isKeyless()
+        ? Expressions.concat(tags, List.of(table.timeColumn()))
+        : tags;
   }
 
   private List<Constant> keyOf(Correction.Edit edit) {
-    return table.hasTime()
+    return table.hasTime() || table.isKeyless()
         ? Expressions.concat(edit.tags(), List.of(Constant.of(ValueType.TIMESTAMP, edit.time())))
         : edit.tags();
-  }
-
-  private List<Column> fields() {
-    return table.columns().stream().filter(column -> column.role() == ColumnRole.FIELD).toList();
   }
 
   private List<Column> named(List<Expression.Column> inScan) {

@@ -49,7 +49,8 @@ public final class Clearing implements InsertedRows {
   /** As {@link Backend#write}, with the targets of each row's statement. */
   public static CompletableFuture<?> write(
       Session session, TableSchema table, InsertedRows rows, IntFunction<Targets> targets) {
-    IntFunction<GivenRow> given = row -> new GivenRow(targets.apply(row), rows.valuesOf(row));
+    IntFunction<GivenRow> given =
+        row -> new GivenRow(targets.apply(row), rows.columnsOf(row), rows.valuesOf(row));
     // Until then a plain INSERT must mean what it means at a gateway of 0.4.0.
     boolean mayCorrect = session.backend().isVersionOn(5);
     return IntStream.range(0, rows.size())
@@ -75,7 +76,7 @@ public final class Clearing implements InsertedRows {
     cleared.values().forEach(ids::addAll);
     List<Column> fields =
         table.columns().stream().filter(column -> ids.contains(column.id())).toList();
-    int keysAtOnce = Math.ceilDiv(Edits.MOST_VALUES / 4, fields.size() + table.key().size());
+    int keysAtOnce = Math.ceilDiv(Edits.MOST_VALUES / 4, fields.size() + table.rowKey().size());
     CompletableFuture<?> done = completedFuture(this);
     for (List<RowKey> keys :
         cleared.keySet().stream().gather(Gatherers.windowFixed(keysAtOnce)).toList()) {
@@ -86,7 +87,7 @@ public final class Clearing implements InsertedRows {
 
   private void note(GivenRow row) {
     Set<Integer> ids = cleared.computeIfAbsent(row.key(), _ -> new HashSet<>());
-    List<Column> columns = row.targets().columns();
+    List<Column> columns = row.columns();
     for (int i = 0; i < columns.size(); i++) {
       if (row.values().apply(i).hasValue()) {
         ids.remove(columns.get(i).id());
@@ -140,7 +141,7 @@ public final class Clearing implements InsertedRows {
   public IntFunction<Constant> valuesOf(int index) {
     GivenRow row = given.apply(index);
     RowKey key = row.key();
-    List<Column> columns = row.targets().columns();
+    List<Column> columns = row.columns();
     return i -> unlessCleared(key, columns.get(i), row.values().apply(i));
   }
 

@@ -27,6 +27,8 @@ import io.tallow.sql.run.Execution;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +166,7 @@ final class Edits {
   /** Reads some fields of those rows that exist. */
   static CompletableFuture<Map<RowKey, List<Constant>>> stored(
       Session session, TableSchema table, Set<RowKey> keys, List<Column> fields) {
-    List<Column> columns = Stream.concat(fields.stream(), table.key().stream()).toList();
+    List<Column> columns = Stream.concat(fields.stream(), table.rowKey().stream()).toList();
     List<Correction.Edit> lookups = keys.stream().map(key -> edit(table, key, null, null)).toList();
     ScanPlan scan =
         of(table, List.of(), List.of(), lookups)
@@ -183,6 +186,22 @@ final class Edits {
             row -> keys.contains(keyOf.apply(row)))
         .thenApply(rows ->
             rows.stream().collect(Collectors.toMap(keyOf, row -> row.subList(0, fields.size()))));
+  }
+
+  /** Those of any number of keys that have rows, as a set that the caller may change. */
+  static CompletableFuture<Set<RowKey>> existing(
+      Session session, TableSchema table, Set<RowKey> keys) {
+    Set<RowKey> found = new HashSet<>();
+    CompletableFuture<?> done = completedFuture(found);
+    for (List<RowKey> some :
+        keys.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(MOST_VALUES / 4, table.rowKey().size())))
+            .toList()) {
+      done =
+          done.thenCompose(_ -> stored(session, table, new LinkedHashSet<>(some), List.of()))
+              .thenAccept(rows -> found.addAll(rows.keySet()));
+    }
+    return done.thenApply(_ -> found);
   }
 
   static Page pageOf(List<ValueType> types, List<List<Constant>> rows) {

@@ -17,12 +17,15 @@ import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.syntax.Into;
 import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs UPDATE, DELETE and upserts: it works out their effect, and has the cluster carry it out. */
@@ -41,6 +44,36 @@ public record Modifications(SqlLimits limits) {
                         ? completedFuture(countOnly(statement, rows.getAsLong()))
                         : SubqueryValues.putInto(statement, context, limits)
                             .thenCompose(plain -> attempt(context, plain, key))));
+  }
+
+  /**
+   * The parser takes some ON CONFLICT clauses for plain writes, which know only the primary key.
+   * Gives such an INSERT as an upsert if its table has a unique index, and any other statement as
+   * it is.
+   */
+  public static Statement withUniqueIndexes(Session session, Statement statement) {
+    Into into =
+        switch (statement) {
+          case Statement.Insert insert -> insert.into();
+          case Statement.InsertQuery insert -> insert.into();
+          default -> null;
+        };
+    if (into == null || into.onConflict() == null) {
+      return statement;
+    }
+    var catalog = new Catalog(session);
+    Name name = into.table().name();
+    TableSchema table = catalog.find(catalog.databaseName(into.table().qualifier()), name);
+    if (table == null || table.uniqueIndexes().isEmpty()) {
+      return statement;
+    }
+    var plain = new Into(into.table(), into.columns(), null);
+    Statement insert =
+        statement instanceof Statement.Insert listed
+            ? new Statement.Insert(plain, listed.rows())
+            : new Statement.InsertQuery(plain, ((Statement.InsertQuery) statement).query());
+    return new Modification.Upsert(
+        into.table(), name, insert, into.onConflict().spelledOut(name), List.of());
   }
 
   public CompletableFuture<Result> lock(Context context, Statement.LockingQuery query) {
@@ -86,7 +119,11 @@ public record Modifications(SqlLimits limits) {
                   .thenCompose(found -> locked(session, found))
                   .thenCompose(found ->
                       carryOut(session, found, key)
-                          .thenApply(count -> resultOf(statement, found, count)));
+                          .thenCompose(count ->
+                              found
+                                  .afterwards()
+                                  .get()
+                                  .thenApply(_ -> resultOf(statement, found, count))));
         });
   }
 
@@ -106,9 +143,12 @@ public record Modifications(SqlLimits limits) {
       return completedFuture(new RowChanges.Count(effect.rows(), false));
     }
     TableSchema table = effect.table();
+    UnaryOperator<RowChanges.Count> total =
+        count -> new RowChanges.Count(count.rows() + effect.rows(), false);
     if (session.carries(table)) {
       return new CarriedEdits(session, table)
-          .add((Correction.Listed) requireNonNull(effect.correction()));
+          .add((Correction.Listed) requireNonNull(effect.correction()))
+          .thenApply(total);
     }
     return session
         .correctable(table)
@@ -118,6 +158,7 @@ public record Modifications(SqlLimits limits) {
                     .backend()
                     .rowChanges()
                     .correct(target, requireNonNull(effect.correction()), null)
+                    .thenApply(total)
                 : atOnce(session, effect, key));
   }
 

@@ -11,7 +11,9 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.BoundUpdate;
 import io.tallow.sql.bind.Context;
@@ -52,12 +54,26 @@ record Updates(
   }
 
   CompletableFuture<Effect> effect() {
+    Session session = context.session();
+    TableSchema table = bound.table();
+    if (table.uniqueIndexes().stream()
+        .flatMap(index -> table.columnsOf(index).stream())
+        .anyMatch(bound.assigned()::contains)) {
+      return WriteTurns.await(session, table)
+          .thenCompose(_ -> listed())
+          .thenApply(effect -> effect.followedBy(() -> Constraints.requireUnique(session, table)));
+    }
     return new AmbiguousTimes(this).refuse().thenCompose(_ -> cheapestEffect());
+  }
+
+  private boolean changesKey() {
+    return bound.assigned().stream().anyMatch(column -> column.role() != ColumnRole.FIELD);
   }
 
   private CompletableFuture<Effect> cheapestEffect() {
     if (update.returning().isEmpty()
         && update.others() == null
+        && !changesKey()
         && !context.session().defers(bound.table())) {
       // Emptying gives the table a new version, which an open block would take for a conflict.
       if (update.assignments().isEmpty()
@@ -111,7 +127,7 @@ record Updates(
 
   private @Nullable Correction asRule() {
     // A scan must give some column.
-    Expression key = bound.valueOf(bound.table().key().getLast());
+    Expression key = bound.valueOf(bound.table().rowKey().getLast());
     Plan plan = planOf(Stream.concat(bound.values().stream(), Stream.of(key)).toList());
     List<Expression> values = new ArrayList<>();
     bound.values().forEach(value -> values.add(new Expression.Column(values.size(), value.type())));
@@ -140,7 +156,7 @@ record Updates(
 
   private CompletableFuture<Effect> listed() {
     TableSchema table = bound.table();
-    List<Column> key = table.key();
+    List<Column> key = table.rowKey();
     List<Column> compared = fieldsNamed();
     List<Expression> outputs = new ArrayList<>();
     Stream.concat(key.stream(), compared.stream()).map(bound::valueOf).forEach(outputs::add);
@@ -149,7 +165,7 @@ record Updates(
     int firstReturned = outputs.size();
     outputs.addAll(bound.returning().values());
     return Edits.rowsOf(context.session(), planOf(outputs), tables.named())
-        .thenApply(rows -> {
+        .thenCompose(rows -> {
           Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
           List<List<Constant>> returned = new ArrayList<>();
           for (List<Constant> row : rows) {
@@ -164,20 +180,24 @@ record Updates(
             }
           }
           List<ResultColumn> columns = bound.returning().resultColumns();
-          return new Effect(
-              table,
-              Edits.of(table, compared, bound.assigned(), List.copyOf(edits.values())),
-              0,
-              columns,
-              Edits.pageOf(columns.stream().map(ResultColumn::type).toList(), returned));
+          Page page = Edits.pageOf(columns.stream().map(ResultColumn::type).toList(), returned);
+          CompletableFuture<Correction.Listed> listed =
+              changesKey()
+                  ? new KeyChanges(context.session(), table, bound.assigned()).of(edits)
+                  : completedFuture(
+                      Edits.of(table, compared, bound.assigned(), List.copyOf(edits.values())));
+          // A row that gets another key takes two edits, but counts once.
+          return listed.thenApply(all ->
+              new Effect(table, all, (long) edits.size() - all.edits().size(), columns, page));
         });
   }
 
   private List<Column> fieldsNamed() {
-    ColumnUse use = NamesUsed.in(update);
+    ColumnUse use = changesKey() ? null : NamesUsed.in(update);
     return bound.table().columns().stream()
         .filter(column ->
-            column.role() == ColumnRole.FIELD && (use == null || use.mayName(column.name())))
+            column.role() == ColumnRole.FIELD
+                && (use == null || column.isHidden() || use.mayName(column.name())))
         .toList();
   }
 }

@@ -1,8 +1,11 @@
 package io.tallow.sql.modify;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
@@ -38,9 +41,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,10 @@ final class Upserts {
   private final List<Column> columns;
   private final Supplier<CompletableFuture<Effect>> effect;
   private final BoundUpsert bound;
+  private final NewRows completion;
+
+  /** False if ON CONFLICT names a unique index, so that a taken primary key is an error. */
+  private final boolean mergesByKey;
 
   Upserts(Context context, SqlLimits limits, Tables tables, Modification.Upsert upsert) {
     session = context.session();
@@ -93,8 +100,13 @@ final class Upserts {
       var _ = tables.stored(upsert.table(), Backend.Access.READ);
     }
     table = targets.table();
-    columns = table.visibleColumns();
     bound = BoundUpsert.bind(context, targets, upsert);
+    columns = table.columns();
+    completion = new NewRows(session, table);
+    mergesByKey =
+        conflict == null
+            || bound.arbiters().isEmpty()
+            || (conflict.key().isEmpty() && conflict.constraint() == null);
   }
 
   List<ResultColumn> returnedColumns() {
@@ -102,17 +114,53 @@ final class Upserts {
   }
 
   CompletableFuture<Effect> effect() {
-    return effect.get();
+    return WriteTurns.await(session, table)
+        .thenCompose(_ -> effect.get())
+        .thenApply(found ->
+            found.followedBy(() -> {
+              completion.noteWritten();
+              return Constraints.requireUnique(session, table);
+            }));
   }
 
   private CompletableFuture<Effect> effectOfRows(List<List<Constant>> rows) {
     return effectOf(rows.stream().map(row -> new GivenRow(targets, row::get)).toList());
   }
 
-  private CompletableFuture<Effect> effectOf(List<GivenRow> rows) {
+  private CompletableFuture<Effect> effectOf(List<GivenRow> given) {
+    Edits.requireListable((long) given.size() * targets.columns().size());
+    given.forEach(row -> targets.check(position -> !row.values().apply(position).hasValue()));
+    List<GivenRow> completed = completion.complete(given);
+    CompletableFuture<List<GivenRow>> rows = completedFuture(completed);
+    for (TableDeclaration.Index index : bound.arbiters()) {
+      rows = rows.thenCompose(all -> Constraints.withKeysOfConflicts(session, table, index, all));
+    }
+    return rows.thenCompose(
+        all -> requireFreeKeys(completed, all).thenCompose(_ -> effectOfCompleted(all)));
+  }
+
+  /** A row that the named index did not match is inserted, and so needs a key of its own. */
+  private CompletableFuture<?> requireFreeKeys(List<GivenRow> before, List<GivenRow> matched) {
+    if (mergesByKey) {
+      return completedFuture(this);
+    }
+    Set<RowKey> keys =
+        IntStream.range(0, before.size())
+            .filter(i -> before.get(i).equals(matched.get(i)))
+            .mapToObj(i -> before.get(i).key())
+            .collect(Collectors.toSet());
+    return Edits.existing(session, table, keys)
+        .thenAccept(taken -> {
+          if (!taken.isEmpty()) {
+            throw Constraints.duplicateIn(table.keyName());
+          }
+        });
+  }
+
+  private CompletableFuture<Effect> effectOfCompleted(List<GivenRow> rows) {
+    List<Column> filled = rows.isEmpty() ? targets.columns() : rows.getFirst().columns();
     List<Column> written =
-        fieldsAmong(
-            column -> targets.columns().contains(column) || bound.assigned().contains(column));
+        fieldsAmong(column -> filled.contains(column) || bound.assigned().contains(column));
     Set<Integer> used = new HashSet<>();
     Stream.of(bound.values(), List.of(bound.condition()), bound.returning().values())
         .flatMap(List::stream)
@@ -142,11 +190,10 @@ final class Upserts {
 
   /** Holds the rows to all that a write is held to, and finds the stored times that they mean. */
   private CompletableFuture<Map<RowKey, GivenRow>> admit(List<GivenRow> rows) {
-    Edits.requireListable((long) rows.size() * targets.columns().size());
-    rows.forEach(row -> targets.check(position -> !row.values().apply(position).hasValue()));
+
     session.backend().keepCancellable();
     return new StoredTimes(session)
-        .match(table, new Given(targets.used(), rows), row -> rows.get(row).key())
+        .match(table, new GivenRows(targets.used(), rows, 0, false))
         .thenCompose(matched ->
             session
                 .backend()
@@ -154,27 +201,10 @@ final class Upserts {
                 .thenCompose(_ -> session.backend().compute(() -> byKey(matched))));
   }
 
-  private record Given(Set<Column> columnsUsed, List<GivenRow> rows) implements InsertedRows {
-    @Override
-    public int size() {
-      return rows.size();
-    }
-
-    @Override
-    public List<Column> columnsOf(int row) {
-      return rows.get(row).targets().columns();
-    }
-
-    @Override
-    public IntFunction<Constant> valuesOf(int row) {
-      return rows.get(row).values();
-    }
-  }
-
   private Map<RowKey, GivenRow> byKey(InsertedRows rows) {
     Map<RowKey, GivenRow> byKey = new LinkedHashMap<>();
     for (int i = 0; i < rows.size(); i++) {
-      var row = new GivenRow(targets, rows.valuesOf(i));
+      var row = new GivenRow(targets, rows.columnsOf(i), rows.valuesOf(i));
       if (byKey.putIfAbsent(row.key(), row) != null && !doesNothing()) {
         throw new TallowException(
             ErrorCode.CARDINALITY_VIOLATION,
@@ -193,6 +223,9 @@ final class Upserts {
     List<List<Constant>> returned = new ArrayList<>();
     given.forEach((key, row) -> {
       List<Constant> before = stored.get(key);
+      if (before == null) {
+        completion.requireWhole(row);
+      }
       Function<Column, Constant> result = before == null ? row::value : updated(row, read, before);
       if (result != null) {
         edits.add(Edits.edit(table, key, before, written.stream().map(result).toList()));

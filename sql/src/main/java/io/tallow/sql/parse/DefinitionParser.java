@@ -1,24 +1,13 @@
 package io.tallow.sql.parse;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
-import io.tallow.sql.syntax.TypeName;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 
 /** CREATE, ALTER, TRUNCATE, DROP, UNDROP and PURGE. */
 final class DefinitionParser {
-  private static final Set<String> CONSTRAINTS =
-      Keywords.words("default unique check references foreign constraint generated collate");
-
   private final Tokens tokens;
 
   DefinitionParser(Tokens tokens) {
@@ -28,19 +17,37 @@ final class DefinitionParser {
   Definition parse() {
     if (tokens.accept("create", "database")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
-      return new Definition.CreateDatabase(tokens.name(), withOptions(), ifNotExists);
+      return new Definition.CreateDatabase(
+          tokens.name(), new OptionParser(tokens).withOptions(), ifNotExists);
     }
     if (tokens.accept("alter", "database")) {
       Name name = tokens.name();
-      refuseUnless("set", "ALTER DATABASE ... ");
-      return new Definition.AlterDatabase(name, options());
+      tokens.refuseUnless("set", "ALTER DATABASE ... ");
+      return new Definition.AlterDatabase(name, new OptionParser(tokens).options());
     }
     if (tokens.accept("drop", "database")) {
       boolean ifExists = tokens.accept("if", "exists");
       return new Definition.DropDatabase(tokens.name(), ifExists);
     }
     if (tokens.accept("create", "table")) {
-      return createTable();
+      return new TableParser(tokens).createTable();
+    }
+    boolean unique = tokens.accept("create", "unique", "index");
+    if (unique || tokens.accept("create", "index")) {
+      return createIndex(unique);
+    }
+    if (tokens.accept("drop", "index")) {
+      tokens.accept("concurrently");
+      boolean ifExists = tokens.accept("if", "exists");
+      TableName index = onlyTable("DROP INDEX");
+      var _ = tokens.cascade();
+      return new Definition.DropIndex(index, ifExists);
+    }
+    if (tokens.accept("create", "schema")) {
+      if (!tokens.accept("if", "not", "exists") || !tokens.peek(0).text().equals("public")) {
+        throw Errors.unsupported("CREATE SCHEMA, since a database has only the schema public,");
+      }
+      return new Definition.EnsureSchema(new TableName(null, tokens.name()));
     }
     if (tokens.accept("comment", "on")) {
       return comment();
@@ -49,29 +56,29 @@ final class DefinitionParser {
       boolean ifExists = tokens.accept("if", "exists");
       tokens.accept("only");
       return new Definition.AlterTable(
-          tokens.tableName(), tokens.separatedBy(",", this::action), ifExists);
+          tokens.tableName(), new TableParser(tokens).actions(), ifExists);
     }
     if (tokens.accept("drop", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
       return new Definition.DropTable(
-          onlyTable("DROP TABLE"), ifExists, cascade(), tokens.accept("purge"));
+          onlyTable("DROP TABLE"), ifExists, tokens.cascade(), tokens.accept("purge"));
     }
     boolean orReplace = tokens.accept("create", "or", "replace", "view");
     if (orReplace || tokens.accept("create", "view")) {
       TableName name = tokens.tableName();
       List<Name> columns = tokens.namesInParentheses();
-      refuseUnless("as", "CREATE VIEW ... ");
+      tokens.refuseUnless("as", "CREATE VIEW ... ");
       String text = tokens.rest();
       return new Definition.CreateView(name, columns, Parser.query(tokens), text, orReplace);
     }
     if (tokens.accept("drop", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.DropView(onlyTable("DROP VIEW"), ifExists, cascade());
+      return new Definition.DropView(onlyTable("DROP VIEW"), ifExists, tokens.cascade());
     }
     if (tokens.accept("truncate", "table") || tokens.accept("truncate")) {
       TableName table = onlyTable("TRUNCATE");
       // No table refers to another's rows, so both rules mean the same.
-      var _ = cascade();
+      var _ = tokens.cascade();
       return new Definition.TruncateTable(table, tokens.accept("purge"));
     }
     if (tokens.accept("undrop", "table")) {
@@ -88,11 +95,19 @@ final class DefinitionParser {
   }
 
   private Definition comment() {
-    refuseUnless("column", "COMMENT ON ");
-    TableName table =
-        tokens.peek(3).is(".") ? qualifiedTable() : new TableName(null, tokens.name());
-    tokens.expect(".");
-    Name column = tokens.name();
+    TableName table;
+    Name column = null;
+    if (tokens.accept("table")) {
+      table = tokens.tableName();
+    } else {
+      tokens.refuseUnless("column", "COMMENT ON ");
+      List<Name> parts = tokens.separatedBy(".", tokens::name);
+      if (parts.size() < 2) {
+        throw Errors.syntax("column name must be qualified");
+      }
+      table = TableName.of(parts.subList(0, parts.size() - 1));
+      column = parts.getLast();
+    }
     tokens.expect("is");
     Token text = tokens.take();
     if (text.kind() != Token.Kind.STRING && !text.is("null")) {
@@ -101,13 +116,39 @@ final class DefinitionParser {
     String comment =
         text.kind() == Token.Kind.STRING && !text.text().isEmpty() ? text.text() : null;
     return new Definition.AlterTable(
-        table, List.of(new Definition.SetComment(column, comment)), false);
+        table, List.of(new Definition.SetComment(column, comment)), false, "COMMENT");
   }
 
-  private TableName qualifiedTable() {
-    Name qualifier = tokens.name();
-    tokens.expect(".");
-    return new TableName(qualifier.text().equals("public") ? null : qualifier, tokens.name());
+  /** An index stores nothing, so its method and its order make no difference. */
+  private Definition createIndex(boolean unique) {
+    tokens.accept("concurrently");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    Name name = tokens.peek(0).is("on") ? null : tokens.name();
+    tokens.expect("on");
+    tokens.accept("only");
+    TableName table = tokens.tableName();
+    if (tokens.accept("using")) {
+      tokens.name();
+    }
+    List<Name> columns = tokens.inParentheses(this::indexedColumn);
+    if (tokens.peek(0).kind() == Token.Kind.WORD) {
+      throw Errors.unsupported("CREATE INDEX ... " + tokens.peek(0).inCapitals());
+    }
+    return new Definition.AlterTable(
+        table,
+        List.of(new Definition.AddIndex(name, columns, unique, false, ifNotExists)),
+        false,
+        "CREATE INDEX");
+  }
+
+  private Name indexedColumn() {
+    if (tokens.peek(0).is("(") || tokens.peek(1).is("(")) {
+      throw Errors.unsupported("an index on an expression");
+    }
+    Name column = tokens.name();
+    var _ = tokens.accept("asc") || tokens.accept("desc");
+    var _ = tokens.accept("nulls", "first") || tokens.accept("nulls", "last");
+    return column;
   }
 
   private TableName onlyTable(String command) {
@@ -116,146 +157,5 @@ final class DefinitionParser {
       throw Errors.unsupported(command + " of several tables at once");
     }
     return table;
-  }
-
-  private boolean cascade() {
-    return !tokens.accept("restrict") && tokens.accept("cascade");
-  }
-
-  private Definition createTable() {
-    boolean ifNotExists = tokens.accept("if", "not", "exists");
-    TableName name = tokens.tableName();
-    refuseUnless("(", "CREATE TABLE ... ");
-    List<Definition.NewColumn> columns = new ArrayList<>();
-    List<Name> key = new ArrayList<>();
-    do {
-      if (tokens.accept("constraint")) {
-        tokens.name();
-        if (!tokens.peek(0).is("primary")) {
-          refuseConstraint();
-          throw tokens.peek(0).unexpected();
-        }
-      }
-      if (tokens.accept("primary", "key")) {
-        declare(key, tokens.inParentheses(tokens::name));
-      } else {
-        columns.add(column(only -> declare(key, List.of(only))));
-      }
-    } while (tokens.accept(","));
-    tokens.expect(")");
-    return new Definition.CreateTable(name, columns, key, withOptions(), ifNotExists);
-  }
-
-  private static void declare(List<Name> key, List<Name> columns) {
-    if (!key.isEmpty()) {
-      throw secondKey();
-    }
-    key.addAll(columns);
-  }
-
-  private static TallowException secondKey() {
-    return new TallowException(
-        ErrorCode.INVALID_DEFINITION, "multiple primary keys are not allowed");
-  }
-
-  /** {@code asKey} hears of PRIMARY KEY after the type. */
-  private Definition.NewColumn column(Consumer<Name> asKey) {
-    refuseConstraint();
-    Name name = tokens.name();
-    TypeName type = TypeNames.expect(tokens);
-    if (type.array()) {
-      throw Errors.unsupported("an array column");
-    }
-    boolean isTag = false;
-    boolean notNull = false;
-    while (true) {
-      if (tokens.accept("tag")) {
-        isTag = true;
-      } else if (tokens.accept("primary", "key")) {
-        asKey.accept(name);
-      } else if (tokens.accept("not", "null")) {
-        notNull = true;
-      } else if (!tokens.accept("null")) {
-        refuseConstraint();
-        return new Definition.NewColumn(name, type, isTag, notNull);
-      }
-    }
-  }
-
-  private void refuseConstraint() {
-    Token next = tokens.peek(0);
-    if (next.kind() == Token.Kind.WORD && CONSTRAINTS.contains(next.text())) {
-      throw Errors.unsupported(next.inCapitals() + " in a table definition");
-    }
-  }
-
-  private Definition.Action action() {
-    if (tokens.accept("add")) {
-      tokens.accept("column");
-      boolean ifNotExists = tokens.accept("if", "not", "exists");
-      return new Definition.AddColumn(
-          column(_ -> {
-            throw secondKey();
-          }),
-          ifNotExists);
-    }
-    if (tokens.accept("drop")) {
-      tokens.accept("column");
-      boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.DropColumn(tokens.name(), ifExists, cascade());
-    }
-    if (tokens.accept("rename", "to")) {
-      return new Definition.RenameTable(tokens.name());
-    }
-    if (tokens.accept("rename")) {
-      tokens.accept("column");
-      Name column = tokens.name();
-      tokens.expect("to");
-      return new Definition.RenameColumn(column, tokens.name());
-    }
-    if (tokens.accept("reset")) {
-      Map<String, String> defaults = new LinkedHashMap<>();
-      tokens.inParentheses(tokens::name).forEach(option -> defaults.put(option.text(), "none"));
-      return new Definition.SetOptions(defaults);
-    }
-    if (tokens.accept("alter")) {
-      tokens.accept("column");
-      Name column = tokens.name();
-      tokens.accept("set", "data");
-      refuseUnless("type", "ALTER COLUMN ... ");
-      return new Definition.SetType(column, TypeNames.expect(tokens));
-    }
-    refuseUnless("set", "ALTER TABLE ... ");
-    return new Definition.SetOptions(options());
-  }
-
-  private Map<String, String> withOptions() {
-    return tokens.accept("with") ? options() : Map.of();
-  }
-
-  Map<String, String> options() {
-    Map<String, String> options = new LinkedHashMap<>();
-    for (Map.Entry<String, String> option : tokens.inParentheses(this::option)) {
-      if (options.put(option.getKey(), option.getValue()) != null) {
-        throw Errors.invalid("option \"" + option.getKey() + "\" specified more than once");
-      }
-    }
-    return options;
-  }
-
-  private Map.Entry<String, String> option() {
-    String name = tokens.name().text();
-    tokens.expect("=");
-    tokens.accept("interval");
-    return Map.entry(name, tokens.value());
-  }
-
-  private void refuseUnless(String wanted, String context) {
-    Token next = tokens.peek(0);
-    if (!tokens.accept(wanted)) {
-      throw next.kind() == Token.Kind.WORD
-          ? Errors.unsupported(context + next.inCapitals())
-          : next.unexpected();
-    }
   }
 }

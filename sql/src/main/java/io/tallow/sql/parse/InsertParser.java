@@ -33,11 +33,22 @@ final class InsertParser {
     List<Name> columns = queries.atQuery() ? List.of() : tokens.namesInParentheses();
     List<List<Syntax>> rows = List.of();
     Query query = null;
-    if (tokens.accept("values")) {
+    if (tokens.accept("default", "values")) {
+      rows = List.of(List.of());
+    } else if (tokens.accept("values")) {
       int start = tokens.position();
       rows = tokens.separatedBy(",", () -> tokens.inParentheses(this::cell));
       if (rows.size() == 1 && tookQuery(start)) {
-        query = Query.of(Body.Select.ofAll(rows.getFirst(), null));
+        List<Syntax> row = new ArrayList<>(rows.getFirst());
+        columns = new ArrayList<>(columns);
+        for (int at; (at = row.lastIndexOf(Syntax.useDefault())) >= 0; row.remove(at)) {
+          if (columns.size() == row.size()) {
+            columns.remove(at);
+          } else if (at < row.size() - 1) {
+            throw Errors.unsupported("DEFAULT before a subquery, unless the columns are named,");
+          }
+        }
+        query = Query.of(Body.Select.ofAll(row, null));
       }
     } else if (queries.atQuery()) {
       query = Parser.query(tokens);
@@ -132,8 +143,7 @@ final class InsertParser {
         && name.text().equals(column.text());
   }
 
-  /** No column has a default but NULL. */
   private Syntax cell() {
-    return tokens.accept("default") ? Syntax.Untyped.NULL : queries.expressions().parse();
+    return tokens.accept("default") ? Syntax.useDefault() : queries.expressions().parse();
   }
 }

@@ -72,6 +72,6 @@ record MaterializedViewParser(Tokens tokens) {
   }
 
   private Map<String, String> options() {
-    return new DefinitionParser(tokens).options();
+    return new OptionParser(tokens).options();
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.sql.parse;
 
+import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
@@ -147,5 +148,20 @@ final class Tokens {
     List<T> elements = separatedBy(",", element);
     expect(")");
     return elements;
+  }
+
+  /** Takes a word, and refuses any other word in its place as a form that is not supported. */
+  void refuseUnless(String wanted, String context) {
+    Token next = peek(0);
+    if (!accept(wanted)) {
+      throw next.kind() == Token.Kind.WORD
+          ? Errors.unsupported(context + next.inCapitals())
+          : next.unexpected();
+    }
+  }
+
+  /** Takes CASCADE or RESTRICT, and says whether it was the first. */
+  boolean cascade() {
+    return !accept("restrict") && accept("cascade");
   }
 }

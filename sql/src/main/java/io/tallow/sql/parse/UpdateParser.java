@@ -84,7 +84,7 @@ record UpdateParser(Tokens tokens, QueryParser queries) {
   }
 
   private Syntax value() {
-    return tokens.accept("default") ? Syntax.Untyped.NULL : queries.expressions().parse();
+    return tokens.accept("default") ? Syntax.useDefault() : queries.expressions().parse();
   }
 
   @Nullable Syntax where() {

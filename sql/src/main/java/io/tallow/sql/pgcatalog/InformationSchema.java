@@ -39,10 +39,12 @@ final class InformationSchema {
           seen -> about(seen.views(), each -> each).with("view_definition", Table::query);
       case "columns" -> InformationSchema::columns;
       case "table_constraints" ->
-          seen -> aboutKeys(seen.keyed(), each -> each).with("constraint_type", _ -> "PRIMARY KEY");
+          seen ->
+              aboutKeys(seen.constraints(), each -> each)
+                  .with("constraint_type", PgIndex::constraintType);
       case "key_column_usage", "constraint_column_usage" ->
           seen ->
-              aboutKeys(Numbered.all(seen.keyed(), Table::keyAttributes), Numbered::owner)
+              aboutKeys(Numbered.all(seen.constraints(), PgIndex::attributes), Numbered::owner)
                   .with("column_name", Numbered::name)
                   .with("ordinal_position", Numbered::number);
       default -> null;
@@ -54,16 +56,42 @@ final class InformationSchema {
         .with("column_name", Numbered::name)
         .with("ordinal_position", Numbered::number)
         .with("is_nullable", each -> yesOrNo(!each.attribute().required()))
-        .with("data_type", each -> each.type().isArray() ? "ARRAY" : each.type().sqlName())
+        .with(
+            "data_type",
+            each ->
+                each.type().isArray()
+                    ? "ARRAY"
+                    : lengthOf(each, ValueType.TEXT) == null
+                        ? each.type().sqlName()
+                        : PgType.VARCHAR.sqlName())
+        .with("column_default", each -> each.attribute().defaultText())
+        .with("character_maximum_length", each -> lengthOf(each, ValueType.TEXT))
+        .with("is_identity", each -> yesOrNo(each.attribute().isSerial()))
+        .with("identity_generation", each -> each.attribute().isSerial() ? "BY DEFAULT" : null)
         .with("role", each -> each.attribute().role().name().toLowerCase(Locale.ROOT))
-        .with("numeric_precision", each -> bitsOf(each.type()))
+        .with(
+            "numeric_precision",
+            each ->
+                each.type() == ValueType.NUMERIC
+                    ? lengthOf(each, ValueType.NUMERIC)
+                    : bitsOf(each.type()))
         .with("numeric_precision_radix", each -> bitsOf(each.type()) == null ? null : 2)
-        .with("numeric_scale", each -> each.type().isInteger() ? 0 : null)
+        .with(
+            "numeric_scale",
+            each ->
+                each.type().isInteger() || lengthOf(each, ValueType.NUMERIC) != null
+                    ? each.attribute().declared().scale()
+                    : null)
         .with("datetime_precision", each -> each.type().isTimestamp() ? DIGITS_OF_MICROS : null)
         .with(
             "udt_name",
-            each -> (each.type().isArray() ? "_" : "") + PgType.of(each.type()).shortName())
+            each -> (each.type().isArray() ? "_" : "") + each.attribute().pgType().shortName())
         .with("is_updatable", each -> yesOrNo(!each.owner().schema().isView()));
+  }
+
+  private static @Nullable Integer lengthOf(Numbered<?> column, ValueType ofType) {
+    int length = column.attribute().declared().length();
+    return column.type() == ofType && length > 0 ? length : null;
   }
 
   private static @Nullable Integer bitsOf(ValueType type) {
@@ -84,9 +112,9 @@ final class InformationSchema {
         .with("table_name", each -> tableOf.apply(each).name());
   }
 
-  private static <T> Cells<T> aboutKeys(List<T> items, Function<T, Table> tableOf) {
-    return about(items, tableOf)
-        .with("constraint_name", each -> tableOf.apply(each).schema().keyName());
+  private static <T> Cells<T> aboutKeys(List<T> items, Function<T, PgIndex> keyOf) {
+    return about(items, keyOf.andThen(PgIndex::table))
+        .with("constraint_name", each -> keyOf.apply(each).name());
   }
 
   private static String yesOrNo(boolean truth) {

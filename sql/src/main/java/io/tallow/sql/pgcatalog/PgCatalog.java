@@ -25,20 +25,37 @@ final class PgCatalog {
       case "pg_index" -> PgCatalog::indexes;
       case "pg_constraint" ->
           seen ->
-              Cells.of(seen.keyed())
-                  .with("oid", Table::constraintOid)
-                  .with("conname", each -> each.schema().keyName())
-                  .with("conrelid", Table::oid)
-                  .with("conindid", Table::indexOid)
-                  .with("conkey", Table::keyNumbers);
+              Cells.of(seen.constraints())
+                  .with("oid", PgIndex::constraintOid)
+                  .with("conname", PgIndex::name)
+                  .with("contype", each -> each.isPrimary() ? "p" : "u")
+                  .with("conrelid", each -> each.table().oid())
+                  .with("conindid", PgIndex::oid)
+                  .with("conkey", PgIndex::columnNumbers);
       case "pg_indexes" ->
           seen ->
-              Cells.of(seen.keyed())
-                  .with("tablename", Table::name)
-                  .with("indexname", each -> each.schema().keyName())
-                  .with("indexdef", Table::indexDefinition);
+              Cells.of(seen.indexes())
+                  .with("tablename", each -> each.table().name())
+                  .with("indexname", PgIndex::name)
+                  .with("indexdef", PgIndex::definition);
+      case "pg_attrdef" ->
+          seen ->
+              Cells.of(
+                      Numbered.all(seen.tables(), Table::attributes).stream()
+                          .filter(each -> each.attribute().defaultText() != null)
+                          .toList())
+                  .with("adrelid", each -> each.owner().oid())
+                  .with("adnum", Numbered::number)
+                  .with("adbin", each -> each.attribute().defaultText());
+      case "pg_description" ->
+          seen ->
+              Cells.of(seen.comments())
+                  .with("objoid", Snapshot.Comment::oid)
+                  .with("classoid", _ -> Oids.PG_CLASS)
+                  .with("objsubid", Snapshot.Comment::column)
+                  .with("description", Snapshot.Comment::text);
       case "pg_stat_user_tables" ->
-          seen -> Cells.of(seen.keyed()).with("relid", Table::oid).with("relname", Table::name);
+          seen -> Cells.of(seen.stored()).with("relid", Table::oid).with("relname", Table::name);
       case "pg_tables" ->
           seen ->
               Cells.of(
@@ -48,7 +65,7 @@ final class PgCatalog {
                   .with("schemaname", PgRelation::schema)
                   .with("tablename", PgRelation::name)
                   .with("tableowner", _ -> user)
-                  .with("hasindexes", PgRelation::hasKey);
+                  .with("hasindexes", PgRelation::hasIndex);
       case "pg_matviews" ->
           seen ->
               Cells.of(
@@ -110,9 +127,11 @@ final class PgCatalog {
                   case VIEW, MATERIALIZED_VIEW -> 0L;
                 })
         .with("relkind", each -> each.kind().code)
-        .with("relhasindex", PgRelation::hasKey)
+        .with("relhasindex", PgRelation::hasIndex)
         .with("relnatts", each -> each.attributes().get().size())
-        .with("reloptions", each -> each.hasKey() ? options(requireNonNull(each.table())) : null);
+        .with(
+            "reloptions",
+            each -> each.isUsersTable() ? options(requireNonNull(each.table())) : null);
   }
 
   private static List<String> options(Table table) {
@@ -125,7 +144,13 @@ final class PgCatalog {
     return Cells.of(Numbered.all(seen.relations(), relation -> relation.attributes().get()))
         .with("attrelid", each -> each.owner().oid())
         .with("attname", Numbered::name)
-        .with("atttypid", each -> PgType.oidOf(each.type()))
+        .with(
+            "atttypid",
+            each ->
+                each.type().isArray() ? PgType.oidOf(each.type()) : each.attribute().pgType().oid)
+        .with("atttypmod", each -> ColumnText.modifierOf(each.attribute().declared()))
+        .with("atthasdef", each -> each.attribute().defaultText() != null)
+        .with("attidentity", each -> each.attribute().isSerial() ? "d" : "")
         .with("attlen", each -> each.type().isArray() ? -1 : PgType.of(each.type()).length)
         .with("attnum", Numbered::number)
         .with("attnotnull", each -> each.attribute().required())
@@ -133,13 +158,15 @@ final class PgCatalog {
   }
 
   private static Cells<?> indexes(Snapshot seen) {
-    return Cells.of(seen.keyed())
-        .with("indexrelid", Table::indexOid)
-        .with("indrelid", Table::oid)
-        .with("indnatts indnkeyatts", each -> each.schema().key().size())
-        .with("indkey", Table::keyNumbers)
+    return Cells.of(seen.indexes())
+        .with("indexrelid", PgIndex::oid)
+        .with("indrelid", each -> each.table().oid())
+        .with("indnatts indnkeyatts", each -> each.columns().size())
+        .with("indkey", PgIndex::columnNumbers)
+        .with("indisunique", PgIndex::isUnique)
+        .with("indisprimary indnullsnotdistinct", PgIndex::isPrimary)
         .with(
             "indcollation indclass indoption",
-            each -> Collections.nCopies(each.schema().key().size(), 0L));
+            each -> Collections.nCopies(each.columns().size(), 0L));
   }
 }

@@ -16,7 +16,11 @@ public final class PgProc {
 
   /** The function for a job: "in", "out", "recv" or "send". */
   static String nameOf(PgType type, boolean ofArray, String job) {
-    boolean hasUnderscore = type == PgType.NUMERIC || type.category == 'D' || type.category == 'T';
+    boolean hasUnderscore =
+        type == PgType.NUMERIC
+            || type.category == 'D'
+            || type.category == 'T'
+            || type == PgType.UUID;
     return (ofArray ? "array_" : type.shortName() + (hasUnderscore ? "_" : "")) + job;
   }
 

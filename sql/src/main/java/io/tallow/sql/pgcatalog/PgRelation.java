@@ -1,7 +1,10 @@
 package io.tallow.sql.pgcatalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.Declaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.expression.Identifiers;
@@ -49,14 +52,6 @@ public record PgRelation(
       return Oids.of(schema.id());
     }
 
-    public long indexOid() {
-      return oid() + 1;
-    }
-
-    public long constraintOid() {
-      return oid() + 2;
-    }
-
     String name() {
       return schema.name();
     }
@@ -71,28 +66,6 @@ public record PgRelation(
       return view == null ? null : ViewText.of(view, database, others);
     }
 
-    /** The key's columns, as they are written in SQL. */
-    public List<String> keyNames() {
-      return schema.key().stream().map(column -> Identifiers.quote(column.name())).toList();
-    }
-
-    public String keyDefinition() {
-      return "PRIMARY KEY (" + String.join(", ", keyNames()) + ")";
-    }
-
-    public String indexDefinition() {
-      return "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
-          .formatted(
-              Identifiers.quote(schema.keyName()),
-              Identifiers.quote(name()),
-              String.join(", ", keyNames()));
-    }
-
-    List<Long> keyNumbers() {
-      List<Column> columns = schema.visibleColumns();
-      return schema.key().stream().map(column -> columns.indexOf(column) + 1L).toList();
-    }
-
     List<Attribute> attributes() {
       View view = schema.view();
       return view == null
@@ -103,18 +76,15 @@ public record PgRelation(
               .toList();
     }
 
-    List<Attribute> keyAttributes() {
-      return attributesOf(schema.key());
-    }
-
-    private List<Attribute> attributesOf(List<Column> columns) {
+    List<Attribute> attributesOf(List<Column> columns) {
       return columns.stream()
           .map(column ->
               new Attribute(
                   column.name(),
                   ValueType.shownFor(column),
                   schema.requires(column),
-                  column.role()))
+                  column.role(),
+                  column.declaration()))
           .toList();
     }
 
@@ -126,7 +96,24 @@ public record PgRelation(
     }
   }
 
-  public record Attribute(String name, ValueType type, boolean required, ColumnRole role) {}
+  public record Attribute(
+      String name, ValueType type, boolean required, ColumnRole role, Declaration declared) {
+    Attribute(String name, ValueType type, boolean required, ColumnRole role) {
+      this(name, type, required, role, Declaration.NONE);
+    }
+
+    PgType pgType() {
+      return type == ValueType.TEXT && declared.length() > 0 ? PgType.VARCHAR : PgType.of(type);
+    }
+
+    @Nullable String defaultText() {
+      return ColumnText.defaultOf(type, declared);
+    }
+
+    boolean isSerial() {
+      return declared.hasDefault(Declaration.Default.Kind.SERIAL);
+    }
+  }
 
   /** An attribute of something, with its number from 1. */
   record Numbered<T>(T owner, int number, Attribute attribute) {
@@ -175,17 +162,12 @@ public record PgRelation(
                 : isView ? Kind.VIEW : Kind.TABLE,
             table::attributes,
             table);
-    return isView
-        ? Stream.of(own)
-        : Stream.of(
-            own,
-            new PgRelation(
-                table.indexOid(),
-                "public",
-                table.schema.keyName(),
-                Kind.INDEX,
-                table::keyAttributes,
-                table));
+    return Stream.concat(
+        Stream.of(own),
+        PgIndex.of(table).stream()
+            .map(index ->
+                new PgRelation(
+                    index.oid(), "public", index.name(), Kind.INDEX, index::attributes, table)));
   }
 
   /** Whether its name alone finds it. */
@@ -198,7 +180,11 @@ public record PgRelation(
     return (isVisible() ? "" : schema + ".") + Identifiers.quote(name);
   }
 
-  boolean hasKey() {
+  boolean hasIndex() {
+    return isUsersTable() && !PgIndex.of(requireNonNull(table)).isEmpty();
+  }
+
+  boolean isUsersTable() {
     return table != null && kind == Kind.TABLE;
   }
 }

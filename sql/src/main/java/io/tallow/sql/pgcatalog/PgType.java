@@ -24,6 +24,7 @@ public enum PgType {
   TIMESTAMP(1114, 1115, 8, 'D', ValueType.LOCAL_TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, 8, 'D', ValueType.TIMESTAMP),
   INTERVAL(1186, 1187, 16, 'T', ValueType.INTERVAL),
+  UUID(2950, 2951, 16, 'U', ValueType.UUID),
   /** The catalog's lists of numbers. A result holds them as text, with spaces between. */
   INT2VECTOR(22, 1006, -1, 'A', ValueType.TEXT),
   OIDVECTOR(30, 1013, -1, 'A', ValueType.TEXT);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one client may see of the catalog, at one moment. Any thread may read it. */
 public record Snapshot(List<String> databases, List<PgRelation.Table> tables) {
@@ -55,8 +56,35 @@ public record Snapshot(List<String> databases, List<PgRelation.Table> tables) {
     return new Snapshot(databases, changed);
   }
 
-  public List<PgRelation.Table> keyed() {
+  public List<PgRelation.Table> stored() {
     return tables.stream().filter(table -> !table.schema().isView()).toList();
+  }
+
+  /** The column counts from 1, and is 0 for a comment on the table itself. */
+  public record Comment(long oid, int column, String text) {}
+
+  public List<Comment> comments() {
+    List<Comment> all = new ArrayList<>();
+    for (PgRelation.Table table : tables) {
+      List<@Nullable String> texts = new ArrayList<>();
+      texts.add(table.schema().declaration().comment());
+      table.schema().visibleColumns().forEach(column -> texts.add(column.declaration().comment()));
+      for (int column = 0; column < texts.size(); column++) {
+        String text = texts.get(column);
+        if (text != null) {
+          all.add(new Comment(table.oid(), column, text));
+        }
+      }
+    }
+    return all;
+  }
+
+  public List<PgIndex> indexes() {
+    return tables.stream().flatMap(table -> PgIndex.of(table).stream()).toList();
+  }
+
+  public List<PgIndex> constraints() {
+    return indexes().stream().filter(PgIndex::isConstraint).toList();
   }
 
   public List<PgRelation.Table> views() {

@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.StoredValues;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ final class Pushdown {
   }
 
   /** Returns whether the condition does no more than list values of a column. */
-  private static boolean collectValues(Expression condition, Set<String> values) {
+  private boolean collectValues(Expression condition, Set<String> values) {
     if (!(condition instanceof Expression.Call call)) {
       return false;
     }
@@ -100,15 +101,25 @@ final class Pushdown {
       return call.arguments().stream().allMatch(choice -> collectValues(choice, values));
     }
     if ((call.operation() != Operation.EQUAL && call.operation() != Operation.IN)
-        || !(call.argument(0) instanceof Expression.Column)) {
+        || !isTag(call.argument(0))) {
       return false;
     }
     for (Expression value : call.arguments().subList(1, call.arguments().size())) {
       if (!(value instanceof Expression.Constant constant) || !constant.hasValue()) {
         return false;
       }
-      values.add(constant.asText());
+      values.add(constant.text() != null ? constant.asText() : StoredValues.format(constant));
     }
     return true;
+  }
+
+  /** A tag that is declared as another type has one text for each value, so that text finds it. */
+  private boolean isTag(Expression value) {
+    if (value instanceof Expression.Call cast
+        && cast.operation() == Operation.CAST
+        && cast.argument(0) instanceof Expression.Column tag) {
+      return ValueType.shownFor(table.column(tag.id())) == cast.type();
+    }
+    return value instanceof Expression.Column;
   }
 }

@@ -121,7 +121,7 @@ final class OverlaidScan implements Pages {
   }
 
   private CompletableFuture<?> lookUpPart(List<Row> rows) {
-    List<Column> columns = table.visibleColumns();
+    List<Column> columns = Expressions.concat(table.rowKey(), table.fields());
     List<Expression.Column> read =
         columns.stream().map(each -> new Expression.Column(each.id(), typeOf(each))).toList();
     var output = new ScanPlan.RawRows(read, List.of(), ScanPlan.RawRows.NO_LIMIT, LOOKUP_PAGE_ROWS);

@@ -2,10 +2,32 @@ package io.tallow.sql.syntax;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. Options are kept as text, by their lower-case names. */
 public sealed interface Definition extends Statement {
+  /**
+   * Whether the gateway must read other definitions or stored rows in order to carry it out. It is
+   * then drafted as a block, even by itself.
+   */
+  default boolean dependsOnCatalog() {
+    return switch (this) {
+      case CreateTableAs _, DropIndex _ -> true;
+      case CreateTable create -> create.elements().stream().anyMatch(Like.class::isInstance);
+      case AlterTable alter ->
+          alter.actions().stream()
+              .anyMatch(action ->
+                  switch (action) {
+                    case AddColumn add ->
+                        add.column().notNull() || add.column().byDefault() != null;
+                    case SetDefault _, SetNotNull _, AddIndex _ -> true;
+                    default -> false;
+                  });
+      default -> false;
+    };
+  }
+
   /** A change to one table or view, which can wait for the commit of a block. */
   sealed interface InBlock extends Definition {
     TableName name();
@@ -18,15 +40,36 @@ public sealed interface Definition extends Statement {
 
   record DropDatabase(Name name, boolean ifExists) implements Definition {}
 
+  /** The constraints include those that were written after a column. */
   record CreateTable(
       TableName name,
-      List<NewColumn> columns,
-      List<Name> key,
+      List<Element> elements,
+      List<Action> constraints,
       Map<String, String> options,
       boolean ifNotExists)
       implements InBlock {}
 
-  record AlterTable(TableName name, List<Action> actions, boolean ifExists) implements InBlock {}
+  record CreateTableAs(
+      TableName name,
+      List<Name> columns,
+      Map<String, String> options,
+      Query query,
+      boolean withData,
+      boolean ifNotExists)
+      implements InBlock {}
+
+  /** CREATE INDEX and COMMENT are spelled otherwise, and have another {@code command}. */
+  record AlterTable(TableName name, List<Action> actions, boolean ifExists, String command)
+      implements InBlock {
+    public AlterTable(TableName name, List<Action> actions, boolean ifExists) {
+      this(name, actions, ifExists, "ALTER TABLE");
+    }
+  }
+
+  record DropIndex(TableName name, boolean ifExists) implements InBlock {}
+
+  /** CREATE SCHEMA IF NOT EXISTS public, which has nothing to do. */
+  record EnsureSchema(TableName name) implements InBlock {}
 
   record TruncateTable(TableName name, boolean purge) implements InBlock {}
 
@@ -69,7 +112,20 @@ public sealed interface Definition extends Statement {
     }
   }
 
-  record NewColumn(Name name, TypeName type, boolean isTag, boolean notNull) {}
+  /** What gives a new table columns. */
+  sealed interface Element {}
+
+  record NewColumn(
+      Name name,
+      TypeName type,
+      boolean isTag,
+      boolean notNull,
+      @Nullable Syntax byDefault,
+      boolean isSerial)
+      implements Element {}
+
+  /** The words are those after INCLUDING, with ALL spelled out. */
+  record Like(TableName source, Set<String> including) implements Element {}
 
   /** One part of ALTER TABLE. */
   sealed interface Action {}
@@ -82,7 +138,25 @@ public sealed interface Definition extends Statement {
 
   record SetType(Name column, TypeName type) implements Action {}
 
-  record SetComment(Name column, @Nullable String comment) implements Action {}
+  /** A null value drops the default. */
+  record SetDefault(Name column, @Nullable Syntax value) implements Action {}
+
+  record SetNotNull(Name column, boolean notNull) implements Action {}
+
+  record AddPrimaryKey(@Nullable Name constraint, List<Name> columns) implements Action {}
+
+  record AddIndex(
+      @Nullable Name index,
+      List<Name> columns,
+      boolean unique,
+      boolean constraint,
+      boolean ifNotExists)
+      implements Action {}
+
+  record DropConstraint(Name constraint, boolean ifExists) implements Action {}
+
+  /** Without a column, it is the table's comment. */
+  record SetComment(@Nullable Name column, @Nullable String comment) implements Action {}
 
   record RenameTable(Name newName) implements Action {}
 

@@ -10,6 +10,11 @@ public sealed interface Syntax {
   /** The deepest tree that is accepted. It keeps recursion and encoded plans within bounds. */
   int DEEPEST = 200;
 
+  /** The keyword DEFAULT in place of a value. */
+  static Syntax useDefault() {
+    return Call.of("default", List.of());
+  }
+
   record ColumnName(@Nullable TableName table, Name column) implements Syntax {}
 
   /** {@code *} or {@code table.*}. */

@@ -76,7 +76,7 @@ final class Source {
     }
     List<Column> found = new ArrayList<>();
     for (Column column : table.columns()) {
-      if (column.role() != ColumnRole.FIELD || names.contains(column.name())) {
+      if (column.role() != ColumnRole.FIELD || column.isHidden() || names.contains(column.name())) {
         found.add(column);
       }
     }

@@ -1,0 +1,3 @@
+CREATE TABLE readings (time TIMESTAMPTZ, turbine VARCHAR(8), n BIGINT NOT NULL, PRIMARY KEY (turbine, time));
+CREATE TABLE assets (id SERIAL PRIMARY KEY, turbine TEXT NOT NULL UNIQUE, rated INTEGER DEFAULT 2050);
+INSERT INTO assets (turbine) VALUES ('t1'), ('t2');

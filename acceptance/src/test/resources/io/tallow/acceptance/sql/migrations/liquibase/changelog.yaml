@@ -1,0 +1,2 @@
+databaseChangeLog:
+  - includeAll: {path: steps, relativeToChangelogFile: true}

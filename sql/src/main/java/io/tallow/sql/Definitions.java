@@ -1,0 +1,112 @@
+package io.tallow.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.TableSchema;
+import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Block;
+import io.tallow.sql.api.Result;
+import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.Context;
+import io.tallow.sql.bind.Defaults;
+import io.tallow.sql.catalog.BoundView;
+import io.tallow.sql.catalog.Catalog;
+import io.tallow.sql.catalog.SchemaChanges;
+import io.tallow.sql.modify.Constraints;
+import io.tallow.sql.syntax.Definition;
+import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Into;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a schema change, with the query or the check of stored rows that it may need. */
+record Definitions(Session session, Queries queries, List<Argument> arguments) {
+  CompletableFuture<Result> run(
+      Definition definition, @Nullable BoundView view, @Nullable String idempotencyKey) {
+    if (!definition.dependsOnCatalog()) {
+      return change(definition, view, idempotencyKey);
+    }
+    return session
+        .backend()
+        .refreshCatalog()
+        .thenCompose(_ -> {
+          if (!session.backend().isVersionOn(Block.SINCE)) {
+            throw Errors.unsupported("before cluster version 5, this statement");
+          }
+          session.transaction().block().noteDependsOnCatalog();
+          return switch (definition) {
+            case Definition.CreateTableAs create -> createAndFill(create);
+            case Definition.AlterTable alter -> alterAndCheck(alter);
+            default -> change(definition, null, null);
+          };
+        });
+  }
+
+  private CompletableFuture<Result> change(
+      Definition definition, @Nullable BoundView view, @Nullable String idempotencyKey) {
+    return SchemaChanges.run(
+        session,
+        definition,
+        view,
+        new Defaults(Context.running(session, List.of())),
+        idempotencyKey);
+  }
+
+  private CompletableFuture<Result> alterAndCheck(Definition.AlterTable alter) {
+    Block block = session.transaction().block();
+    return change(alter, null, null)
+        .thenCompose(result -> {
+          TableSchema before = block.beforeLastAlter();
+          return before == null
+              ? completedFuture(result)
+              : Constraints.requireMetByStoredRows(session, before).thenApply(_ -> result);
+        });
+  }
+
+  private CompletableFuture<Result> createAndFill(Definition.CreateTableAs create) {
+    var catalog = new Catalog(session);
+    Result empty = Result.done(SchemaChanges.command(create));
+    if (create.ifNotExists()
+        && catalog.find(
+                catalog.authorize(create.name(), Backend.Access.ADMIN), create.name().name())
+            != null) {
+      return completedFuture(empty);
+    }
+    var insert =
+        new Statement.InsertQuery(new Into(create.name(), List.of(), null), create.query());
+    return queries
+        .describe(Context.describing(session, arguments), create.query())
+        .thenCompose(query -> change(spelledOut(create, query.columns()), null, null))
+        .thenCompose(_ ->
+            create.withData()
+                ? queries
+                    .insert(Context.running(session, arguments), insert)
+                    .thenApply(
+                        result -> Result.done(result.command().replace("INSERT 0", Result.SELECT)))
+                : completedFuture(empty));
+  }
+
+  private static Definition spelledOut(
+      Definition.CreateTableAs create, List<ResultColumn> outputs) {
+    if (create.columns().size() > outputs.size()) {
+      throw Errors.syntax("too many column names were specified");
+    }
+    List<Definition.Element> columns = new ArrayList<>();
+    for (ResultColumn output : outputs) {
+      Name name =
+          columns.size() < create.columns().size()
+              ? create.columns().get(columns.size())
+              : new Name(output.name(), true);
+      columns.add(
+          new Definition.NewColumn(name, TypeName.of(output.type()), false, false, null, false));
+    }
+    return new Definition.CreateTable(create.name(), columns, List.of(), create.options(), false);
+  }
+}

@@ -1,0 +1,255 @@
+package io.tallow.sql.modify;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.tallow.model.Column;
+import io.tallow.model.Database;
+import io.tallow.model.Declaration;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.FieldDefault;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
+import io.tallow.model.TableDeclaration.Index;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Block;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.SqlLimits;
+import io.tallow.sql.bind.DeclaredValues;
+import io.tallow.sql.bind.GivenRow;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.rewrite.Staging;
+import io.tallow.sql.syntax.Errors;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Checks a table's rows, as the session sees them, against NOT NULL and UNIQUE. */
+public final class Constraints {
+  private final Session session;
+  private final TableSchema table;
+  private final ColumnIds ids = new ColumnIds();
+  private final Node.Table source;
+
+  private Constraints(Session session, TableSchema table) {
+    this.session = session;
+    this.table = table;
+    source = ids.table(table, session.backend().regionCount(table));
+  }
+
+  /** Fails if the rows that a statement has just added to its block break a unique index. */
+  public static CompletableFuture<?> requireUnique(Session session, TableSchema written) {
+    return written.uniqueIndexes().isEmpty()
+        ? completedFuture(written)
+        : check(session, written, checks -> checks.requireAllUnique(checks.table.uniqueIndexes()));
+  }
+
+  /**
+   * Fails if the table's rows break a constraint that the block has just added to {@code before}.
+   * Otherwise it has the commit fail if anyone writes to the table meanwhile.
+   */
+  public static CompletableFuture<?> requireMetByStoredRows(Session session, TableSchema before) {
+    Block block = session.transaction().block();
+    TableSchema after = block.drafted(before);
+    List<Column> unfilled =
+        after.visibleColumns().stream()
+            .filter(column -> mustBeFilled(before, after, column))
+            .toList();
+    List<Index> unique =
+        after.uniqueIndexes().stream()
+            .filter(index -> !before.uniqueIndexes().contains(index))
+            .toList();
+    if (unfilled.isEmpty() && unique.isEmpty()) {
+      return completedFuture(after);
+    }
+    Backend backend = session.backend();
+    Database database = requireNonNull(backend.database(after.databaseId()));
+    CompletableFuture<?> counted =
+        !session.carries(after)
+            ? completedFuture(after)
+            : backend
+                .writeCounts(after)
+                .thenAccept(counts ->
+                    block.add(
+                        database,
+                        new SchemaChange.RequireUnwritten(database.name(), after.name(), counts)));
+    return counted.thenCompose(_ ->
+        check(
+            session,
+            after,
+            checks ->
+                checks.requireValues(unfilled).thenCompose(_ -> checks.requireAllUnique(unique))));
+  }
+
+  /** Whether the column needs a value in every row from now on, and no fallback gives it one. */
+  private static boolean mustBeFilled(TableSchema before, TableSchema after, Column column) {
+    Declaration declared = column.declaration();
+    for (Column same = column; same != null; same = after.fallbackOf(same)) {
+      if (same.id() < before.nextColumnId()) {
+        return declared.notNull() && !before.requires(before.column(same.id()));
+      }
+    }
+    return (declared.notNull() || declared.byDefault() != null)
+        && FieldDefault.unwrittenValue(declared, after::column) == null;
+  }
+
+  /** Its statement has already changed the block, and so must not be bound again. */
+  private static CompletableFuture<?> check(
+      Session session, TableSchema table, Function<Constraints, CompletableFuture<?>> checks) {
+    return checks
+        .apply(new Constraints(session, session.transaction().block().drafted(table)))
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Replanning.isStale(failure)
+                    ? SeenTable.conflict("\"" + table.name() + "\" was changed by another client")
+                    : failure));
+  }
+
+  private CompletableFuture<?> requireValues(List<Column> columns) {
+    CompletableFuture<?> done = completedFuture(this);
+    for (Column column : columns) {
+      Node lacking =
+          new Node.Filter(source, List.of(Expressions.test(Operation.IS_NULL, shown(column))));
+      done =
+          done.thenCompose(_ -> rows(Node.Top.limit(lacking, 1), List.of(source.time())))
+              .thenAccept(found -> {
+                if (!found.isEmpty()) {
+                  throw column.declaration().byDefault() == null
+                          || column.declaration().hasDefault(Declaration.Default.Kind.CONSTANT)
+                      ? new TallowException(
+                          ErrorCode.NOT_NULL_VIOLATION,
+                          "column \"%s\" of relation \"%s\" contains null values"
+                              .formatted(column.name(), table.name()))
+                      : Errors.unsupported(
+                          "giving the rows that exist generated values for \""
+                              + column.name()
+                              + "\"");
+                }
+              });
+    }
+    return done;
+  }
+
+  private CompletableFuture<?> requireAllUnique(List<Index> indexes) {
+    CompletableFuture<?> done = completedFuture(this);
+    for (Index index : indexes) {
+      done =
+          done.thenCompose(_ -> duplicatesIn(index))
+              .thenAccept(found -> {
+                if (!found.isEmpty()) {
+                  throw duplicateIn(index.name());
+                }
+              });
+    }
+    return done;
+  }
+
+  static TallowException duplicateIn(String constraint) {
+    return new TallowException(
+        ErrorCode.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"" + constraint + "\"");
+  }
+
+  private CompletableFuture<List<List<Constant>>> duplicatesIn(Index index) {
+    Map<Expression.Column, Expression> keys = new LinkedHashMap<>();
+    List<Expression> present = new ArrayList<>();
+    for (Column column : table.columnsOf(index)) {
+      Expression value = shown(column);
+      keys.put(ids.next(value.type()), value);
+      present.add(Expressions.test(Operation.NOT, Expressions.test(Operation.IS_NULL, value)));
+    }
+    Expression.Column count = ids.next(ValueType.BIGINT);
+    Node groups =
+        new Node.Group(
+            new Node.Filter(source, present),
+            keys,
+            Map.of(count, new Reduction.Plain(Aggregate.Function.COUNT, List.of(), false)));
+    Node repeated =
+        new Node.Filter(
+            groups,
+            List.of(Expressions.test(Operation.GREATER, count, Constant.of(ValueType.BIGINT, 1))));
+    return rows(Node.Top.limit(repeated, 1), List.of(count));
+  }
+
+  /**
+   * Gives each row the key of the stored or earlier row that has its values for a unique index, if
+   * there is one. ON CONFLICT then finds that row as it finds one by the primary key.
+   */
+  static CompletableFuture<List<GivenRow>> withKeysOfConflicts(
+      Session session, TableSchema table, Index index, List<GivenRow> given) {
+    var checks = new Constraints(session, table);
+    List<Column> columns = table.columnsOf(index);
+    List<List<Constant>> values =
+        given.stream()
+            .map(row ->
+                columns.stream()
+                    .map(column -> Evaluator.fold(DeclaredValues.shown(table, column, row::value)))
+                    .toList())
+            .toList();
+    List<Expression> outputs = new ArrayList<>();
+    List<Expression> conditions = new ArrayList<>();
+    for (Column column : columns) {
+      int position = outputs.size();
+      outputs.add(checks.shown(column));
+      conditions.add(
+          Expressions.in(
+              outputs.getLast(),
+              values.stream()
+                  .map(row -> row.get(position))
+                  .filter(Constant::hasValue)
+                  .distinct()
+                  .toList()));
+    }
+    List<Column> key = table.rowKey();
+    key.forEach(column -> outputs.add(checks.source.column(column)));
+    return checks
+        .rows(new Node.Filter(checks.source, conditions), outputs)
+        .thenApply(stored -> {
+          Map<List<Constant>, List<Constant>> keys = new HashMap<>();
+          stored.forEach(row ->
+              keys.put(row.subList(0, columns.size()), row.subList(columns.size(), row.size())));
+          List<GivenRow> rows = new ArrayList<>();
+          for (GivenRow row : given) {
+            List<Constant> own = values.get(rows.size());
+            List<Constant> taken =
+                own.stream().allMatch(Constant::hasValue)
+                    ? keys.putIfAbsent(own, key.stream().map(row::value).toList())
+                    : null;
+            GivenRow keyed = row;
+            for (int i = 0; taken != null && i < key.size(); i++) {
+              keyed = keyed.with(key.get(i), taken.get(i));
+            }
+            rows.add(keyed);
+          }
+          return rows;
+        });
+  }
+
+  private Expression shown(Column column) {
+    return DeclaredValues.shown(table, column, source::column);
+  }
+
+  private CompletableFuture<List<List<Constant>>> rows(Node node, List<Expression> outputs) {
+    Plan plan = new Staging(SqlLimits.DEFAULT, false, ids).start(new Projection(node, outputs));
+    return Edits.rowsOf(session, plan, List.of(table));
+  }
+}

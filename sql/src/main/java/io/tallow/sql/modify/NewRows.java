@@ -1,0 +1,200 @@
+package io.tallow.sql.modify;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.Declaration;
+import io.tallow.model.FieldDefault;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.NullMark;
+import io.tallow.model.expression.StoredValues;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.NewIds;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.bind.DeclaredValues;
+import io.tallow.sql.bind.GivenRow;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes given rows as if each were new: with its defaults, its serial value, and its number in
+ * a table without a key. A field's default goes into its hidden column (see {@link
+ * Declaration.Fallback}), so that it can still be left out if the row turns out to exist.
+ */
+final class NewRows {
+  private final Session session;
+  private final TableSchema table;
+  private final List<FieldDefault> fields;
+  private final List<Column> generatedKey;
+  private final Map<List<Column>, List<Column>> completedColumns = new HashMap<>();
+  private final @Nullable Column serial;
+  private long lastSerial;
+  private boolean areAllNew = true;
+
+  NewRows(Session session, TableSchema table) {
+    this.session = session;
+    this.table = table;
+    fields = FieldDefault.of(table);
+    generatedKey =
+        table.columns().stream()
+            .filter(column ->
+                column.role() != ColumnRole.FIELD
+                    && (table.isKeyless() || column.declaration().byDefault() != null))
+            .toList();
+    serial = table.hasTime() ? null : table.serialColumn();
+    lastSerial = table.declaration().lastSerial();
+  }
+
+  /** Whether the table declares nothing that {@link #complete} would act on. */
+  boolean isNeedless() {
+    return fields.isEmpty() && generatedKey.isEmpty();
+  }
+
+  /** Whether every row so far has got a key that no stored row can have. */
+  boolean areAllNew() {
+    return areAllNew;
+  }
+
+  /** A serial value that is given is never generated, not even for an earlier row. */
+  List<GivenRow> complete(List<GivenRow> rows) {
+    for (GivenRow row : serial == null ? List.<GivenRow>of() : rows) {
+      Constant given = row.value(requireNonNull(serial));
+      lastSerial =
+          Math.max(lastSerial, given.hasValue() ? Long.parseLong(StoredValues.format(given)) : 0);
+    }
+    return isNeedless() ? rows : rows.stream().map(this::complete).toList();
+  }
+
+  private GivenRow complete(GivenRow given) {
+    List<Column> columns =
+        completedColumns.computeIfAbsent(given.columns(), _ -> columnsFor(given));
+    Constant[] values = new Constant[columns.size()];
+    Arrays.setAll(
+        values,
+        i ->
+            i < given.columns().size()
+                ? given.values().apply(i)
+                : Constant.nullOf(ValueType.of(columns.get(i))));
+    var row = new GivenRow(given.targets(), columns, i -> values[i]);
+    areAllNew &= completeKey(given, (column, value) -> values[row.positionOf(column)] = value);
+    for (FieldDefault each : fields) {
+      Column field = each.field();
+      int position = given.positionOf(field);
+      Constant mark = NullMark.of(ValueType.of(field));
+      boolean isMarked = field.declaration().fallback() != null;
+      if (position >= 0 && values[position].hasValue()) {
+        if (isMarked && values[position].equals(mark)) {
+          throw NullMark.refusalIn(field.name());
+        }
+      } else if (position < 0 || field.equals(serial)) {
+        if (each.isStored()) {
+          Constant value = defaultOf(field, given);
+          values[row.positionOf(requireNonNull(each.defaults()))] = value.hasValue() ? value : mark;
+        }
+      } else if (field.declaration().notNull()) {
+        throw DeclaredValues.nullIn(field);
+      } else if (given.targets().isClearedByNull(given.columns().get(position))) {
+        values[position] = mark;
+      } else if (each.unwritten() != null && each.defaults() != null) {
+        values[row.positionOf(each.defaults())] = mark;
+      }
+    }
+    return row;
+  }
+
+  /** Says whether the key is one that no other row has. */
+  private boolean completeKey(GivenRow given, BiConsumer<Column, Constant> set) {
+    if (table.isKeyless()) {
+      NewIds.RowId id = session.backend().newIds().row();
+      set.accept(generatedKey.getFirst(), Constant.of(ValueType.TIMESTAMP, id.number()));
+      set.accept(generatedKey.getLast(), Constant.of(id.series()));
+      return true;
+    }
+    boolean isUnique = false;
+    for (Column column : generatedKey) {
+      if (given.positionOf(column) < 0
+          || (column.equals(serial) && !given.value(column).hasValue())) {
+        set.accept(column, defaultOf(column, given));
+        isUnique |=
+            column.equals(serial)
+                || column.declaration().hasDefault(Declaration.Default.Kind.RANDOM_UUID);
+      }
+    }
+    return isUnique;
+  }
+
+  private Constant defaultOf(Column column, GivenRow row) {
+    ZoneId zone = session.settings().zone();
+    if (column.equals(serial)) {
+      return StoredValues.parse(column, Long.toUnsignedString(++lastSerial), zone);
+    }
+    return column.declaration().hasDefault(Declaration.Default.Kind.RANDOM_UUID)
+        ? StoredValues.parse(column, session.backend().newIds().uuid(), zone)
+        : StoredValues.defaultOf(column, row.targets().now(), zone);
+  }
+
+  private List<Column> columnsFor(GivenRow given) {
+    Stream<Column> filled =
+        Stream.concat(
+            generatedKey.stream(),
+            fields.stream().flatMap(each -> Stream.ofNullable(each.defaults())));
+    return Stream.concat(
+            given.columns().stream(), filled.filter(column -> given.positionOf(column) < 0))
+        .toList();
+  }
+
+  /** Whether a completed row would be written otherwise, or refused, if it were known to exist. */
+  boolean dependsOnBeingNew(GivenRow row) {
+    return lacking(row) != null
+        || fields.stream()
+            .anyMatch(each -> each.defaults() != null && row.value(each.defaults()).hasValue());
+  }
+
+  /** Refuses a new row that leaves out a NOT NULL field. */
+  void requireWhole(GivenRow row) {
+    Column lacking = lacking(row);
+    if (lacking != null) {
+      throw DeclaredValues.nullIn(lacking);
+    }
+  }
+
+  private @Nullable Column lacking(GivenRow row) {
+    for (FieldDefault each : fields) {
+      if (each.isRequired() && !row.value(each.field()).hasValue()) {
+        return each.field();
+      }
+    }
+    return null;
+  }
+
+  /** A completed row, as it must be written if it exists. */
+  GivenRow withoutDefaults(GivenRow row) {
+    GivenRow bare = row;
+    for (FieldDefault each : fields) {
+      bare =
+          each.defaults() == null
+              ? bare
+              : bare.with(each.defaults(), Constant.nullOf(ValueType.of(each.field())));
+    }
+    return bare;
+  }
+
+  /** Call it once the rows are in the block. */
+  void noteWritten() {
+    if (lastSerial > table.declaration().lastSerial()) {
+      session
+          .transaction()
+          .block()
+          .advanceSerial(
+              requireNonNull(session.backend().database(table.databaseId())), table, lastSerial);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallow.sql.modify;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.model.TableSchema;
+import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.api.WaitingRows;
+import io.tallow.sql.bind.GivenRow;
+import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.bind.Targets;
+import io.tallow.sql.micros.StoredTimes;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** The rows of a plain INSERT or a COPY, once they follow all that their table declares. */
+public final class PreparedRows {
+  private final Session session;
+  private final TableSchema table;
+  private final NewRows completion;
+  private final IntFunction<Targets> targets;
+  private InsertedRows rows;
+
+  private PreparedRows(
+      Session session, TableSchema table, InsertedRows rows, IntFunction<Targets> targets) {
+    this.session = session;
+    this.table = table;
+    this.rows = rows;
+    this.targets = targets;
+    completion = new NewRows(session, table);
+  }
+
+  /** {@code targets} gives those of each row's statement. Nothing is stored yet. */
+  public static CompletableFuture<PreparedRows> of(
+      Session session,
+      StoredTimes times,
+      TableSchema table,
+      InsertedRows given,
+      IntFunction<Targets> targets) {
+    return WriteTurns.await(session, table)
+        .thenCompose(_ -> new PreparedRows(session, table, given, targets).prepare(times));
+  }
+
+  private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
+    if (!completion.isNeedless()) {
+      rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets)));
+    }
+    return times
+        .match(table, rows)
+        .thenCompose(matched -> {
+          rows = matched;
+          return completion.isNeedless()
+              ? completedFuture(this)
+              : spareExistingRows().thenApply(_ -> this);
+        });
+  }
+
+  /** A row that exists gets no defaults, and may leave out a NOT NULL field. */
+  private CompletableFuture<?> spareExistingRows() {
+    List<GivenRow> all = GivenRows.listOf(rows, targets);
+    if (completion.areAllNew()) {
+      all.forEach(completion::requireWhole);
+      return completedFuture(all);
+    }
+    Set<RowKey> inDoubt =
+        all.stream()
+            .filter(completion::dependsOnBeingNew)
+            .map(GivenRow::key)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    if (inDoubt.isEmpty()) {
+      return completedFuture(all);
+    }
+    return Edits.existing(session, table, inDoubt)
+        .thenAccept(existing -> {
+          List<GivenRow> spared = new ArrayList<>(all.size());
+          for (GivenRow row : all) {
+            if (existing.add(row.key())) {
+              completion.requireWhole(row);
+              spared.add(row);
+            } else {
+              spared.add(completion.withoutDefaults(row));
+            }
+          }
+          rows = GivenRows.replacing(rows, spared);
+        });
+  }
+
+  /**
+   * Fails as {@link #write} would, and stores nothing. The later queries of a trial see the rows.
+   */
+  public CompletableFuture<?> rehearse() {
+    WaitingRows waiting = session.waitingRows();
+    for (int row = 0; waiting != null && row < rows.size(); row++) {
+      waiting.add(table, rows.columnsOf(row), rows.valuesOf(row));
+    }
+    return session.backend().rehearse(table, rows);
+  }
+
+  /** The caller must check {@link Constraints#requireUnique} once its statement has written all. */
+  public CompletableFuture<?> write() {
+    CompletableFuture<?> written =
+        !completion.isNeedless() && completion.areAllNew()
+            ? session.backend().write(table, rows)
+            : Clearing.write(session, table, rows, targets);
+    return written.thenRun(completion::noteWritten);
+  }
+}

@@ -10,9 +10,13 @@ import java.util.stream.Stream;
 /**
  * Has the collector give back memory that a burst made it take. G1 shrinks its heap only after a
  * marking cycle, and a steady load on a grown heap never starts one.
+ *
+ * <p>A cycle and the collections after it have the longest pauses, so a heap that keeps its size is
+ * trimmed ever more seldom.
  */
 final class HeapTrimmer {
   private static final Duration PERIOD = Duration.ofSeconds(40);
+  private static final int MOST_PERIODS_OF_REST = 16;
 
   private HeapTrimmer() {}
 
@@ -41,14 +45,31 @@ final class HeapTrimmer {
     boolean concurrent =
         Stream.of("UseG1GC", "ExplicitGCInvokesConcurrent")
             .allMatch(flag -> Boolean.parseBoolean(flags.getVMOption(flag).getValue()));
+    long trimmedTo = 0;
+    int periodsToRest = 1;
     while (concurrent) {
       long cycles = markingPauses();
-      // Nodes that started together must not collect together.
-      LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));
+      for (int rested = 0; rested == 0 || (rested < periodsToRest && !isMuchMore(committed(), trimmedTo)); rested++) {
+        cycles = markingPauses();
+        // Nodes that started together must not collect together.
+        LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));
+      }
+      long before = committed();
       if (markingPauses() == cycles) {
         System.gc();
       }
+      boolean isSteady = !isMuchMore(before, Math.min(trimmedTo, committed()));
+      periodsToRest = isSteady ? Math.min(4 * periodsToRest, MOST_PERIODS_OF_REST) : 1;
+      trimmedTo = committed();
     }
+  }
+
+  private static boolean isMuchMore(long bytes, long than) {
+    return bytes > than + than / 8;
+  }
+
+  private static long committed() {
+    return Runtime.getRuntime().totalMemory();
   }
 
   /** A heap that is mostly full marks by itself, and needs no further cycle. */

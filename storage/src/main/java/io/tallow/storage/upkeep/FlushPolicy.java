@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import java.util.Arrays;
 import io.tallow.engine.Engine;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.region.LogPosition;
@@ -12,12 +13,16 @@ import java.util.Collection;
 
 /** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
 final class FlushPolicy {
-  /** A log that is longer than this makes its regions flush sooner, to keep failovers short. */
-  private static final double SHORT_LOG_BYTES = 64 << 20;
+  /** A failover replays the regions' tails. Past this sum, the longest ones flush early. */
+  private static final long MOST_TAIL_BYTES = 48 << 20;
+
+  /** A region that keeps this much of the log from being trimmed flushes early too. */
+  private static final long MOST_PINNED_BYTES = 256 << 20;
 
   /** Several narrow rows. With fewer, a flush writes little but the series' tags. */
   private static final long LOG_BYTES_PER_SERIES = 256;
 
+  /** Even an early flush waits this long, or a heavy load would make tiny objects. */
   private static final double LEAST_SHARE_OF_AGE = 1 / 12.0;
   private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
 
@@ -28,7 +33,7 @@ final class FlushPolicy {
   private final Regions regions;
   private final Engine engine;
   private final Long2LongOpenHashMap bytesByDatabase = new Long2LongOpenHashMap();
-  private double shareOfAge = 1;
+  private long longTailBytes = Long.MAX_VALUE;
 
   FlushPolicy(Services services, Regions regions) {
     this.config = services.config();
@@ -36,15 +41,24 @@ final class FlushPolicy {
     this.regions = regions;
   }
 
-  void logIsNeededFrom(LogPosition first) {
-    double logBytes = (double) (regions.logEnd().offset() - first.offset());
-    shareOfAge = Math.clamp(Math.pow(SHORT_LOG_BYTES / logBytes, 2), LEAST_SHARE_OF_AGE, 1);
-  }
-
   /** Takes all regions that have unflushed rows. */
   void weigh(Collection<Region> dirty) {
     bytesByDatabase.clear();
     dirty.forEach(region -> grew(region, region.unflushedBytes()));
+    longTailBytes = shortestToFlush(dirty.stream().mapToLong(region -> region.tail().bytes()).toArray());
+  }
+
+  /** Flushing the tails of at least this length leaves the others within their limit. */
+  private static long shortestToFlush(long[] tails) {
+    Arrays.sort(tails);
+    long sum = 0;
+    for (long tail : tails) {
+      sum += tail;
+      if (sum > MOST_TAIL_BYTES) {
+        return tail;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   void grew(Region region, long bytes) {
@@ -76,22 +90,31 @@ final class FlushPolicy {
   boolean isUrgent(Region region) {
     LogTail tail = region.tail();
     long budget = config.unflushedLimit() / 2;
-    LogPosition first = tail.firstNeeded();
     return engine.unflushedBytes() > budget
         || (tail.bytes() > config.flushBytes()
             && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
-        || (first != null && regions.logEnd().offset() - first.offset() > budget);
+        || pinnedBytes(region) > budget;
+  }
+
+  /** Only the regions that make the log costly flush early. The others keep their usual age. */
+  private boolean isEarly(Region region) {
+    return region.tail().bytes() >= longTailBytes || pinnedBytes(region) > MOST_PINNED_BYTES;
+  }
+
+  private long pinnedBytes(Region region) {
+    LogPosition first = region.tail().firstNeeded();
+    return first == null ? 0 : regions.logEnd().offset() - first.offset();
   }
 
   /** The time between flushes that lets a node do half as many again as age calls for. */
-  long gapNanos(int dirtyRegions) {
+  long gapNanos(Region flushed, int dirtyRegions) {
     double flushes = Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions);
-    return (long) (config.flushAge().toNanos() * shareOfAge / flushes);
+    return (long) (config.flushAge().toNanos() * (isEarly(flushed) ? LEAST_SHARE_OF_AGE : 1) / flushes);
   }
 
   boolean isDue(Region region, double dirtyNanos) {
-    LogTail tail = region.tail();
-    double share = tail.isInherited() ? Math.min(shareOfAge, INHERITED_SHARE_OF_AGE) : shareOfAge;
+    double usual = region.tail().isInherited() ? INHERITED_SHARE_OF_AGE : 1;
+    double share = isEarly(region) ? LEAST_SHARE_OF_AGE : usual;
     return isUrgent(region) || dirtyNanos > config.flushAge().toNanos() * share;
   }
 }

@@ -116,7 +116,6 @@ final class Flusher {
     eventsSinceSurvey = 0;
     watched.values().removeIf(Unflushed::isOver);
     LogPosition needed = firstNeeded();
-    policy.logIsNeededFrom(needed);
     policy.weigh(watched.keySet());
     long now = services.loop().nanoTime();
     due.clear();
@@ -145,7 +144,7 @@ final class Flusher {
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
       if (next.isDue(now)
-          && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(watched.size())))) {
+          && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(next.region, watched.size())))) {
         running++;
         rewriters
             .apply(next.region)

@@ -1,5 +1,7 @@
 package io.tallow.cli.server;
 
+import io.tallow.wire.runtime.Loop;
+import java.util.concurrent.Executors;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
 import io.tallow.client.Pause;
@@ -43,22 +45,14 @@ public record MovedLeader(List<Address> given, String clusterId, Address leader)
   }
 
   static void keepNoted(
-      Path node, List<Address> given, String clusterId, CoordinatorClient client) {
-    Runnable keep =
-        () -> {
-          try {
-            while (true) {
-              Pause.sleep(PERIOD);
-              client
-                  .lastHeard()
-                  .filter(leader -> !given.contains(leader))
-                  .ifPresent(leader -> new MovedLeader(given, clusterId, leader).store(node));
-            }
-          } catch (InterruptedIOException _) {
-            // The process is ending.
-          }
-        };
-    Thread.ofVirtual().name("moved-leader").start(keep);
+      Loop loop, Path node, List<Address> given, String clusterId, CoordinatorClient client) {
+    Runnable again = () -> loop.scheduleOnTick(PERIOD, () -> keepNoted(loop, node, given, clusterId, client));
+    client
+        .lastHeard()
+        .filter(leader -> !given.contains(leader))
+        .map(leader -> new MovedLeader(given, clusterId, leader))
+        .ifPresentOrElse(
+            note -> loop.offload(Executors.callable(() -> note.store(node))).thenRun(again), again);
   }
 
   private void store(Path node) {

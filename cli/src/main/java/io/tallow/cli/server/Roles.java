@@ -263,7 +263,7 @@ final class Roles {
   private CoordinatorClient leader(Environment environment) {
     var client = new CoordinatorClient(environment.loop(), environment.network(), coordinators);
     if (!whole) {
-      MovedLeader.keepNoted(options.folder, coordinators, clusterId, client);
+      MovedLeader.keepNoted(environment.loop(), options.folder, coordinators, clusterId, client);
     }
     return client;
   }

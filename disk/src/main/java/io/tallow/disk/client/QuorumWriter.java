@@ -84,7 +84,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
     if (!ended.isDone()) {
       checkReplicas();
       segments.rollIfNeeded();
-      loop.schedule(IDLE_CHECK_PERIOD, this::start);
+      loop.scheduleOnTick(IDLE_CHECK_PERIOD, this::start);
     }
   }
 

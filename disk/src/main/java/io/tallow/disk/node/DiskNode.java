@@ -170,7 +170,7 @@ public final class DiskNode {
       condition.measureFreeSpace();
       logs.tick();
       objects.checkSomeFolders();
-      environment.loop().schedule(TICK, this::tick);
+      environment.loop().scheduleOnTick(TICK, this::tick);
     }
 
     Probe.Reply state() {

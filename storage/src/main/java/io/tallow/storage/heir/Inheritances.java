@@ -44,7 +44,7 @@ public final class Inheritances {
   }
 
   public void start() {
-    loop.schedule(SWEEP_PERIOD, this::start);
+    loop.scheduleOnTick(SWEEP_PERIOD, this::start);
     long now = loop.nanoTime();
     dropOldestWhile(oldest -> now - oldest.briefedAt > LIFETIME.toNanos());
     giveWay();

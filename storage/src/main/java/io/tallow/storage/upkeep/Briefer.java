@@ -52,7 +52,7 @@ public final class Briefer {
     this.regions = regions;
     spareTime = new SpareTime(services.loop());
     regions.tell(this::changed);
-    nextTick = services.loop().schedule(TICK, this::tick);
+    nextTick = services.loop().scheduleOnTick(TICK, this::tick);
   }
 
   public void stop() {
@@ -104,7 +104,7 @@ public final class Briefer {
   }
 
   private void tick() {
-    nextTick = services.loop().schedule(TICK, this::tick);
+    nextTick = services.loop().scheduleOnTick(TICK, this::tick);
     long now = services.loop().nanoTime();
     heirs.values().removeIf(heir -> heir.bequests.isEmpty());
     firstBriefings = 0;

@@ -47,7 +47,7 @@ public final class Housekeeper {
     warmer = new Warmer(services.loop());
     regions.tell(this::changed);
     regions.tell(new RegionMemory(services.engine())::changed);
-    nextRound = services.loop().schedule(PERIOD, this::round);
+    nextRound = services.loop().scheduleOnTick(PERIOD, this::round);
   }
 
   public void stop() {
@@ -101,7 +101,7 @@ public final class Housekeeper {
   }
 
   private void round() {
-    nextRound = services.loop().schedule(PERIOD, this::round);
+    nextRound = services.loop().scheduleOnTick(PERIOD, this::round);
     pace.beginRound();
     policy.reclaimFlushedRows();
     flusher.survey();

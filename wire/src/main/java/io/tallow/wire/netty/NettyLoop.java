@@ -70,6 +70,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return () -> scheduled.cancel(false);
   }
 
+  /** The processes of a host share one monotonic clock. */
+  @Override
+  public Timer scheduleOnTick(Duration delay, Runnable task) {
+    long tick = TICK.toNanos();
+    long latest = delay.toNanos() + tick / 2;
+    return schedule(Duration.ofNanos(latest - Math.floorMod(nanoTime() + latest, tick)), task);
+  }
+
   /** Netty looks for due timers once in a turn: after its poll, and before any task. */
   @Override
   public void afterPoll(Runnable task) {

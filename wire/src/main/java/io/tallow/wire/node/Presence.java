@@ -86,7 +86,7 @@ public final class Presence {
    */
   public void registerWhileUnprobed(NodeIdentity node, BooleanSupplier hasLease) {
     probed = false;
-    loop.schedule(
+    loop.scheduleOnTick(
         SILENCE,
         () -> {
           if (!probed

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * finds goes to the leader with the answers to probes, so a calm cluster sends nothing extra.
  */
 public final class PeerNetwork implements Network {
-  static final Duration TICK = Duration.ofMillis(100);
+  static final Duration TICK = Loop.TICK;
   private static final Duration MANY_LATE_MEMORY = Duration.ofSeconds(3);
   private static final int MOST_COMPLAINTS = 64;
   private static final int MOST_TENDED_A_TICK = 64;
@@ -136,7 +136,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void tick() {
-    loop.schedule(TICK, this::tick);
+    loop.scheduleOnTick(TICK, this::tick);
     long now = loop.nanoTime();
     // After a pause of this node's own, the others' silence means nothing.
     boolean attentive = now - lastTick < 2 * TICK.toNanos();

@@ -44,7 +44,7 @@ public final class Pulse {
   }
 
   private void beat() {
-    own.schedule(PeerNetwork.TICK, this::beat);
+    own.scheduleOnTick(PeerNetwork.TICK, this::beat);
     long now = own.nanoTime();
     boolean punctual = now - lastBeat < PeerNetwork.TICK.toNanos() + LATE_NANOS;
     lastBeat = now;

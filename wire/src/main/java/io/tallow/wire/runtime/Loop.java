@@ -9,12 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The one thread that owns a node's state. Only {@link #execute} may be called from others. */
 public interface Loop extends Executor {
+  Duration TICK = Duration.ofMillis(100);
   /** A scheduled task. Cancelling it after it ran does nothing. */
   interface Timer {
     void cancel();
   }
 
   Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Schedules periodic work, up to half a {@link #TICK} sooner or later. Waking a thread costs more
+   * than most such work, and this lets all of it on a host share the wake-ups.
+   */
+  default Timer scheduleOnTick(Duration delay, Runnable task) {
+    return schedule(delay, task);
+  }
 
   /** Runs a task once the loop has read what its sockets hold now, hang-ups included. */
   default void afterPoll(Runnable task) {

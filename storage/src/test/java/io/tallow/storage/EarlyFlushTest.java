@@ -1,0 +1,69 @@
+package io.tallow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.Placement;
+import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which regions flush before their age, when a node's log grows long. */
+final class EarlyFlushTest {
+  private static final TableSchema SCHEMA = Bench.schema(1);
+
+  private final Bench bench = new Bench(1L << 32);
+
+  @Test
+  void aBurstLeavesAQuietRegionAloneUntilItPinsAVeryLongLog() {
+    write(1, 1);
+    write(2, 200);
+    assertThat(flushedWithin30Seconds()).containsExactly(2L);
+
+    write(2, 60);
+    assertThat(flushedWithin30Seconds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theLongestTailsFlushUntilTheRestAreQuickToReplay() {
+    write(1, 18);
+    write(2, 25);
+    write(3, 20);
+    assertThat(flushedWithin30Seconds()).containsExactly(2L);
+  }
+
+  private List<Long> flushedWithin30Seconds() {
+    bench.world.runFor(Duration.ofSeconds(30));
+    return bench.asked(CommitManifest.class).stream()
+        .map(CommitManifest::regionId)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private void write(long region, int megabytes) {
+    var spec =
+        new RegionSpec(region, 1, 10, RegionSpec.Goal.SERVE, KeyRange.ALL, SCHEMA,
+            RegionSpec.Mark.NONE, new Placement(1, List.of()), null, List.of(), null);
+    bench.world.await(
+        bench.send(new StorageRequest.ApplyRegions(bench.lease, List.of(spec), List.of(), List.of())));
+    RowBuilder row = new RowBuilder();
+    row.textField(2, "x".repeat(1 << 15));
+    RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
+    for (int i = 0; i < 32; i++) {
+      rows.append(row, bench.world.wallNanos());
+    }
+    var batch =
+        new StorageRequest.Batch(new StorageRequest.Target(region, 1, SCHEMA.id(), 1), rows.toBytes());
+    for (int i = 0; i < megabytes; i++) {
+      assertThat(bench.world.await(bench.send(new StorageRequest.Write(List.of(batch)))).outcomes())
+          .containsExactly(StorageRequest.Outcome.DONE);
+    }
+  }
+}

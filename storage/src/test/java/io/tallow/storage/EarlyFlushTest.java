@@ -21,13 +21,11 @@ final class EarlyFlushTest {
   private final Bench bench = new Bench(1L << 32);
 
   @Test
-  void aBurstLeavesAQuietRegionAloneUntilItPinsAVeryLongLog() {
+  void aBurstLeavesAQuietRegionAloneForAQuarterOfItsAge() {
     write(1, 1);
     write(2, 200);
-    assertThat(flushedWithin30Seconds()).containsExactly(2L);
-
-    write(2, 60);
-    assertThat(flushedWithin30Seconds()).containsExactly(1L, 2L);
+    assertThat(flushedWithinSeconds(22)).containsExactly(2L);
+    assertThat(flushedWithinSeconds(40)).containsExactly(1L, 2L);
   }
 
   @Test
@@ -35,11 +33,11 @@ final class EarlyFlushTest {
     write(1, 18);
     write(2, 25);
     write(3, 20);
-    assertThat(flushedWithin30Seconds()).containsExactly(2L);
+    assertThat(flushedWithinSeconds(22)).containsExactly(2L);
   }
 
-  private List<Long> flushedWithin30Seconds() {
-    bench.world.runFor(Duration.ofSeconds(30));
+  private List<Long> flushedWithinSeconds(int seconds) {
+    bench.world.runFor(Duration.ofSeconds(seconds));
     return bench.asked(CommitManifest.class).stream()
         .map(CommitManifest::regionId)
         .distinct()
@@ -49,10 +47,21 @@ final class EarlyFlushTest {
 
   private void write(long region, int megabytes) {
     var spec =
-        new RegionSpec(region, 1, 10, RegionSpec.Goal.SERVE, KeyRange.ALL, SCHEMA,
-            RegionSpec.Mark.NONE, new Placement(1, List.of()), null, List.of(), null);
+        new RegionSpec(
+            region,
+            1,
+            10,
+            RegionSpec.Goal.SERVE,
+            KeyRange.ALL,
+            SCHEMA,
+            RegionSpec.Mark.NONE,
+            new Placement(1, List.of()),
+            null,
+            List.of(),
+            null);
     bench.world.await(
-        bench.send(new StorageRequest.ApplyRegions(bench.lease, List.of(spec), List.of(), List.of())));
+        bench.send(
+            new StorageRequest.ApplyRegions(bench.lease, List.of(spec), List.of(), List.of())));
     RowBuilder row = new RowBuilder();
     row.textField(2, "x".repeat(1 << 15));
     RowBatchWriter rows = new RowBatchWriter(TableSchema.NO_TAG, 64);
@@ -60,7 +69,8 @@ final class EarlyFlushTest {
       rows.append(row, bench.world.wallNanos());
     }
     var batch =
-        new StorageRequest.Batch(new StorageRequest.Target(region, 1, SCHEMA.id(), 1), rows.toBytes());
+        new StorageRequest.Batch(
+            new StorageRequest.Target(region, 1, SCHEMA.id(), 1), rows.toBytes());
     for (int i = 0; i < megabytes; i++) {
       assertThat(bench.world.await(bench.send(new StorageRequest.Write(List.of(batch)))).outcomes())
           .containsExactly(StorageRequest.Outcome.DONE);

@@ -49,7 +49,9 @@ final class HeapTrimmer {
     int periodsToRest = 1;
     while (concurrent) {
       long cycles = markingPauses();
-      for (int rested = 0; rested == 0 || (rested < periodsToRest && !isMuchMore(committed(), trimmedTo)); rested++) {
+      for (int rested = 0;
+          rested == 0 || (rested < periodsToRest && !isMuchMore(committed(), trimmedTo));
+          rested++) {
         cycles = markingPauses();
         // Nodes that started together must not collect together.
         LockSupport.parkNanos((long) (PERIOD.toNanos() * (0.5 + Math.random())));

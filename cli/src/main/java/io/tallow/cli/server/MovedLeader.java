@@ -1,20 +1,18 @@
 package io.tallow.cli.server;
 
-import io.tallow.wire.runtime.Loop;
-import java.util.concurrent.Executors;
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Json;
-import io.tallow.client.Pause;
 import io.tallow.wire.Address;
 import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
@@ -46,7 +44,8 @@ public record MovedLeader(List<Address> given, String clusterId, Address leader)
 
   static void keepNoted(
       Loop loop, Path node, List<Address> given, String clusterId, CoordinatorClient client) {
-    Runnable again = () -> loop.scheduleOnTick(PERIOD, () -> keepNoted(loop, node, given, clusterId, client));
+    Runnable again =
+        () -> loop.scheduleOnTick(PERIOD, () -> keepNoted(loop, node, given, clusterId, client));
     client
         .lastHeard()
         .filter(leader -> !given.contains(leader))

@@ -1,6 +1,5 @@
 package io.tallow.storage.upkeep;
 
-import java.util.Arrays;
 import io.tallow.engine.Engine;
 import io.tallow.storage.config.StorageConfig;
 import io.tallow.storage.region.LogPosition;
@@ -9,6 +8,7 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
 
 /** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
@@ -17,13 +17,17 @@ final class FlushPolicy {
   private static final long MOST_TAIL_BYTES = 48 << 20;
 
   /** A region that keeps this much of the log from being trimmed flushes early too. */
-  private static final long MOST_PINNED_BYTES = 256 << 20;
+  private static final long MOST_PINNED_BYTES = 72 << 20;
+
+  /** That is true of most regions at once in a burst, and costs only disk space, so they wait. */
+  private static final double PINNING_SHARE_OF_AGE = 1 / 4.0;
 
   /** Several narrow rows. With fewer, a flush writes little but the series' tags. */
   private static final long LOG_BYTES_PER_SERIES = 256;
 
   /** Even an early flush waits this long, or a heavy load would make tiny objects. */
   private static final double LEAST_SHARE_OF_AGE = 1 / 12.0;
+
   private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
 
   /** A node with few regions may still flush them all in a small part of the flush age. */
@@ -45,7 +49,8 @@ final class FlushPolicy {
   void weigh(Collection<Region> dirty) {
     bytesByDatabase.clear();
     dirty.forEach(region -> grew(region, region.unflushedBytes()));
-    longTailBytes = shortestToFlush(dirty.stream().mapToLong(region -> region.tail().bytes()).toArray());
+    longTailBytes =
+        shortestToFlush(dirty.stream().mapToLong(region -> region.tail().bytes()).toArray());
   }
 
   /** Flushing the tails of at least this length leaves the others within their limit. */
@@ -97,8 +102,11 @@ final class FlushPolicy {
   }
 
   /** Only the regions that make the log costly flush early. The others keep their usual age. */
-  private boolean isEarly(Region region) {
-    return region.tail().bytes() >= longTailBytes || pinnedBytes(region) > MOST_PINNED_BYTES;
+  private double shareOfAge(Region region, double patience) {
+    if (region.tail().bytes() >= longTailBytes) {
+      return LEAST_SHARE_OF_AGE;
+    }
+    return pinnedBytes(region) > MOST_PINNED_BYTES * patience ? PINNING_SHARE_OF_AGE : 1;
   }
 
   private long pinnedBytes(Region region) {
@@ -109,12 +117,13 @@ final class FlushPolicy {
   /** The time between flushes that lets a node do half as many again as age calls for. */
   long gapNanos(Region flushed, int dirtyRegions) {
     double flushes = Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions);
-    return (long) (config.flushAge().toNanos() * (isEarly(flushed) ? LEAST_SHARE_OF_AGE : 1) / flushes);
+    return (long) (config.flushAge().toNanos() * shareOfAge(flushed, 1) / flushes);
   }
 
-  boolean isDue(Region region, double dirtyNanos) {
+  /** {@code patience} is about 1, and keeps regions from falling due together. */
+  boolean isDue(Region region, long dirtyNanos, double patience) {
     double usual = region.tail().isInherited() ? INHERITED_SHARE_OF_AGE : 1;
-    double share = isEarly(region) ? LEAST_SHARE_OF_AGE : usual;
+    double share = patience * Math.min(usual, shareOfAge(region, patience));
     return isUrgent(region) || dirtyNanos > config.flushAge().toNanos() * share;
   }
 }

@@ -48,7 +48,7 @@ final class Flusher {
       return region.state() == RegionState.SERVING
           && region.tail().isDirty()
           && now >= restUntil
-          && policy.isDue(region, (now - since) / patience)
+          && policy.isDue(region, now - since, patience)
           && !rewriters.apply(region).isBusy();
     }
 
@@ -144,7 +144,8 @@ final class Flusher {
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
       if (next.isDue(now)
-          && (policy.isUrgent(next.region) || pace.takeTurn(policy.gapNanos(next.region, watched.size())))) {
+          && (policy.isUrgent(next.region)
+              || pace.takeTurn(policy.gapNanos(next.region, watched.size())))) {
         running++;
         rewriters
             .apply(next.region)

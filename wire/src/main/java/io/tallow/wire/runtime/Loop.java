@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The one thread that owns a node's state. Only {@link #execute} may be called from others. */
 public interface Loop extends Executor {
   Duration TICK = Duration.ofMillis(100);
+
   /** A scheduled task. Cancelling it after it ran does nothing. */
   interface Timer {
     void cancel();

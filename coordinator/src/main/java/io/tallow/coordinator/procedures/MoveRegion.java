@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.wire.StorageRequest;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -98,7 +99,7 @@ public sealed interface MoveRegion extends Task {
     return null;
   }
 
-  /** A flush first leaves the next owner little to replay. */
+  /** A flush first leaves the next owner little to replay. One that takes long is not waited for. */
   record Flush(Move move) implements MoveRegion, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -108,7 +109,9 @@ public sealed interface MoveRegion extends Task {
         return context.done();
       }
       move.requireTarget(context, region);
-      return RegionSteps.flush(context, region, new WarmUp(move, region.epoch()));
+      if (!owner.isLive() || region.tenure().confirmedAt() == 0) { return context.waitOn(region.id(), "opening of region " + region.id()); }
+Task warmUp = new WarmUp(move, region.epoch());
+return RegionSteps.askAll(context, List.of(region), "flush", target -> new StorageRequest.Flush(List.of(target), false, true), _ -> context.next(warmUp), () -> context.next(warmUp));
     }
   }
 

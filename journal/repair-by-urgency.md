@@ -35,3 +35,5 @@ A new host takes only its share, on 6, 16 and 100 hosts. The exception is a host
 
 One simulated drain ran out of time, because a former disk waited 30 s for each of two dead peers before it looked at its duties again. It now first asks them a question that times out in 2 s.
 In another run, four flushes that had begun before two disks died each waited 15 s for them, one after another. A flush now gives up as soon as its region has other disks.
+
+The first pace let a slowed fetch keep its place while it rested. On crowded cores, `tallow check repair` then found a disk still catching up a minute after its objects were dropped, and urgent fetches would have waited too. Each urgency now rests by itself.

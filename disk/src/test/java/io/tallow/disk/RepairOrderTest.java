@@ -35,7 +35,7 @@ class RepairOrderTest {
   void slowSyncsSlowMovesButNotLastCopies() {
     store(MOVING, 0, 1, 2);
     store(ENDANGERED, 0);
-    cluster.disk(3).slowDisk(Duration.ofMillis(30));
+    cluster.disk(3).slowDisk(Duration.ofMillis(60));
     cluster.disk(2).kill();
     LogWriter writer = cluster.openWriter();
     cluster.restart(2);

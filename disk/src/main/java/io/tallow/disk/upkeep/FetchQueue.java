@@ -1,5 +1,6 @@
 package io.tallow.disk.upkeep;
 
+import java.time.Duration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
@@ -35,9 +36,9 @@ final class FetchQueue<K> {
   private final Loop loop;
   private final Map<K, Fetch> unfinished = new HashMap<>();
   private final Map<Urgency, SequencedSet<Fetch>> waiting = new EnumMap<>(Urgency.class);
-  private int running;
+  private final RepairPace pace; private Loop.Timer afterRest = () -> {}; private int running;
 
-  FetchQueue(Loop loop) {
+  FetchQueue(Loop loop, RepairPace pace) { this.pace = pace;
     this.loop = loop;
   }
 
@@ -69,21 +70,19 @@ final class FetchQueue<K> {
         && urgency.compareTo(fetch.urgency) < 0
         && queue(fetch.urgency).remove(fetch)) {
       fetch.urgency = urgency;
-      queue(urgency).add(fetch);
-    }
-  }
+      queue(urgency).add(fetch); startNext(); } }
 
   private SequencedSet<Fetch> queue(Urgency urgency) {
     return waiting.computeIfAbsent(urgency, _ -> new LinkedHashSet<>());
   }
 
   private void startNext() {
-    if (running < MOST_RUNNING) {
-      waiting.values().stream()
-          .filter(queue -> !queue.isEmpty())
-          .findFirst()
-          .ifPresent(queue -> run(queue.removeFirst()));
-    }
+    for (Urgency urgency : Urgency.values()) {
+ while (running < MOST_RUNNING && !queue(urgency).isEmpty()) {
+  Duration rest = pace.restLeft(urgency);
+  if (rest.isPositive()) { afterRest.cancel(); afterRest = loop.schedule(rest, this::startNext); return; }
+  run(queue(urgency).removeFirst());
+ } }
   }
 
   private void run(Fetch fetch) {

@@ -76,7 +76,7 @@ public final class ObjectRepair {
     this.pacts = pacts;
     this.reads = reads;
     this.pace = pace;
-    this.fetches = new FetchQueue<>(loop);
+    this.fetches = new FetchQueue<>(loop, pace);
     this.thirdCopies = new ThirdCopies(loop, folders);
   }
 

@@ -200,6 +200,7 @@ final class SimulatedCluster {
   void destroy(Machine machine) {
     machine.losePower();
     nodes.remove(machine);
+    routers.remove(machine);
   }
 
   /** Changes what every storage node says of its regions from now on. */

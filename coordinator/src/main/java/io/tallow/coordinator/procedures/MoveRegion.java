@@ -1,6 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.wire.StorageRequest;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -12,6 +11,7 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -99,7 +99,9 @@ public sealed interface MoveRegion extends Task {
     return null;
   }
 
-  /** A flush first leaves the next owner little to replay. One that takes long is not waited for. */
+  /**
+   * A flush first leaves the next owner little to replay. One that takes long is not waited for.
+   */
   record Flush(Move move) implements MoveRegion, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
@@ -109,9 +111,17 @@ public sealed interface MoveRegion extends Task {
         return context.done();
       }
       move.requireTarget(context, region);
-      if (!owner.isLive() || region.tenure().confirmedAt() == 0) { return context.waitOn(region.id(), "opening of region " + region.id()); }
-Task warmUp = new WarmUp(move, region.epoch());
-return RegionSteps.askAll(context, List.of(region), "flush", target -> new StorageRequest.Flush(List.of(target), false, true), _ -> context.next(warmUp), () -> context.next(warmUp));
+      if (!owner.isLive() || region.tenure().confirmedAt() == 0) {
+        return context.waitOn(region.id(), "opening of region " + region.id());
+      }
+      Task warmUp = new WarmUp(move, region.epoch());
+      return RegionSteps.askAll(
+          context,
+          List.of(region),
+          "flush",
+          target -> new StorageRequest.Flush(List.of(target), false, true),
+          _ -> context.next(warmUp),
+          () -> context.next(warmUp));
     }
   }
 

@@ -1,10 +1,10 @@
 package io.tallow.disk.upkeep;
 
-import java.time.Duration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -36,9 +36,12 @@ final class FetchQueue<K> {
   private final Loop loop;
   private final Map<K, Fetch> unfinished = new HashMap<>();
   private final Map<Urgency, SequencedSet<Fetch>> waiting = new EnumMap<>(Urgency.class);
-  private final RepairPace pace; private Loop.Timer afterRest = () -> {}; private int running;
+  private final RepairPace pace;
+  private Loop.Timer afterRest = () -> {};
+  private int running;
 
-  FetchQueue(Loop loop, RepairPace pace) { this.pace = pace;
+  FetchQueue(Loop loop, RepairPace pace) {
+    this.pace = pace;
     this.loop = loop;
   }
 
@@ -70,7 +73,10 @@ final class FetchQueue<K> {
         && urgency.compareTo(fetch.urgency) < 0
         && queue(fetch.urgency).remove(fetch)) {
       fetch.urgency = urgency;
-      queue(urgency).add(fetch); startNext(); } }
+      queue(urgency).add(fetch);
+      startNext();
+    }
+  }
 
   private SequencedSet<Fetch> queue(Urgency urgency) {
     return waiting.computeIfAbsent(urgency, _ -> new LinkedHashSet<>());
@@ -78,11 +84,16 @@ final class FetchQueue<K> {
 
   private void startNext() {
     for (Urgency urgency : Urgency.values()) {
- while (running < MOST_RUNNING && !queue(urgency).isEmpty()) {
-  Duration rest = pace.restLeft(urgency);
-  if (rest.isPositive()) { afterRest.cancel(); afterRest = loop.schedule(rest, this::startNext); return; }
-  run(queue(urgency).removeFirst());
- } }
+      while (running < MOST_RUNNING && !queue(urgency).isEmpty()) {
+        Duration rest = pace.restLeft(urgency);
+        if (rest.isPositive()) {
+          afterRest.cancel();
+          afterRest = loop.schedule(rest, this::startNext);
+          return;
+        }
+        run(queue(urgency).removeFirst());
+      }
+    }
   }
 
   private void run(Fetch fetch) {

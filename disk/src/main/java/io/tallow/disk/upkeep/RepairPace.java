@@ -1,13 +1,13 @@
 package io.tallow.disk.upkeep;
 
-import java.util.Map;
-import java.util.EnumMap;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.wire.Done;
 import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,7 +19,9 @@ final class RepairPace {
   private static final double HARMLESS_SYNC_SECONDS = 0.010;
 
   private final Loop loop;
-  private final Throttle throttle; private final double nanosPerByte; private final Map<Urgency, Long> restsUntil = new EnumMap<>(Urgency.class);
+  private final Throttle throttle;
+  private final double nanosPerByte;
+  private final Map<Urgency, Long> restsUntil = new EnumMap<>(Urgency.class);
   private final DiskCondition disk;
   private final SpareTime cores;
 
@@ -31,20 +33,27 @@ final class RepairPace {
   RepairPace(Loop loop, long bytesPerSecond, DiskCondition disk) {
     this.loop = loop;
     this.throttle = new Throttle(loop, bytesPerSecond);
-    this.nanosPerByte = 1e9 / bytesPerSecond; this.disk = disk;
+    this.nanosPerByte = 1e9 / bytesPerSecond;
+    this.disk = disk;
     this.cores = new SpareTime(loop);
     this.sampledAt = loop.nanoTime();
   }
 
   /** Completes when the bytes just moved are paid for at the full rate. */
   CompletableFuture<Done> pay(long bytes, Urgency urgency) {
-double share = Math.max(urgency.leastShare(), Math.min(cores.share(), shareOfDisk()));
-if (share < 1) { long nanos = (long) (bytes * nanosPerByte / share);
- restsUntil.put(urgency, loop.nanoTime() + restLeft(urgency).toNanos() + nanos); }
-return throttle.pay(bytes); }
+    double share = Math.max(urgency.leastShare(), Math.min(cores.share(), shareOfDisk()));
+    if (share < 1) {
+      long nanos = (long) (bytes * nanosPerByte / share);
+      restsUntil.put(urgency, loop.nanoTime() + restLeft(urgency).toNanos() + nanos);
+    }
+    return throttle.pay(bytes);
+  }
 
-/** How long further fetches must wait. Each urgency rests by itself, and so delays no other. */
-Duration restLeft(Urgency urgency) { long now = loop.nanoTime(); return Duration.ofNanos(Math.max(0, restsUntil.getOrDefault(urgency, now) - now)); }
+  /** How long further fetches must wait. Each urgency rests by itself, and so delays no other. */
+  Duration restLeft(Urgency urgency) {
+    long now = loop.nanoTime();
+    return Duration.ofNanos(Math.max(0, restsUntil.getOrDefault(urgency, now) - now));
+  }
 
   /** Logs are short, and nothing here knows how many copies of an entry are left. */
   CompletableFuture<Done> pay(List<byte[]> entries) {

@@ -1,5 +1,6 @@
 package io.tallow.bench;
 
+import io.tallow.bench.devices.DevicesCommand;
 import io.tallow.bench.coordinator.CoordinatorBenchCommand;
 import io.tallow.bench.coordinator.Shard;
 import io.tallow.bench.features.FeaturesCommand;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       FleetCommand.class,
       ReportCommand.class,
-      PeersCommand.class,
+      DevicesCommand.class, PeersCommand.class,
       FeaturesCommand.class,
       CoordinatorBenchCommand.class,
       Shard.class

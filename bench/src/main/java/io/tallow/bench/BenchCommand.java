@@ -1,8 +1,8 @@
 package io.tallow.bench;
 
-import io.tallow.bench.devices.DevicesCommand;
 import io.tallow.bench.coordinator.CoordinatorBenchCommand;
 import io.tallow.bench.coordinator.Shard;
+import io.tallow.bench.devices.DevicesCommand;
 import io.tallow.bench.features.FeaturesCommand;
 import io.tallow.bench.fleet.FleetCommand;
 import io.tallow.bench.fleet.ReportCommand;
@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       FleetCommand.class,
       ReportCommand.class,
-      DevicesCommand.class, PeersCommand.class,
+      DevicesCommand.class,
+      PeersCommand.class,
       FeaturesCommand.class,
       CoordinatorBenchCommand.class,
       Shard.class

@@ -1,12 +1,12 @@
 package io.tallow.bench.devices;
 
-import java.io.IOException;
-import java.util.SplittableRandom;
 import io.tallow.bench.load.Clock;
-import io.tallow.client.Reply;
-import io.tallow.bench.load.Request;
 import io.tallow.bench.load.Gateways;
 import io.tallow.bench.load.Manners;
+import io.tallow.bench.load.Request;
+import io.tallow.client.Reply;
+import java.io.IOException;
+import java.util.SplittableRandom;
 
 /** One device. It sends one row a second, and the next only once the last is acknowledged. */
 final class Device {

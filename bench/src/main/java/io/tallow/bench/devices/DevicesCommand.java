@@ -1,8 +1,19 @@
 package io.tallow.bench.devices;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallow.bench.load.Clock;
+import io.tallow.bench.load.Endpoint;
+import io.tallow.bench.load.Gateways;
 import io.tallow.bench.load.ProcessUsage;
+import io.tallow.check.cluster.LocalCluster;
+import io.tallow.client.ClusterFile.Node;
+import io.tallow.client.GatewayOptions;
+import io.tallow.client.Parallel;
+import io.tallow.client.Rows;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,33 +25,28 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
+import org.HdrHistogram.ConcurrentHistogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.tallow.client.ClusterFile.Node;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tallow.bench.load.Clock;
-import io.tallow.bench.load.Endpoint;
-import io.tallow.bench.load.Gateways;
-import io.tallow.client.Rows;
-import java.net.URI;
-import io.tallow.check.cluster.LocalCluster;
-import io.tallow.client.GatewayOptions;
-import io.tallow.client.Parallel;
-import org.HdrHistogram.ConcurrentHistogram;
 
 /** Runs many devices that each send their own small request, with no collector between. */
 @Command(
     name = "devices",
     showDefaultValues = true,
     sortOptions = false,
-    description = "Has each of many devices send one row a second to a running local cluster, and checks what is stored.")
+    description =
+        "Has each of many devices send one row a second to a running local cluster, and checks what is stored.")
 public final class DevicesCommand implements Callable<Integer> {
   private static final int TENANTS = 10;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(30);
 
-  @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "DIR",
+      description = "The cluster's folder.")
   private Path folder = Path.of("");
 
   @Option(names = "--devices", description = "How many devices send.")
@@ -58,7 +64,10 @@ public final class DevicesCommand implements Callable<Integer> {
   @Option(names = "--on-the-tick", description = "All send at the start of each second.")
   private boolean onTheTick;
 
-  @Option(names = "--shared-connections", description = "Devices share connections, as behind a proxy. Otherwise each needs an open file.")
+  @Option(
+      names = "--shared-connections",
+      description =
+          "Devices share connections, as behind a proxy. Otherwise each needs an open file.")
   private boolean sharedConnections;
 
   @Mixin private GatewayOptions.Credentials credentials = new GatewayOptions.Credentials();
@@ -69,9 +78,12 @@ public final class DevicesCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (count < TENANTS * Device.FARM_SIZE || fields < 1 || warmUp < 0 || duration < 1) {
       throw new IllegalArgumentException(
-          "--devices must be at least " + TENANTS * Device.FARM_SIZE + ", --fields and --duration at least 1, and --warm-up at least 0");
+          "--devices must be at least "
+              + TENANTS * Device.FARM_SIZE
+              + ", --fields and --duration at least 1, and --warm-up at least 0");
     }
-    try (LocalCluster cluster = LocalCluster.attach(folder); Gateways shared = connect(cluster.file().http())) {
+    try (LocalCluster cluster = LocalCluster.attach(folder);
+        Gateways shared = connect(cluster.file().http())) {
       List<URI> urls = cluster.file().http();
       String prefix = "devices_" + Clock.second() + "_";
       for (int tenant = 0; tenant < TENANTS; tenant++) {
@@ -79,7 +91,8 @@ public final class DevicesCommand implements Callable<Integer> {
       }
       List<Device> devices = new ArrayList<>();
       for (int number = 0; number < count; number++) {
-        Gateways own = sharedConnections ? shared : connect(List.of(urls.get(number % urls.size())));
+        Gateways own =
+            sharedConnections ? shared : connect(List.of(urls.get(number % urls.size())));
         devices.add(new Device(number, prefix + tenantOf(number), fields, own));
       }
       var out = new PrintWriter(System.out, true, UTF_8);
@@ -124,21 +137,35 @@ public final class DevicesCommand implements Callable<Integer> {
     Clock.sleepUntil(start);
     Map<String, Double> before = secondsByRole(nodes);
     Parallel.results(running);
-    out.printf(Locale.ROOT, "%,d writes in %.1f s: p50 %.1f ms, p99 %.1f ms, worst %.1f ms%n",
-        micros.getTotalCount(), Clock.secondsSince(start), micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3, micros.getMaxValue() / 1e3);
-    secondsByRole(nodes).forEach((role, seconds) -> {
-      double used = seconds - before.getOrDefault(role, 0.0);
-      out.printf(Locale.ROOT, "%s: %.2f cores, %.0f µs a write%n", role, used / duration, used * 1e6 / duration / count);
-    });
+    out.printf(
+        Locale.ROOT,
+        "%,d writes in %.1f s: p50 %.1f ms, p99 %.1f ms, worst %.1f ms%n",
+        micros.getTotalCount(),
+        Clock.secondsSince(start),
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3);
+    secondsByRole(nodes)
+        .forEach((role, seconds) -> {
+          double used = seconds - before.getOrDefault(role, 0.0);
+          out.printf(
+              Locale.ROOT,
+              "%s: %.2f cores, %.0f µs a write%n",
+              role,
+              used / duration,
+              used * 1e6 / duration / count);
+        });
   }
 
   private static Map<String, Double> secondsByRole(List<Node> nodes) {
     Map<String, Double> seconds = new TreeMap<>();
-    nodes.forEach(node -> seconds.merge(node.role(), ProcessUsage.cpuSeconds(node.pid()), Double::sum));
+    nodes.forEach(
+        node -> seconds.merge(node.role(), ProcessUsage.cpuSeconds(node.pid()), Double::sum));
     return seconds;
   }
 
-  private boolean holdsAllRows(Gateways gateways, String prefix, List<Device> devices, PrintWriter out) throws IOException {
+  private boolean holdsAllRows(
+      Gateways gateways, String prefix, List<Device> devices, PrintWriter out) throws IOException {
     long[] rows = new long[TENANTS];
     long[] sums = new long[TENANTS];
     for (int number = 0; number < count; number++) {
@@ -147,9 +174,18 @@ public final class DevicesCommand implements Callable<Integer> {
     }
     boolean holdsAll = true;
     for (int tenant = 0; tenant < TENANTS; tenant++) {
-      Rows stored = gateways.execute(prefix + tenant, "SELECT count(*), sum(revolutions)::bigint FROM readings");
+      Rows stored =
+          gateways.execute(
+              prefix + tenant, "SELECT count(*), sum(revolutions)::bigint FROM readings");
       if (stored.integer(0, 0) != rows[tenant] || stored.integer(0, 1) != sums[tenant]) {
-        out.printf(Locale.ROOT, "%s%d was sent %d rows with a sum of %d, but holds %s%n", prefix, tenant, rows[tenant], sums[tenant], stored.rows());
+        out.printf(
+            Locale.ROOT,
+            "%s%d was sent %d rows with a sum of %d, but holds %s%n",
+            prefix,
+            tenant,
+            rows[tenant],
+            sums[tenant],
+            stored.rows());
         holdsAll = false;
       }
     }

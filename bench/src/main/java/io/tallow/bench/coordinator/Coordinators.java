@@ -145,7 +145,7 @@ final class Coordinators implements AutoCloseable {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private void stop() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  /** Waiting again for one that has ended would wait for whichever process has its id by now. */
+private void stop() { processes.stream().filter(Process::isAlive).forEach(process -> process.destroyForcibly().onExit().join());
   }
 }

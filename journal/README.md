@@ -117,6 +117,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [A catalog that is bounded in bytes](a-catalog-in-bytes.md)
 - [From 68 hosts to 821](eight-hundred-hosts.md)
 - [Two hundred hosts again](two-hundred-hosts-again.md)
+- [The third run on 200 hosts](the-third-run-on-two-hundred-hosts.md)
+- [A leader that does only what changed](a-leader-that-does-what-changed.md)
 
 ## Tools
 

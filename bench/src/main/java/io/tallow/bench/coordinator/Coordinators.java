@@ -146,6 +146,9 @@ final class Coordinators implements AutoCloseable {
   }
 
   /** Waiting again for one that has ended would wait for whichever process has its id by now. */
-private void stop() { processes.stream().filter(Process::isAlive).forEach(process -> process.destroyForcibly().onExit().join());
+  private void stop() {
+    processes.stream()
+        .filter(Process::isAlive)
+        .forEach(process -> process.destroyForcibly().onExit().join());
   }
 }

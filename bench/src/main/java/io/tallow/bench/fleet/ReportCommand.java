@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     description = "Merges results saved by `tallow bench fleet --out`, and prints them.")
 public final class ReportCommand implements Callable<Integer> {
   private static final long FAULT_LASTS = 30 * Clock.SECOND;
-private static final long BLACKOUT_LASTS = 180 * Clock.SECOND;
+  private static final long BLACKOUT_LASTS = 180 * Clock.SECOND;
   private static final Pattern FAULT_LINE =
       Pattern.compile("(\\d{10}(?:\\.\\d+)?)\\s+(\\S+)(?:\\s+(\\d{1,6})\\b)?\\s*(.*)");
 
@@ -73,7 +73,7 @@ private static final long BLACKOUT_LASTS = 180 * Clock.SECOND;
       long start = new BigDecimal(parts.group(1)).movePointRight(6).longValue();
       int lost = parts.group(3) == null ? 0 : Integer.parseInt(parts.group(3));
       long lasts = parts.group(2).equals("blackout") ? BLACKOUT_LASTS : FAULT_LASTS;
-long end = Math.min(start + lasts, nextStart - Clock.SECOND);
+      long end = Math.min(start + lasts, nextStart - Clock.SECOND);
       faults.addFirst(new Fault(parts.group(2), parts.group(4), start, end, false, lost));
       nextStart = start;
     }

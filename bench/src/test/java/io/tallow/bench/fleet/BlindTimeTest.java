@@ -41,12 +41,15 @@ class BlindTimeTest {
             new Fault("leader", "", 1767225610_000000L, 1767225640_000000L, false, 0));
   }
 
-  @Test void aBlackoutIsWatchedForThreeMinutes(@TempDir Path folder) throws IOException {
-Path file = Files.writeString(folder.resolve("faults"), "1767225600 blackout 16\n");
-assertThat(ReportCommand.readFaults(file)).containsExactly(new Fault("blackout", "", 1767225600_000000L, 1767225780_000000L, false, 16));
-}
+  @Test
+  void aBlackoutIsWatchedForThreeMinutes(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("faults"), "1767225600 blackout 16\n");
+    assertThat(ReportCommand.readFaults(file))
+        .containsExactly(
+            new Fault("blackout", "", 1767225600_000000L, 1767225780_000000L, false, 16));
+  }
 
-private static Round round(String tenant, long start, long end) {
+  private static Round round(String tenant, long start, long end) {
     return new Round(tenant, millis(start), millis(end));
   }
 

@@ -1,5 +1,7 @@
 package io.tallow.engine.scan;
 
+import java.util.concurrent.Future;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +12,17 @@ public final class Futures {
 
   /** Gives all results in order, once all are there. */
   public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
-          List<T> results = new ArrayList<>(futures.size());
-          futures.forEach(future -> results.add(future.resultNow()));
-          return results;
-        });
+    for (int i = 0; i < futures.size(); i++) {
+      if (futures.get(i).state() != Future.State.SUCCESS) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> resultsOf(futures));
+      }
+    }
+    return completedFuture(resultsOf(futures));
+  }
+
+  private static <T> List<T> resultsOf(List<CompletableFuture<T>> done) {
+    List<T> results = new ArrayList<>(done.size());
+    for (int i = 0; i < done.size(); i++) { results.add(done.get(i).resultNow()); }
+    return results;
   }
 }

@@ -70,10 +70,7 @@ final class Scan {
 
   /** No cut parts a row. */
   private long widestRow() {
-    return Arrays.stream(columns.fields)
-            .filter(each -> FieldKind.of(each) == FieldKind.TEXT)
-            .count()
-        * LONGEST_TEXT;
+    long bytes = 0; for (int field : columns.fields) { bytes += FieldKind.of(field) == FieldKind.TEXT ? LONGEST_TEXT : 0; } return bytes;
   }
 
   /** A scan for one group needs no index, since it stops at the newest values. */
@@ -298,7 +295,7 @@ final class Scan {
               .start(firstTurn)
               .thenApply(part::finish));
     }
-    return Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
+    return results.size() == 1 ? results.getFirst() : Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
   }
 
   /** Last values are few, and a scan for them may read a series twice, so they wait for its end. */

@@ -20,7 +20,7 @@ public final class Aggregator {
   public static final int NO_TIME = -1;
   private static final int BYTES_PER_GROUP_PART = 24;
 
-  private final int bucketIndex;
+  private final ScanPlan.Groups plan; private final int bucketIndex;
   private final Expression.@Nullable Bucket bucket;
   private final List<Expression> plainKeys;
   private final KeyTable keys;
@@ -33,7 +33,7 @@ public final class Aggregator {
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
-    bucketIndex = bucketIndex(plan, timeColumnId);
+    this.plan = plan; bucketIndex = bucketIndex(plan, timeColumnId);
     plainKeys = new ArrayList<>(plan.keys());
     bucket = bucketIndex < 0 ? null : (Expression.Bucket) plainKeys.remove(bucketIndex);
     keys = new KeyTable(plainKeys);
@@ -69,7 +69,8 @@ public final class Aggregator {
     }
   }
 
-  private static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
+  /** The position of the key that is a bucket of the time, or a negative number. */
+static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
     for (int i = 0; i < plan.keys().size(); i++) {
       if (plan.keys().get(i) instanceof Expression.Bucket key
           && key.input() instanceof Expression.Column column
@@ -271,21 +272,17 @@ public final class Aggregator {
 
   /** Returns the keys and then the aggregates, with groups in order of first appearance. */
   public ScanResult.Page finish() {
-    return finish(toPartial(ScanStatistics.NONE));
+    return finish(plan, bucketIndex, toPartial(ScanStatistics.NONE));
   }
 
-  /** Finishes any partial result of this plan, leaving this aggregator's own groups alone. */
-  ScanResult.Page finish(ScanResult.Partial partial) {
-    int size = partial.size();
-    List<Vector> columns = new ArrayList<>();
-    partial
-        .keys()
-        .forEach(key -> columns.add(bucket == null ? key : key.take(partial.keyOfGroup())));
+  static ScanResult.Page finish(ScanPlan.Groups plan, int bucketIndex, ScanResult.Partial partial) {
+int size = partial.size();
+List<Vector> columns = new ArrayList<>();
+for (Vector key : partial.keys()) { columns.add(bucketIndex < 0 ? key : key.take(partial.keyOfGroup())); }
     if (bucketIndex >= 0) {
       columns.add(bucketIndex, new Vector.Longs(partial.bucketOfGroup(), null, size));
     }
-    for (int i = 0; i < accumulators.length; i++) {
-      columns.add(accumulators[i].finish(partial.states().get(i), size));
+    for (int i = 0; i < plan.aggregates().size(); i++) { columns.add(Accumulator.of(plan.aggregates().get(i)).finish(partial.states().get(i), size));
     }
     return new ScanResult.Page(columns, size, List.of(), partial.statistics());
   }

@@ -351,7 +351,8 @@ public record ScanPlan(
   private Collection<KeyRange> firstTagRanges() {
     for (TagFilter filter : tagFilters) {
       if (filter.columnId() == table.firstTagId()) {
-        Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
+        if (filter.values().size() == 1) { return List.of(rangeOf(filter.values().getFirst())); }
+Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
         filter.values().forEach(value -> ranges.add(rangeOf(value)));
         return ranges;
       }

@@ -43,11 +43,9 @@ public final class ScanResults {
   public static ScanResult.Page finish(ScanPlan plan, List<? extends ScanResult> results) {
     return switch (merge(plan, results)) {
       case ScanResult.Page page -> page;
-      case ScanResult.Partial partial ->
-          (plan.output() instanceof ScanPlan.WholeSeries whole
-                  ? new Aggregator((ScanPlan.Groups) whole.then(), Aggregator.NO_TIME)
-                  : new Aggregator((ScanPlan.Groups) plan.output(), plan.table().timeColumnId()))
-              .finish(partial);
+      case ScanResult.Partial partial when plan.output() instanceof ScanPlan.Groups groups ->
+Aggregator.finish(groups, Aggregator.bucketIndex(groups, plan.table().timeColumnId()), partial);
+case ScanResult.Partial partial -> Aggregator.finish((ScanPlan.Groups) ((ScanPlan.WholeSeries) plan.output()).then(), -1, partial);
     };
   }
 

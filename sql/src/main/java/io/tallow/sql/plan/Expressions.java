@@ -69,7 +69,9 @@ public final class Expressions {
   /** The parts of a condition that must all hold. */
   public static List<Expression> conjuncts(Expression condition) {
     if (condition instanceof Expression.Call call && call.operation() == Operation.AND) {
-      return call.arguments().stream().flatMap(part -> conjuncts(part).stream()).toList();
+      List<Expression> parts = new ArrayList<>(call.arguments().size());
+for (Expression part : call.arguments()) { parts.addAll(conjuncts(part)); }
+return parts;
     }
     return condition.equals(Constant.TRUE) ? List.of() : List.of(condition);
   }

@@ -65,7 +65,17 @@ final class Pushdown {
       times = condition.equals(Expression.Constant.TRUE) ? times : TimeRange.NONE;
       return;
     }
-    SortedSet<Integer> columns = condition.columnIds();
+    if (condition instanceof Expression.Call call
+        && call.operation() == Operation.EQUAL
+        && call.argument(0) instanceof Expression.Column tag
+        && call.argument(1) instanceof Expression.Constant value
+        && value.hasValue()
+        && key.tagIds().contains(tag.id())
+        && valuesOf(tag.id()) == Long.MAX_VALUE) {
+      tagFilters.add(new ScanPlan.TagFilter(tag.id(), List.of(value.asText())));
+      return;
+    }
+SortedSet<Integer> columns = condition.columnIds();
     if (!key.tagIds().containsAll(columns)) {
       onRows.add(condition);
       return;

@@ -82,7 +82,7 @@ public final class Execution {
   /** The next page of the result. Time that the client takes in between is not the query's. */
   public CompletableFuture<Page> next() {
     startNanos = backend().nanoTime();
-    return output.next().thenApply(this::holdWhileSent).thenCompose(this::confirmed);
+    return output.next().thenCompose(page -> confirmed(holdWhileSent(page)));
   }
 
   /** A client may take its time, and a page is encoded in pieces of at least one whole row. */
@@ -199,11 +199,16 @@ public final class Execution {
   }
 
   boolean isConfirmed(TableSchema table) {
-    return unconfirmed.stream().noneMatch(each -> each.id() == table.id());
+    return placeOf(table) < 0; }
+
+  private int placeOf(TableSchema table) {
+    int place = unconfirmed.size() - 1;
+    while (place >= 0 && unconfirmed.get(place).id() != table.id()) { place--; }
+    return place;
   }
 
   void startedScan(TableSchema table) {
-    unconfirmed.removeIf(each -> each.id() == table.id());
+    for (int place; (place = placeOf(table)) >= 0; ) { unconfirmed.remove(place); }
     regionsInReach += backend().regionCount(table);
   }
 

@@ -40,18 +40,24 @@ final class ScanPages implements Pages {
   /** The next page, which also takes in other answers to the plan. */
   CompletableFuture<Page> nextWith(List<ScanResult> others) {
     Resume resume = unfinished.poll();
-    return unmerged(resume)
-        .thenApply(found -> others.isEmpty() ? found : Expressions.concat(found, others))
-        .thenCompose(
-            results -> execution.work(values(results), () -> ScanResults.finish(plan, results)))
-        .thenApply(page -> {
-          if (resume == null) {
-            execution.startedScan(table);
-          }
-          execution.scanned(page.statistics());
-          page.unfinished().reversed().forEach(unfinished::push);
-          return new Page(page.columns(), page.size(), unfinished.isEmpty());
-        });
+    return unmerged(resume).thenCompose(found -> {
+      List<ScanResult> results = others.isEmpty() ? found : Expressions.concat(found, others);
+      if (resume == null) {
+        execution.startedScan(table);
+      }
+      for (int i = 0; i < results.size(); i++) {
+        execution.scanned(results.get(i).statistics());
+      }
+      return execution.work(values(results), () -> pageOf(results));
+    });
+  }
+
+  private Page pageOf(List<ScanResult> results) {
+    ScanResult.Page page = ScanResults.finish(plan, results);
+    for (int i = page.unfinished().size() - 1; i >= 0; i--) {
+      unfinished.push(page.unfinished().get(i));
+    }
+    return new Page(page.columns(), page.size(), unfinished.isEmpty());
   }
 
   CompletableFuture<List<ScanResult>> unmerged(@Nullable Resume rest) {

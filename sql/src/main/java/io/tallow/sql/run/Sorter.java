@@ -92,10 +92,7 @@ final class Sorter {
   }
 
   private static IntComparator comparator(Page page, List<Plan.SortKey> keys) {
-    KeySort[] byKey =
-        keys.stream()
-            .map(key -> new KeySort(page.column(key.column()), key))
-            .toArray(KeySort[]::new);
+    KeySort[] byKey = new KeySort[keys.size()]; for (int i = 0; i < byKey.length; i++) { byKey[i] = new KeySort(page.column(keys.get(i).column()), keys.get(i)); }
     return (left, right) -> {
       for (KeySort key : byKey) {
         int order = key.compare(left, right);

@@ -1,5 +1,6 @@
 package io.tallow.bench.features;
 
+import java.util.stream.DoubleStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -43,7 +44,8 @@ record QueryCase(String name, String sql, long rows, double sum) {
             .distinct()
             .mapToDouble(Map.Entry::getValue)
             .summaryStatistics();
-    ZoneId berlin = ZoneId.of("Europe/Berlin");
+    double[] medians = data.all().boxed().collect(groupingBy(Readings::site)).values().stream().mapToDouble(site -> median(site.stream().mapToDouble(Readings::watts))).toArray();
+ZoneId berlin = ZoneId.of("Europe/Berlin");
     return List.of(
         of("count", "count(*)", "", 1, rows),
         listing(
@@ -139,13 +141,16 @@ record QueryCase(String name, String sql, long rows, double sum) {
             "percentile_cont(0.5) WITHIN GROUP (ORDER BY watts)",
             "",
             1,
-            (sorted[(rows - 1) / 2] + sorted[rows / 2]) / 2),
+            median(Arrays.stream(sorted))),
         of(
             "time-weighted average",
             "inverter, time_weighted_avg(watts, time)",
             " GROUP BY 1",
             Readings.INVERTERS,
             timeWeighted(data)),
+of("integral of held values by hour", "time_bucket_gapfill(INTERVAL '1 hour', time), integral(watts, time, INTERVAL '1 second', 'locf')", " WHERE true" + range + " GROUP BY 1", Readings.SPAN_SECONDS / 3600, heldArea(data)),
+of("median by site", "site, median(watts)", " GROUP BY 1", medians.length, Arrays.stream(medians).sum()),
+listing("all rows sorted by a field", "time, inverter, mode, watts", " ORDER BY watts", data.all()),
         of(
             "gap filling",
             "time_bucket_gapfill(INTERVAL '5 minutes', time), locf(max(watts))",
@@ -202,7 +207,17 @@ record QueryCase(String name, String sql, long rows, double sum) {
     return area / (data.second(data.rows() - 1) - data.start());
   }
 
-  private static double gapFilled(Readings data) {
+  private static double median(DoubleStream values) {
+double[] sorted = values.sorted().toArray();
+return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+}
+
+/** Each value holds until its inverter's next, and the last until the readings end. */
+private static double heldArea(Readings data) {
+return data.all().mapToDouble(row -> Readings.watts(row) * (double) (data.second(row + Readings.INVERTERS) - data.second(row))).sum();
+}
+
+private static double gapFilled(Readings data) {
     var highest = new TreeMap<Long, Double>();
     data.all()
         .filter(row -> Readings.inverter(row) == 7)

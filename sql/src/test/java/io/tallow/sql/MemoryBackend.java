@@ -14,6 +14,7 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Timestamps;
@@ -307,22 +308,26 @@ final class MemoryBackend implements Backend {
   public SpillFile newSpillFile() {
     spillFilesMade++;
     spillFilesOpen++;
-    List<ByteBuffer> blocks = new ArrayList<>();
+    var content = new ByteSink(0);
     return new SpillFile() {
       @Override
       public CompletableFuture<Long> append(ByteBuffer bytes) {
-        blocks.add(bytes);
-        return completedFuture(blocks.size() - 1L);
+        long position = content.size();
+        byte[] more = new byte[bytes.remaining()];
+        bytes.get(more);
+        content.put(more, 0, more.length);
+        return completedFuture(position);
       }
 
       @Override
       public CompletableFuture<ByteBuffer> read(long position, int length) {
-        return completedFuture(blocks.get((int) position).slice(0, length));
+        return completedFuture(
+            ByteBuffer.wrap(content.array()).limit(content.size()).slice((int) position, length));
       }
 
       @Override
       public void close() {
-        blocks.clear();
+        content.clear();
         spillFilesOpen--;
       }
     };

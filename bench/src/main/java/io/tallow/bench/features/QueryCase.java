@@ -1,6 +1,5 @@
 package io.tallow.bench.features;
 
-import java.util.stream.DoubleStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -44,8 +44,11 @@ record QueryCase(String name, String sql, long rows, double sum) {
             .distinct()
             .mapToDouble(Map.Entry::getValue)
             .summaryStatistics();
-    double[] medians = data.all().boxed().collect(groupingBy(Readings::site)).values().stream().mapToDouble(site -> median(site.stream().mapToDouble(Readings::watts))).toArray();
-ZoneId berlin = ZoneId.of("Europe/Berlin");
+    double[] medians =
+        data.all().boxed().collect(groupingBy(Readings::site)).values().stream()
+            .mapToDouble(site -> median(site.stream().mapToDouble(Readings::watts)))
+            .toArray();
+    ZoneId berlin = ZoneId.of("Europe/Berlin");
     return List.of(
         of("count", "count(*)", "", 1, rows),
         listing(
@@ -148,9 +151,23 @@ ZoneId berlin = ZoneId.of("Europe/Berlin");
             " GROUP BY 1",
             Readings.INVERTERS,
             timeWeighted(data)),
-of("integral of held values by hour", "time_bucket_gapfill(INTERVAL '1 hour', time), integral(watts, time, INTERVAL '1 second', 'locf')", " WHERE true" + range + " GROUP BY 1", Readings.SPAN_SECONDS / 3600, heldArea(data)),
-of("median by site", "site, median(watts)", " GROUP BY 1", medians.length, Arrays.stream(medians).sum()),
-listing("all rows sorted by a field", "time, inverter, mode, watts", " ORDER BY watts", data.all()),
+        of(
+            "integral of held values by hour",
+            "time_bucket_gapfill(INTERVAL '1 hour', time), integral(watts, time, INTERVAL '1 second', 'locf')",
+            " WHERE true" + range + " GROUP BY 1",
+            Readings.SPAN_SECONDS / 3600,
+            heldArea(data)),
+        of(
+            "median by site",
+            "site, median(watts)",
+            " GROUP BY 1",
+            medians.length,
+            Arrays.stream(medians).sum()),
+        listing(
+            "all rows sorted by a field",
+            "time, inverter, mode, watts",
+            " ORDER BY watts",
+            data.all()),
         of(
             "gap filling",
             "time_bucket_gapfill(INTERVAL '5 minutes', time), locf(max(watts))",
@@ -208,16 +225,20 @@ listing("all rows sorted by a field", "time, inverter, mode, watts", " ORDER BY 
   }
 
   private static double median(DoubleStream values) {
-double[] sorted = values.sorted().toArray();
-return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
-}
+    double[] sorted = values.sorted().toArray();
+    return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+  }
 
-/** Each value holds until its inverter's next, and the last until the readings end. */
-private static double heldArea(Readings data) {
-return data.all().mapToDouble(row -> Readings.watts(row) * (double) (data.second(row + Readings.INVERTERS) - data.second(row))).sum();
-}
+  /** Each value holds until its inverter's next, and the last until the readings end. */
+  private static double heldArea(Readings data) {
+    return data.all()
+        .mapToDouble(row ->
+            Readings.watts(row)
+                * (double) (data.second(row + Readings.INVERTERS) - data.second(row)))
+        .sum();
+  }
 
-private static double gapFilled(Readings data) {
+  private static double gapFilled(Readings data) {
     var highest = new TreeMap<Long, Double>();
     data.all()
         .filter(row -> Readings.inverter(row) == 7)

@@ -1,10 +1,11 @@
 package io.tallow.engine.scan;
 
-import java.util.concurrent.Future;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** What {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -14,7 +15,8 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     for (int i = 0; i < futures.size(); i++) {
       if (futures.get(i).state() != Future.State.SUCCESS) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> resultsOf(futures));
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> resultsOf(futures));
       }
     }
     return completedFuture(resultsOf(futures));
@@ -22,7 +24,9 @@ public final class Futures {
 
   private static <T> List<T> resultsOf(List<CompletableFuture<T>> done) {
     List<T> results = new ArrayList<>(done.size());
-    for (int i = 0; i < done.size(); i++) { results.add(done.get(i).resultNow()); }
+    for (int i = 0; i < done.size(); i++) {
+      results.add(done.get(i).resultNow());
+    }
     return results;
   }
 }

@@ -70,7 +70,11 @@ final class Scan {
 
   /** No cut parts a row. */
   private long widestRow() {
-    long bytes = 0; for (int field : columns.fields) { bytes += FieldKind.of(field) == FieldKind.TEXT ? LONGEST_TEXT : 0; } return bytes;
+    long bytes = 0;
+    for (int field : columns.fields) {
+      bytes += FieldKind.of(field) == FieldKind.TEXT ? LONGEST_TEXT : 0;
+    }
+    return bytes;
   }
 
   /** A scan for one group needs no index, since it stops at the newest values. */
@@ -295,7 +299,9 @@ final class Scan {
               .start(firstTurn)
               .thenApply(part::finish));
     }
-    return results.size() == 1 ? results.getFirst() : Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
+    return results.size() == 1
+        ? results.getFirst()
+        : Futures.all(results).thenApply(all -> ScanResults.merge(plan, all));
   }
 
   /** Last values are few, and a scan for them may read a series twice, so they wait for its end. */

@@ -72,7 +72,10 @@ public final class SpillSpace {
     private final Reservation bytes;
     private Volume.@Nullable File file;
 
-    /** The latest call to the disk. It may still run after its statement was stopped. */
+    /**
+     * Completes with all calls to the disk so far. They may still run after their statement was
+     * stopped.
+     */
     private CompletableFuture<?> latest = completedFuture(Done.DONE);
 
     private boolean closed;
@@ -111,20 +114,19 @@ public final class SpillSpace {
 
     private <T> CompletableFuture<T> call(Callable<T> work) {
       CompletableFuture<T> done =
-          latest.thenCompose(_ ->
-              loop.offloadAt(
-                  FOLDER,
-                  () -> {
-                    try {
-                      return work.call();
-                    } catch (IOException failure) {
-                      LOG.warn("{} cannot be used: {}", path, failure.toString());
-                      throw new TallowException(
-                          ErrorCode.UNAVAILABLE,
-                          "the gateway could not keep the query's rows on its disk");
-                    }
-                  }));
-      latest = done;
+          loop.offloadAt(
+              FOLDER,
+              () -> {
+                try {
+                  return work.call();
+                } catch (IOException failure) {
+                  LOG.warn("{} cannot be used: {}", path, failure.toString());
+                  throw new TallowException(
+                      ErrorCode.UNAVAILABLE,
+                      "the gateway could not keep the query's rows on its disk");
+                }
+              });
+      latest = latest.isDone() ? done : CompletableFuture.allOf(latest, done);
       return statement.afterOwnWork(done);
     }
 

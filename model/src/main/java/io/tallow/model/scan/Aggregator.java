@@ -20,7 +20,8 @@ public final class Aggregator {
   public static final int NO_TIME = -1;
   private static final int BYTES_PER_GROUP_PART = 24;
 
-  private final ScanPlan.Groups plan; private final int bucketIndex;
+  private final ScanPlan.Groups plan;
+  private final int bucketIndex;
   private final Expression.@Nullable Bucket bucket;
   private final List<Expression> plainKeys;
   private final KeyTable keys;
@@ -33,7 +34,8 @@ public final class Aggregator {
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
-    this.plan = plan; bucketIndex = bucketIndex(plan, timeColumnId);
+    this.plan = plan;
+    bucketIndex = bucketIndex(plan, timeColumnId);
     plainKeys = new ArrayList<>(plan.keys());
     bucket = bucketIndex < 0 ? null : (Expression.Bucket) plainKeys.remove(bucketIndex);
     keys = new KeyTable(plainKeys);
@@ -70,7 +72,7 @@ public final class Aggregator {
   }
 
   /** The position of the key that is a bucket of the time, or a negative number. */
-static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
+  static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
     for (int i = 0; i < plan.keys().size(); i++) {
       if (plan.keys().get(i) instanceof Expression.Bucket key
           && key.input() instanceof Expression.Column column
@@ -276,13 +278,16 @@ static int bucketIndex(ScanPlan.Groups plan, int timeColumnId) {
   }
 
   static ScanResult.Page finish(ScanPlan.Groups plan, int bucketIndex, ScanResult.Partial partial) {
-int size = partial.size();
-List<Vector> columns = new ArrayList<>();
-for (Vector key : partial.keys()) { columns.add(bucketIndex < 0 ? key : key.take(partial.keyOfGroup())); }
+    int size = partial.size();
+    List<Vector> columns = new ArrayList<>();
+    for (Vector key : partial.keys()) {
+      columns.add(bucketIndex < 0 ? key : key.take(partial.keyOfGroup()));
+    }
     if (bucketIndex >= 0) {
       columns.add(bucketIndex, new Vector.Longs(partial.bucketOfGroup(), null, size));
     }
-    for (int i = 0; i < plan.aggregates().size(); i++) { columns.add(Accumulator.of(plan.aggregates().get(i)).finish(partial.states().get(i), size));
+    for (int i = 0; i < plan.aggregates().size(); i++) {
+      columns.add(Accumulator.of(plan.aggregates().get(i)).finish(partial.states().get(i), size));
     }
     return new ScanResult.Page(columns, size, List.of(), partial.statistics());
   }

@@ -351,8 +351,10 @@ public record ScanPlan(
   private Collection<KeyRange> firstTagRanges() {
     for (TagFilter filter : tagFilters) {
       if (filter.columnId() == table.firstTagId()) {
-        if (filter.values().size() == 1) { return List.of(rangeOf(filter.values().getFirst())); }
-Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
+        if (filter.values().size() == 1) {
+          return List.of(rangeOf(filter.values().getFirst()));
+        }
+        Set<KeyRange> ranges = new TreeSet<>(Comparator.comparingLong(KeyRange::first));
         filter.values().forEach(value -> ranges.add(rangeOf(value)));
         return ranges;
       }

@@ -44,8 +44,11 @@ public final class ScanResults {
     return switch (merge(plan, results)) {
       case ScanResult.Page page -> page;
       case ScanResult.Partial partial when plan.output() instanceof ScanPlan.Groups groups ->
-Aggregator.finish(groups, Aggregator.bucketIndex(groups, plan.table().timeColumnId()), partial);
-case ScanResult.Partial partial -> Aggregator.finish((ScanPlan.Groups) ((ScanPlan.WholeSeries) plan.output()).then(), -1, partial);
+          Aggregator.finish(
+              groups, Aggregator.bucketIndex(groups, plan.table().timeColumnId()), partial);
+      case ScanResult.Partial partial ->
+          Aggregator.finish(
+              (ScanPlan.Groups) ((ScanPlan.WholeSeries) plan.output()).then(), -1, partial);
     };
   }
 

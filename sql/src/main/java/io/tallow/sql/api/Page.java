@@ -19,8 +19,10 @@ public record Page(List<Vector> columns, int size, boolean last) implements Rows
 
   /** The rows from one position up to another. */
   public Page range(int from, int to, boolean isLast) {
-    if (to - from == size && isLast == last) { return this; }
-Page rows = to - from == size ? this : take(IntStream.range(from, to).toArray());
+    if (to - from == size && isLast == last) {
+      return this;
+    }
+    Page rows = to - from == size ? this : take(IntStream.range(from, to).toArray());
     return new Page(rows.columns, rows.size, isLast);
   }
 

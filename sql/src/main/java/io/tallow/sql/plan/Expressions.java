@@ -70,8 +70,10 @@ public final class Expressions {
   public static List<Expression> conjuncts(Expression condition) {
     if (condition instanceof Expression.Call call && call.operation() == Operation.AND) {
       List<Expression> parts = new ArrayList<>(call.arguments().size());
-for (Expression part : call.arguments()) { parts.addAll(conjuncts(part)); }
-return parts;
+      for (Expression part : call.arguments()) {
+        parts.addAll(conjuncts(part));
+      }
+      return parts;
     }
     return condition.equals(Constant.TRUE) ? List.of() : List.of(condition);
   }

@@ -75,7 +75,7 @@ final class Pushdown {
       tagFilters.add(new ScanPlan.TagFilter(tag.id(), List.of(value.asText())));
       return;
     }
-SortedSet<Integer> columns = condition.columnIds();
+    SortedSet<Integer> columns = condition.columnIds();
     if (!key.tagIds().containsAll(columns)) {
       onRows.add(condition);
       return;

@@ -199,16 +199,21 @@ public final class Execution {
   }
 
   boolean isConfirmed(TableSchema table) {
-    return placeOf(table) < 0; }
+    return placeOf(table) < 0;
+  }
 
   private int placeOf(TableSchema table) {
     int place = unconfirmed.size() - 1;
-    while (place >= 0 && unconfirmed.get(place).id() != table.id()) { place--; }
+    while (place >= 0 && unconfirmed.get(place).id() != table.id()) {
+      place--;
+    }
     return place;
   }
 
   void startedScan(TableSchema table) {
-    for (int place; (place = placeOf(table)) >= 0; ) { unconfirmed.remove(place); }
+    for (int place; (place = placeOf(table)) >= 0; ) {
+      unconfirmed.remove(place);
+    }
     regionsInReach += backend().regionCount(table);
   }
 

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Merges sorted runs, holding one page of each. Equal rows come in the order of their runs.
+ * Merges sorted runs, holding up to a page and a half of each. Equal rows come in the order of
+ * their runs.
  *
  * <p>It works on whole pages. No row to come lies before the end of the page that ends first, so it
  * takes the rows up to there from every run, and sorts those.
@@ -24,24 +25,27 @@ final class MergedPages implements Pages {
     final Pages pages;
     Page page = HeldRows.none(types).range(0, 0, false);
     int position;
+    int rowsLastRead;
     long values;
 
     Run(Pages pages) {
       this.pages = pages;
     }
 
-    CompletableFuture<?> refill() {
-      return pages
-          .next()
-          .thenAccept(next -> {
-            execution.release(values);
-            values = 0;
-            long more = HeldRows.valuesIn(next);
-            execution.keep(more);
-            values = more;
-            page = next;
-            position = 0;
-          });
+    /** Reading on before the page is used up lets each step take many rows of every run. */
+    boolean runsLow() {
+      return !page.last() && page.size() - position <= rowsLastRead / 2;
+    }
+
+    void add(Page next) {
+      Page both =
+          HeldRows.concatenate(types, List.of(page.range(position, page.size(), false), next));
+      page = both.range(0, both.size(), next.last());
+      position = 0;
+      rowsLastRead = next.size();
+      long now = HeldRows.valuesIn(page);
+      execution.keep(now - values);
+      values = now;
     }
   }
 
@@ -58,14 +62,22 @@ final class MergedPages implements Pages {
 
   @Override
   public CompletableFuture<Page> next() {
-    long values = 0;
-    for (Run run : runs) {
-      if (run.position == run.page.size() && !run.page.last()) {
-        return run.refill().thenCompose(_ -> next());
-      }
-      values += run.values;
-    }
-    return execution.work(values, this::merge);
+    List<Run> low = runs.stream().filter(Run::runsLow).toList();
+    List<CompletableFuture<Page>> read = low.stream().map(run -> run.pages.next()).toList();
+    return CompletableFuture.allOf(read.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> {
+          long values =
+              runs.stream().mapToLong(run -> run.values).sum()
+                  + read.stream().mapToLong(page -> HeldRows.valuesIn(page.join())).sum();
+          return execution.work(
+              values,
+              () -> {
+                for (int i = 0; i < low.size(); i++) {
+                  low.get(i).add(read.get(i).join());
+                }
+                return merge();
+              });
+        });
   }
 
   private Page merge() {

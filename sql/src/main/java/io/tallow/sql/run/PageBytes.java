@@ -4,9 +4,13 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +21,57 @@ import org.jspecify.annotations.Nullable;
 final class PageBytes {
   private static final int NULL = -1;
 
-  /** Sorted rows mostly repeat the tags of the row before. */
-  private static final int REPEATED = -2;
+  /** A text column is its distinct texts, and then the number of each row's. Tags have few. */
+  private static final class Dictionary {
+    final List<String> texts = new ArrayList<>();
+    final int[] numbers;
+    long bytes;
+
+    Dictionary(Vector.Texts column) {
+      numbers = new int[column.size()];
+      bytes = Integer.BYTES * (1L + numbers.length);
+      var known = new Object2IntOpenHashMap<String>();
+      known.defaultReturnValue(NULL);
+      for (int row = 0; row < numbers.length; row++) {
+        String text = column.values()[row];
+        numbers[row] = text == null ? NULL : known.putIfAbsent(text, texts.size());
+        if (text != null && numbers[row] == NULL) {
+          numbers[row] = texts.size();
+          texts.add(text);
+          bytes += Integer.BYTES + (long) Character.BYTES * text.length();
+        }
+      }
+    }
+
+    /** Writes characters as they are, since a packed value need not be valid Unicode. */
+    void writeTo(ByteBuffer out) {
+      out.putInt(texts.size());
+      for (String text : texts) {
+        skip(out.putInt(text.length()), text.length() * Character.BYTES).asCharBuffer().put(text);
+      }
+      skip(out, numbers.length * Integer.BYTES).asIntBuffer().put(numbers);
+    }
+  }
 
   private PageBytes() {}
 
   static ByteBuffer encode(Page page) {
     int size = page.size();
     long length = 0;
+    Deque<Dictionary> dictionaries = new ArrayDeque<>();
     for (Vector column : page.columns()) {
-      length +=
-          column instanceof Vector.Texts texts ? lengthOf(texts) : 1 + (Long.BYTES + 1L) * size;
+      if (column instanceof Vector.Texts texts) {
+        dictionaries.add(new Dictionary(texts));
+        length += dictionaries.getLast().bytes;
+      } else {
+        length += 1 + (Long.BYTES + 1L) * size;
+      }
     }
     Scratch.charge(length);
     ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(length)).order(ByteOrder.nativeOrder());
     for (Vector column : page.columns()) {
       switch (column) {
-        case Vector.Texts texts -> put(bytes, texts);
+        case Vector.Texts _ -> dictionaries.removeFirst().writeTo(bytes);
         case Vector.Longs longs ->
             numbers(putNulls(bytes, longs), size).asLongBuffer().put(longs.values(), 0, size);
         case Vector.Doubles doubles ->
@@ -94,42 +132,14 @@ final class PageBytes {
     return nulls;
   }
 
-  private static int headOf(Vector.Texts texts, int row) {
-    String text = texts.values()[row];
-    return text == null
-        ? NULL
-        : row > 0 && text.equals(texts.values()[row - 1]) ? REPEATED : text.length();
-  }
-
-  private static long lengthOf(Vector.Texts texts) {
-    long length = 0;
-    for (int row = 0; row < texts.size(); row++) {
-      length += Integer.BYTES + (long) Character.BYTES * Math.max(0, headOf(texts, row));
-    }
-    return length;
-  }
-
-  /** Writes characters as they are, since a packed value need not be valid Unicode. */
-  private static void put(ByteBuffer bytes, Vector.Texts texts) {
-    for (int row = 0; row < texts.size(); row++) {
-      int head = headOf(texts, row);
-      bytes.putInt(head);
-      if (head > 0) {
-        skip(bytes, head * Character.BYTES).asCharBuffer().put(texts.get(row));
-      }
-    }
-  }
-
   private static Vector texts(ByteBuffer bytes, int size) {
+    String[] distinct = new String[bytes.getInt()];
+    Arrays.setAll(
+        distinct, _ -> skip(bytes, bytes.getInt() * Character.BYTES).asCharBuffer().toString());
     @Nullable String[] values = new String[size];
     for (int row = 0; row < size; row++) {
-      int head = bytes.getInt();
-      values[row] =
-          switch (head) {
-            case NULL -> null;
-            case REPEATED -> values[row - 1];
-            default -> skip(bytes, head * Character.BYTES).asCharBuffer().toString();
-          };
+      int number = bytes.getInt();
+      values[row] = number == NULL ? null : distinct[number];
     }
     return new Vector.Texts(values, size);
   }

@@ -40,16 +40,17 @@ final class ScanPages implements Pages {
   /** The next page, which also takes in other answers to the plan. */
   CompletableFuture<Page> nextWith(List<ScanResult> others) {
     Resume resume = unfinished.poll();
-    return unmerged(resume).thenCompose(found -> {
-      List<ScanResult> results = others.isEmpty() ? found : Expressions.concat(found, others);
-      if (resume == null) {
-        execution.startedScan(table);
-      }
-      for (int i = 0; i < results.size(); i++) {
-        execution.scanned(results.get(i).statistics());
-      }
-      return execution.work(values(results), () -> pageOf(results));
-    });
+    return unmerged(resume)
+        .thenCompose(found -> {
+          List<ScanResult> results = others.isEmpty() ? found : Expressions.concat(found, others);
+          if (resume == null) {
+            execution.startedScan(table);
+          }
+          for (int i = 0; i < results.size(); i++) {
+            execution.scanned(results.get(i).statistics());
+          }
+          return execution.work(values(results), () -> pageOf(results));
+        });
   }
 
   private Page pageOf(List<ScanResult> results) {

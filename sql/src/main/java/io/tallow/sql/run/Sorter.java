@@ -92,7 +92,10 @@ final class Sorter {
   }
 
   private static IntComparator comparator(Page page, List<Plan.SortKey> keys) {
-    KeySort[] byKey = new KeySort[keys.size()]; for (int i = 0; i < byKey.length; i++) { byKey[i] = new KeySort(page.column(keys.get(i).column()), keys.get(i)); }
+    KeySort[] byKey = new KeySort[keys.size()];
+    for (int i = 0; i < byKey.length; i++) {
+      byKey[i] = new KeySort(page.column(keys.get(i).column()), keys.get(i));
+    }
     return (left, right) -> {
       for (KeySort key : byKey) {
         int order = key.compare(left, right);

@@ -33,10 +33,10 @@ record Steps(Execution execution) {
               filter.types().size(),
               page -> page.take(Evaluator.select(filter.condition(), page)));
       case Plan.Project project when onlyPicks(project) -> {
-Pages input = pages(project.input());
-yield () -> input.next().thenApply(page -> project(project, page));
-}
-case Plan.Project project ->
+        Pages input = pages(project.input());
+        yield () -> input.next().thenApply(page -> project(project, page));
+      }
+      case Plan.Project project ->
           map(project.input(), project.outputs().size(), page -> project(project, page));
       case Plan.Limit limit -> execution.freeingAtEnd(new LimitPages(pages(limit.input()), limit));
       case Plan.Sort sort -> new SortPages(execution, pages(sort.input()), sort);
@@ -73,12 +73,14 @@ case Plan.Project project ->
   /** Whether it passes columns on without work. */
   private static boolean onlyPicks(Plan.Project project) {
     for (Expression output : project.outputs()) {
-      if (!(output instanceof Expression.Column)) { return false; }
+      if (!(output instanceof Expression.Column)) {
+        return false;
+      }
     }
     return true;
   }
 
-private static Page project(Plan.Project project, Page page) {
+  private static Page project(Plan.Project project, Page page) {
     List<Vector> columns = new ArrayList<>();
     for (Expression output : project.outputs()) {
       columns.add(Evaluator.evaluate(output, page));

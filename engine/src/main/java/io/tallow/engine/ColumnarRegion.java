@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -187,7 +188,10 @@ final class ColumnarRegion implements RegionStore {
   public long storedBytes() {
     // The child of a split still lists objects that are partly its sibling's. Keys are hashes, so
     // its share of their keys is about its share of their bytes.
-    return versions.current().manifest.objects().stream()
+    return versions
+        .current()
+        .manifest
+        .rowsAndBuckets()
         .mapToLong(
             object -> Math.round(object.summary().bytes() * range.shareOf(object.extent().keys())))
         .sum();
@@ -210,7 +214,10 @@ final class ColumnarRegion implements RegionStore {
     if (!active.isEmpty()) {
       return active.sampleKeys(KEY_SAMPLE);
     }
-    return versions.current().manifest.objects().stream()
+    return versions
+        .current()
+        .manifest
+        .rowsAndBuckets()
         .mapToLong(object -> object.extent().keys().middle())
         .toArray();
   }
@@ -382,6 +389,20 @@ final class ColumnarRegion implements RegionStore {
     };
   }
 
+  @Override
+  public OptionalLong stagedCorrection() {
+    Corrections.Staged staged = versions.current().manifest.corrections().staged();
+    return staged == null ? OptionalLong.empty() : OptionalLong.of(staged.id());
+  }
+
+  @Override
+  public void interruptRewrite() {
+    rollups.stop();
+    if (rewriter != null) {
+      rewriter.stop();
+    }
+  }
+
   private void replaceActive() {
     active = active.successor(memory.roomToKeep());
     memory.setKept(active.keptBytes());
@@ -449,10 +470,7 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void close() {
     closed = true;
-    rollups.stop();
-    if (rewriter != null) {
-      rewriter.stop();
-    }
+    interruptRewrite();
     frozen.add(active);
     active = newMemtable();
     letGo(frozen, false);

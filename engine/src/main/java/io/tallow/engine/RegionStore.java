@@ -8,6 +8,7 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.scan.Correction;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -92,6 +93,12 @@ public interface RegionStore {
 
   /** Starts to put a staged correction into effect, or to discard it. Null if it is not staged. */
   @Nullable Rewrite settle(long id, boolean takesEffect, long nowNanos);
+
+  /** Returns the id of the correction that is staged, if there is one. */
+  OptionalLong stagedCorrection();
+
+  /** Makes the rewrite that is under way fail soon, unless it is nearly written. */
+  void interruptRewrite();
 
   /** Applies a durable row batch. Later values win per field. It needs no schema. */
   void apply(byte[] batch);

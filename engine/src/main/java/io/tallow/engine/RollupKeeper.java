@@ -113,6 +113,7 @@ final class RollupKeeper {
    */
   @Nullable Supplier<CompletableFuture<Manifest>> nextStep(
       Manifest manifest, TableSchema schema, long nowNanos, long sealableBefore, boolean full) {
+    isStopped = false;
     if (nowNanos >= retryAt) {
       retryFailed();
       retryAt = nowNanos + RETRY_NANOS;
@@ -159,12 +160,13 @@ final class RollupKeeper {
     failing.clear();
   }
 
+  /** Makes the step that is under way fail soon. */
   void stop() {
     isStopped = true;
     Stream.ofNullable(rewriter).forEach(RunRewriter::stop);
     Stream.ofNullable(reading)
         .forEach(memory ->
-            memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the region was closed")));
+            memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the rewrite was given up")));
   }
 
   /** The upkeep of one rollup. */

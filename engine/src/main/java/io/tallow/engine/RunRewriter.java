@@ -137,7 +137,7 @@ final class RunRewriter {
   }
 
   void stop() {
-    memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the region was closed"));
+    memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the rewrite was given up"));
   }
 
   private static CompletableFuture<BitSet> storedFields(RewritePlan plan) {

@@ -41,6 +41,37 @@ class CorrectionTest {
   }
 
   @Test
+  void rowsAreCountedUnreadExceptWhereRunsOverlap() {
+    write(2, 100_000);
+    write(2, 10);
+    ScanPlan count =
+        Turbines.plan(
+            new ScanPlan.Groups(
+                List.of(),
+                List.of(
+                    new Aggregate(Aggregate.Function.COUNT, null, null),
+                    Turbines.aggregate(Aggregate.Function.MAX, Turbines.TIME)),
+                1));
+
+    assertThat(region.query(count)).containsExactly(List.of(200_000L, 99_999L));
+    // These objects are small, and two that follow each other share a window of rows.
+    assertThat(region.rowsRead(count)).isLessThan(50_000);
+  }
+
+  @Test
+  void anInterruptedCompactionLeavesTheRowsAndFreesItsMemory() {
+    write(2, 1000);
+    RegionStore.Rewrite compaction = region.store.compact(SCHEMA, 1, true);
+
+    region.store.interruptRewrite();
+
+    assertThatThrownBy(() -> compaction.write().join()).hasMessageContaining("given up");
+    compaction.abandon();
+    assertThat(region.engine.rewriteMemory().held()).isZero();
+    assertThat(region.correct(rule(null, null), SCHEMA, 1)).isEqualTo(2000);
+  }
+
+  @Test
   void aDigestBringsNoDeletedRowBack() {
     write(3, 30_000);
     compactAll();

@@ -7,11 +7,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
+import io.tallow.model.Rollup;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate.Function;
+import io.tallow.model.scan.RollupParts;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
@@ -24,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times one region on one thread, without parsing, network or disk. See docs/storage-engine.md.
@@ -81,7 +86,7 @@ final class EngineBenchmark {
   }
 
   private void run() {
-    long[] nanos = new long[3];
+    long[] nanos = new long[4];
     long logBytes = 0;
     long lastFlushNanos = 0;
     long lastFlushBytes = 0;
@@ -98,17 +103,19 @@ final class EngineBenchmark {
         lastFlushBytes = region.folder.bytesWritten.get() - before;
         nanos[1] += lastFlushNanos;
         nanos[2] += time(() -> region.compact(Turbines.SCHEMA, now, false));
+        nanos[3] += Boolean.getBoolean("tallow.rollup") ? time(() -> rollUp(now)) : 0;
       }
       if (tick * period >= 3000 * SECOND) {
         queryBetweenWrites(now);
       }
     }
     System.out.printf(
-        "ns a sample: apply %.1f, flush %.1f, compact %.1f; bytes a sample: log %.2f, written %.3f,"
+        "ns a sample: apply %.1f, flush %.1f, compact %.1f, roll up %.1f; bytes a sample: log %.2f, written %.3f,"
             + " cached %.3f; most unflushed %.1f MB%n",
         perSample(nanos[0]),
         perSample(nanos[1]),
         perSample(nanos[2]),
+        perSample(nanos[3]),
         perSample(logBytes),
         perSample(region.folder.bytesWritten.get()),
         perSample(region.engine.cachedBytes()),
@@ -124,6 +131,28 @@ final class EngineBenchmark {
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
     query("compacted to %.3f bytes a sample".formatted(perSample(region.folder.storedBytes())));
+  }
+
+  /** Keeps the mean, the extremes and the variance of every field for each ten minutes. */
+  private void rollUp(long now) {
+    var bucket = new Expression.Bucket(TIME, 600 * SECOND, 0);
+    var parts =
+        IntStream.range(FIRST_FIELD, FIRST_FIELD + fields)
+            .mapToObj(id -> new Expression.Column(id, ValueType.DOUBLE))
+            .flatMap(field ->
+                Stream.of(Function.MIN, Function.MAX, Function.VAR_SAMP)
+                    .map(each -> Turbines.aggregate(each, field)))
+            .flatMap(whole -> RollupParts.of(whole).stream())
+            .toList();
+    var contents =
+        new Rollup.Contents(
+            FIRST_FIELD + fields,
+            new RollupQuery(bucket, bucket, null, parts).encode(),
+            Long.MIN_VALUE);
+    var schema =
+        Turbines.SCHEMA.withRollups(
+            List.of(new Rollup("r", null, contents, 0, Long.MIN_VALUE, null)));
+    while (region.rollUp(schema, now, false)) {}
   }
 
   /** The last 50 minutes, so each query meets new rows and a new start. */

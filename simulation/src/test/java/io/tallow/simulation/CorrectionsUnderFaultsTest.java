@@ -7,6 +7,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.gateway.security.Secrets;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DELETE and UPDATE take effect once, everywhere or nowhere, and never on later rows (S20). */
 final class CorrectionsUnderFaultsTest {
@@ -163,6 +165,40 @@ final class CorrectionsUnderFaultsTest {
     assertThat(stage.run(new Operation.Restore("copy", folder.toString(), null)).failure())
         .isNull();
     assertThat(read("copy")).isEqualTo(applied(update));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegionDiscardsItsStageOnlyIfTheStatementRolledBackWithoutIt(boolean rollsBack) {
+    begin(7);
+    Statement update = new Statement("UPDATE t SET n = n + 1", (_, n) -> n + 1);
+    Region region = regions().getLast();
+    String step = rollsBack ? "commit" : "publish";
+    stage.hold(step, true);
+    var _ = client.sql(DATABASE, update.text);
+    stage.until("it is held", () -> stage.isAt(CorrectRows.TYPE, step));
+    if (rollsBack) {
+      stage.cluster.dropStorageCalls(
+          (_, call) -> call instanceof DiskRequest.GetObject get && get.regionId() == region.id());
+      stage.killForAWhile(stage.owner(region), Duration.ofSeconds(1));
+      stage
+          .cluster
+          .machines(Role.GATEWAY)
+          .forEach(node -> stage.killForAWhile(node, Duration.ofSeconds(1)));
+      stage.hold(step, false);
+      stage.until("it has rolled back", () -> !stage.results(CorrectRows.TYPE).isEmpty());
+    }
+    int[] questions = {0};
+    stage.cluster.dropStorageCalls((_, call) -> {
+      questions[0] += call instanceof CoordinatorRequest.DiscardStage ? 1 : 0;
+      return false;
+    });
+    stage.world.runFor(Duration.ofSeconds(30));
+    // A region asks again at each look for as long as it has the stage.
+    assertThat(questions[0]).isBetween(rollsBack ? 1 : 8, rollsBack ? 1 : Integer.MAX_VALUE);
+    stage.hold(step, false);
+    recover();
+    assertThat(read(DATABASE)).isEqualTo(rollsBack ? rows : applied(update));
   }
 
   @Test

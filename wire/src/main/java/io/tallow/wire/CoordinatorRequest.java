@@ -104,7 +104,15 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   record BeginRewrite(long lease, long regionId, boolean isFlush)
       implements CoordinatorRequest<Permit> {}
 
-  /** It is refused for a while once such work of that region has outlived several owners. */
+  /**
+   * Asks whether a correction that a region has staged by now may be discarded. It may if its
+   * database has no unfinished procedure, because one that commits ends only after every region has
+   * settled (S20).
+   */
+  @Since(5)
+  record DiscardStage(long databaseId) implements CoordinatorRequest<Permit> {}
+
+  /** A rewrite is refused for a while once such work of that region has outlived several owners. */
   record Permit(boolean granted) {}
 
   /**

@@ -211,6 +211,7 @@ public final class Leader {
       case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
       case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
       case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
+      case CoordinatorRequest.DiscardStage r -> storage.discardStage(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);

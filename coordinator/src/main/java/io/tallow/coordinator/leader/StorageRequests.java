@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Contents;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -84,6 +85,16 @@ final class StorageRequests {
             && fatal.mayBegin(
                 request.lease(), new FatalRewrites.Work(region.id(), request.isFlush()));
     return workspace.answer(() -> new CoordinatorRequest.Permit(granted));
+  }
+
+  CompletableFuture<CoordinatorRequest.Permit> discardStage(
+      CoordinatorRequest.DiscardStage request) {
+    Database database = state.catalog().findDatabase(request.databaseId());
+    boolean isIdle =
+        database != null
+            && workspace.ledger().unfinished().stream()
+                .noneMatch(each -> database.name().equals(each.tenant()));
+    return workspace.answer(() -> new CoordinatorRequest.Permit(isIdle));
   }
 
   CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {

@@ -75,6 +75,12 @@ public final class Manifest {
     return objects;
   }
 
+  /** Returns those and the objects of its rollups, which may be all that is left of the rows. */
+  public Stream<StoredObject> rowsAndBuckets() {
+    return Stream.concat(
+        objects.stream(), rollups.stream().flatMap(each -> each.buckets().objects.stream()));
+  }
+
   public List<StoredObject> digest() {
     return digest;
   }

@@ -1,5 +1,6 @@
 package io.tallow.engine.object;
 
+import io.tallow.engine.series.RowTally;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.batch.FieldKind;
@@ -165,6 +166,30 @@ final class ObjectCursor extends SeriesSource {
     if (into.size > start) {
       into.set(start, into, into.size - 1);
       into.size = into.times[start] >= minTime ? start + 1 : start;
+    }
+  }
+
+  @Override
+  public long noRowUntil(long minTime) {
+    if (minTime > stripeMaxTime) {
+      return Long.MAX_VALUE;
+    }
+    openChunks();
+    int chunk = chunks.firstReaching(minTime);
+    return chunk == chunks.count() ? Long.MAX_VALUE : Math.max(minTime, chunks.minTime(chunk));
+  }
+
+  @Override
+  public void countUnread(long minTime, long maxTime, RowTally tally) {
+    openChunks();
+    for (int chunk = chunks.firstReaching(minTime);
+        chunk < chunks.count()
+            && chunks.minTime(chunk) >= minTime
+            && chunks.maxTime(chunk) <= maxTime
+            && !tally.isFull();
+        chunk++) {
+      chunks.choose(chunk);
+      tally.add(chunks.rowCount(), chunks.minTime(chunk), chunks.maxTime(chunk));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallow.engine.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.object.StoredMinutes;
+import io.tallow.engine.series.RowTally;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -32,6 +33,7 @@ final class GroupCollector extends SeriesCollector {
   private final List<Aggregate> aggregates;
   private final int[] keyTags;
   private final boolean bySeries;
+  private final boolean needsOnlyTallies;
 
   private final @Nullable String summaryName;
   private Aggregator aggregator;
@@ -54,6 +56,11 @@ final class GroupCollector extends SeriesCollector {
         ScanColumns.all(aggregator.plainKeys(), columns::readsOnlyTags)
             && ScanColumns.all(
                 aggregates, each -> each.order() == null || columns.isTime(each.order()));
+    needsOnlyTallies =
+        bySeries
+            && aggregator.bucket() == null
+            && columns.plan.rowFilter() == null
+            && ScanColumns.all(aggregates, columns::needsOnlyTally);
     summaryName = bySeries && columns.canUseMinutes() ? MinuteSummaries.nameOf(aggregates) : null;
   }
 
@@ -108,6 +115,7 @@ final class GroupCollector extends SeriesCollector {
     if (summarized != null) {
       addSummarized(series, requireNonNull(minutes), summarized);
     }
+    addCountedRows(series);
     return true;
   }
 
@@ -118,8 +126,18 @@ final class GroupCollector extends SeriesCollector {
     } else {
       aggregator.add(window(series).filtered());
     }
+    addCountedRows(series);
     account();
     return true;
+  }
+
+  /** This is how a DELETE counts a year of rows. */
+  private void addCountedRows(SeriesMerger series) {
+    RowTally tally = needsOnlyTallies ? series.skipCountedRows() : null;
+    if (tally != null && tally.rows() > 0) {
+      aggregator.addCounted(groups.getAsInt(), tally.rows(), tally.first(), tally.last());
+      account();
+    }
   }
 
   /** Leaves the merger with the rows that follow the summaries. */

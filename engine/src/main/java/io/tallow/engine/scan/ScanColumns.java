@@ -114,6 +114,15 @@ final class ScanColumns {
     return ids.toIntArray();
   }
 
+  /** Tells whether an aggregate needs only the number of rows, or their first or last time. */
+  boolean needsOnlyTally(Aggregate aggregate) {
+    return switch (aggregate.function()) {
+      case COUNT -> aggregate.input() == null;
+      case MIN, MAX -> isTime(aggregate.input());
+      default -> false;
+    };
+  }
+
   boolean readsOnlyTags(Expression expression) {
     return expression instanceof Expression.Column column
         ? isTag(column.id())

@@ -42,7 +42,10 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
   /** Reading so many rows takes about as long as one bucket may. This bounds a piece's time. */
   private static final double ROWS_PER_BUCKET = 128;
 
-  /** Unflushed rows that span no more buckets than this are taken to reach all of them. */
+  /**
+   * Unflushed rows that span fewer buckets than this, or have more rows a bucket, are taken to
+   * reach all of them.
+   */
   private static final int FEW_BUCKETS = 3;
 
   /** Returns a rollup with the buckets of some memtables' selected rows stale too. */
@@ -53,7 +56,10 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
     List<SeriesSource> scattered = new ArrayList<>();
     for (MemtableView memtable : memtables) {
       Extent extent = memtable.extent();
-      if (((double) extent.maxTime() - extent.minTime()) / query.bucket().width() < FEW_BUCKETS) {
+      double buckets = nanosIn(extent.minTime(), extent.maxTime()) / query.bucket().width();
+      if (buckets
+          < Math.max(
+              FEW_BUCKETS, (double) extent.rowCount() / extent.seriesCount() / FEW_BUCKETS)) {
         written.add(new TimeSet.Range(extent.minTime(), extent.maxTime()));
       } else if (rows.overlaps(extent)) {
         scattered.add(memtable.open(rows, Scratch::charge));

@@ -3,6 +3,7 @@ package io.tallow.engine.series;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.scan.Samples;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -74,13 +75,20 @@ public final class MaskedSource extends SeriesSource {
   }
 
   private static void remove(long[] stretches, Samples samples, int start) {
-    int kept = start;
-    for (int i = start; i < samples.size; i++) {
-      if (Cover.stretchAt(stretches, samples.times[i]) < 0) {
-        samples.set(kept++, samples, i);
+    int end = samples.size;
+    samples.size = start;
+    for (int from = start, to; from < end; from = to) {
+      int within = Cover.stretchAt(stretches, samples.times[from]);
+      int edge = within >= 0 ? within + 1 : ~Arrays.binarySearch(stretches, samples.times[from]);
+      int found =
+          edge == stretches.length
+              ? ~end
+              : Arrays.binarySearch(samples.times, from, end, stretches[edge]);
+      to = found < 0 ? ~found : found + (within >= 0 ? 1 : 0);
+      if (within < 0) {
+        samples.append(samples, from, to);
       }
     }
-    samples.size = kept;
   }
 
   @Override
@@ -96,6 +104,18 @@ public final class MaskedSource extends SeriesSource {
       if (since.getAsLong() > minTime) {
         object.readLast(field, minTime, since.getAsLong() - 1, into);
       }
+    }
+  }
+
+  @Override
+  public long noRowUntil(long minTime) {
+    return object.noRowUntil(minTime);
+  }
+
+  @Override
+  public void countUnread(long minTime, long maxTime, RowTally tally) {
+    if (hidden.stream().noneMatch(each -> each.mask.hidesRows())) {
+      object.countUnread(minTime, maxTime, tally);
     }
   }
 

@@ -124,6 +124,34 @@ public final class SeriesMerger {
     return earliest;
   }
 
+  /**
+   * Steps over the current series' next rows, as long as only one source has any and it can count
+   * them unread. No other source can then repeat one of them.
+   */
+  public RowTally skipCountedRows() {
+    RowTally tally = new RowTally();
+    for (int before = -1; windowsLeft && tally.rows() > before; ) {
+      before = tally.rows();
+      int earliest = 0;
+      long first = Long.MAX_VALUE;
+      long second = Long.MAX_VALUE;
+      for (int i = 0; i < currentCount; i++) {
+        long next = current[i].noRowUntil(nextWindowStart);
+        second = Math.min(second, Math.max(first, next));
+        earliest = next < first ? i : earliest;
+        first = Math.min(first, next);
+      }
+      if (first < second) {
+        current[earliest].countUnread(nextWindowStart, Math.min(lastTime, second - 1), tally);
+      }
+      if (tally.rows() > before) {
+        windowsLeft = tally.last() < lastTime;
+        nextWindowStart = tally.last() + 1;
+      }
+    }
+    return tally;
+  }
+
   /** Moves to the current series' next window that has rows. */
   public boolean nextWindow() {
     while (windowsLeft) {

@@ -44,6 +44,14 @@ public abstract class SeriesSource {
   /** Appends only the last of those samples, if there is one. */
   public abstract void readLast(int field, long minTime, long maxTime, Samples into);
 
+  /** Returns a time, no earlier than the given one, before which the series has no further row. */
+  public long noRowUntil(long minTime) {
+    return mayHold(minTime, Long.MAX_VALUE) ? minTime : Long.MAX_VALUE;
+  }
+
+  /** Counts the first of the rows between two times, as far as that needs no decoding. */
+  public void countUnread(long minTime, long maxTime, RowTally tally) {}
+
   /** Tells an object from a memtable. */
   public abstract boolean isStored();
 

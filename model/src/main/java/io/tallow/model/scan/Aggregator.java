@@ -154,6 +154,20 @@ public final class Aggregator {
     }
   }
 
+  /**
+   * Adds rows by their number and span, for a plan with no bucket and only count(*), min(time) or
+   * max(time).
+   */
+  public void addCounted(int key, int rows, long firstTime, long lastTime) {
+    int group = groups.numberOf(key, 0);
+    reserve();
+    Samples ends = new Samples(Samples.Holds.NUMBERS);
+    ends.numbers = new long[] {firstTime, lastTime};
+    for (Accumulator accumulator : accumulators) {
+      accumulator.add(group, ends, 0, accumulator instanceof CountAccumulator ? rows : 2);
+    }
+  }
+
   public void add(Rows rows) {
     accumulate(groupsOf(rows), rows);
   }

@@ -144,6 +144,16 @@ public record RollupQuery(
     return null;
   }
 
+  /**
+   * Returns what to group a table by. A rollup's time is a bucket, and scans group by those much
+   * faster.
+   */
+  public static Expression asKey(TableSchema table, Expression key) {
+    Rollup.Contents rollup = key.type() == ValueType.TIMESTAMP ? shownBy(table) : null;
+    Expression.Bucket bucket = rollup == null ? null : of(rollup).bucket;
+    return bucket != null && bucket.input().equals(key) ? bucket : key;
+  }
+
   /** Returns the start of the rollup's earliest period that has not expired. */
   public static long oldestLiveTime(TableSchema table, Rollup rollup, long nowNanos) {
     return of(rollup.contents()).periodStart(rollup.expiryOn(table).oldestLiveTime(nowNanos));

@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.SqlLimits;
@@ -85,7 +86,11 @@ final class ScanPlanner {
     if (aggregates == null) {
       return null;
     }
-    var all = Planner.groups(Expressions.map(keys, table::inSchema), aggregates, limits);
+    var all =
+        Planner.groups(
+            Expressions.map(keys, key -> RollupQuery.asKey(table.schema(), table.inSchema(key))),
+            aggregates,
+            limits);
     return pushdown.scan(new ScanPlan.Groups(all.keys(), aggregates, all.maxGroups(), first));
   }
 

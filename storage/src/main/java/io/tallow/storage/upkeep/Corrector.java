@@ -128,6 +128,7 @@ public final class Corrector {
 
   private CompletableFuture<?> rewrite(
       Region region, Supplier<RegionStore.@Nullable Rewrite> start) {
+    housekeeper.rewriterOf(region).hurry();
     return requireCommit(
         region,
         housekeeper
@@ -180,6 +181,7 @@ public final class Corrector {
               && isWorthRepeating(TallowException.of(prepared.exceptionNow())))) {
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
+        housekeeper.rewriterOf(region).hurry();
         // A write that failed for its client may still wait in the log, and counts as earlier (S9).
         prepared =
             idle.thenCompose(_ -> services.loop().adopt(region.writesApplied()))

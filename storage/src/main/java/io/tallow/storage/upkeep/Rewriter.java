@@ -8,11 +8,13 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionFolder;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class Rewriter {
   private final Region region;
   private final Runnable installed;
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+  private final Interruptions interruptions;
   private boolean stopped;
 
   public Rewriter(
@@ -43,6 +46,7 @@ public final class Rewriter {
     this.lease = lease;
     this.regions = regions;
     this.region = region;
+    interruptions = new Interruptions(services.loop(), () -> region.store().interruptRewrite());
   }
 
   boolean isBusy() {
@@ -140,9 +144,35 @@ public final class Rewriter {
       RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), false);
       RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
       return due == null
-          ? CompletableFuture.completedFuture(true)
-          : ifPermitted(false, () -> run(due, null));
+          ? discardAbandonedCorrection()
+          : interruptions.watch(ifPermitted(false, () -> run(due, null)));
     });
+  }
+
+  /**
+   * A correction that rolls back does not wait for a region that cannot open, and its stage holds
+   * up compaction.
+   */
+  private CompletableFuture<Boolean> discardAbandonedCorrection() {
+    OptionalLong staged = region.store().stagedCorrection();
+    if (staged.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return services
+        .coordinator()
+        .call(new CoordinatorRequest.DiscardStage(region.schema().databaseId()), COMMIT_LIMIT)
+        .thenCompose(permit -> {
+          RegionStore.Rewrite discard =
+              permit.granted() && region.state() == RegionState.SERVING
+                  ? region.store().settle(staged.getAsLong(), false, 0)
+                  : null;
+          return discard == null ? CompletableFuture.completedFuture(false) : run(discard, null);
+        });
+  }
+
+  /** Cuts a long compaction short, because a client waits for the rewrites behind it. */
+  void hurry() {
+    interruptions.request();
   }
 
   private CompletableFuture<Boolean> ifPermitted(

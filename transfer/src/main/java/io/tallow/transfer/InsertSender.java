@@ -30,7 +30,9 @@ final class InsertSender {
 
   /** Whether a row of the same time and tags has yet to be sent. */
   boolean holdsKeyOf(Row row) {
-    return !waiting.isEmpty() && waiting.contains(new Key(row.time(), row.tags()));
+    return shape.hasKey()
+        && !waiting.isEmpty()
+        && waiting.contains(new Key(row.time(), row.tags()));
   }
 
   boolean addAndIsFull(Row row) {
@@ -46,8 +48,10 @@ final class InsertSender {
   void flush() throws IOException {
     if (!tuples.isEmpty()) {
       String into = "INSERT INTO " + Sql.name(shape.name()) + " (" + shape.quotedColumns() + ")";
-      // A list of literals is as safe to repeat as a write.
-      TallowClient.retrying(() -> client.sql(database, into + " VALUES " + tuples)).orThrow();
+      // The gateway uses the key only if a repeat would differ, as in a table without a primary
+      // key.
+      TallowClient once = client.withHeader("Tallow-Literals", "unkeyed").withNewKey();
+      TallowClient.retrying(() -> once.sql(database, into + " VALUES " + tuples)).orThrow();
       tuples.setLength(0);
       waiting.clear();
     }

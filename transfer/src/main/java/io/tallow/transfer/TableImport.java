@@ -6,6 +6,7 @@ import io.tallow.transfer.TableShape.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -15,17 +16,22 @@ record TableImport(TallowClient client, String database, String table, Progress 
   /** Returns the number of rows. */
   long csv(SourceFile file, CsvOptions options) throws IOException {
     TypeLine.apply(file, options);
-    Optional<TableShape> existing = describe(options);
+    Optional<TableShape> described = describe(options);
+    DeclaredFields declared = declaredIn(described);
+    Optional<TableShape> existing = described.map(declared::asText);
     CsvHeader header = CsvHeader.find(file, options, existing);
-    return load(new CsvSurvey(header, options, progress).run(table, existing), existing, options);
+    return load(
+        new CsvSurvey(header, options, progress).run(table, existing), existing, declared, options);
   }
 
   /** Returns the number of rows. */
   long parquet(Path path, CsvOptions options) throws IOException {
     ParquetFile file = ParquetFile.open(path);
     KeyNote.apply(file, options);
-    Optional<TableShape> existing = describe(options);
-    return load(ParquetLayout.of(file, table, existing, options), existing, options);
+    Optional<TableShape> described = describe(options);
+    DeclaredFields declared = declaredIn(described);
+    Optional<TableShape> existing = described.map(declared::asText);
+    return load(ParquetLayout.of(file, table, existing, options), existing, declared, options);
   }
 
   private Optional<TableShape> describe(CsvOptions options) throws IOException {
@@ -43,13 +49,21 @@ record TableImport(TallowClient client, String database, String table, Progress 
     return existing;
   }
 
-  private long load(FileRows rows, Optional<TableShape> existing, CsvOptions options)
+  private DeclaredFields declaredIn(Optional<TableShape> existing) throws IOException {
+    return existing.isEmpty()
+        ? new DeclaredFields(Map.of())
+        : DeclaredFields.of(client, database, table);
+  }
+
+  private long load(
+      FileRows rows, Optional<TableShape> existing, DeclaredFields declared, CsvOptions options)
       throws IOException {
     boolean definesTable = options.hasTypeLine && existing.isEmpty();
     if (rows.count() == 0 && !definesTable) {
       return 0;
     }
-    if (options.merge) {
+    declared.check(rows);
+    if (options.merge || !existing.orElse(rows.shape()).hasKey()) {
       rows.forEach(row -> row, _ -> {}); // Reading a row checks its values.
     } else {
       new MergeCheck(rows, progress).run();
@@ -61,7 +75,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
     } else {
       addMissingColumns(existing.get(), rows.shape());
     }
-    send(rows);
+    send(rows, declared.types().isEmpty());
     if (rows.assumedUtc()) {
       progress.note("times without an offset were taken as UTC, since no --zone was given");
     }
@@ -94,12 +108,12 @@ record TableImport(TallowClient client, String database, String table, Progress 
     }
   }
 
-  private void send(FileRows rows) throws IOException {
+  private void send(FileRows rows, boolean asLines) throws IOException {
     var sender = new LineSender(client, database, "ns", progress);
     var inserts = new InsertSender(client, database, rows.shape());
     var writer = new LineWriter(rows.shape());
     rows.forEach(
-        writer::write,
+        row -> asLines ? writer.write(row) : "",
         batch -> {
           for (FileRows.Prepared<String> entry : batch) {
             // Lines go before inserts, so a row must wait for an earlier insert that it corrects.

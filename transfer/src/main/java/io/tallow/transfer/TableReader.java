@@ -108,7 +108,7 @@ final class TableReader {
   private long textBytes(String condition) throws IOException {
     List<String> sums =
         shape.textColumns().stream()
-            .map(name -> "sum(octet_length(" + Sql.name(name) + "))")
+            .map(name -> "sum(octet_length(" + Sql.name(name) + "::text))")
             .toList();
     if (sums.isEmpty()) {
       return 0;

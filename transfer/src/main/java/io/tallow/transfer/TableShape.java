@@ -50,6 +50,10 @@ record TableShape(
     return Optional.of(new TableShape(table, time, tags, firstTag, fields));
   }
 
+  boolean hasKey() {
+    return time != null || !tags.isEmpty();
+  }
+
   Optional<ValueType> typeOf(String field) {
     return fields.stream().filter(each -> each.name().equals(field)).map(Field::type).findFirst();
   }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a transaction's own connection and the others see of its changes. */
 class BlocksTest extends InDatabase {
@@ -214,7 +213,6 @@ class BlocksTest extends InDatabase {
   }
 
   @Test
-  @ExpectedToFail(value = "its plan names the drafted table", withExceptions = SQLException.class)
   void aHeldCursorOverANewTableOutlivesTheCommit() throws SQLException {
     run(
         "BEGIN; CREATE TABLE big (time TIMESTAMP PRIMARY KEY"

@@ -325,8 +325,11 @@ final class Conversation implements Stage, Seniority.Sender {
     }
     var commit = new Prepared(new SessionCommand.Commit(false), lastDefinition, List.of(), 0);
     lastDefinition = "";
-    return use(new Portal(cursors, session, replies, commit, List.of(), List.of()))
-        .ahead((own, _) -> transaction.commitBlock(own.backend(), null))
+    return registry
+        .keepHeldCursors(transaction.block())
+        .thenCompose(_ ->
+            use(new Portal(cursors, session, replies, commit, List.of(), List.of()))
+                .ahead((own, _) -> transaction.commitBlock(own.backend(), null)))
         .thenCompose(_ -> transaction.releaseLocks());
   }
 

@@ -11,6 +11,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.Transaction;
 import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
@@ -45,7 +46,13 @@ final class Cursors implements Portal.Starter {
     if (prepared.statement() instanceof SessionCommand.Savepoint) {
       kept.add(own.transaction().bytesOfNextSavepoint());
     }
-    return run(own, prepared, arguments)
+    CompletableFuture<?> ready =
+        prepared.statement() instanceof SessionCommand.Commit
+                && own.transaction().state() != Transaction.State.FAILED
+            ? registry.keepHeldCursors(own.transaction().block())
+            : completedFuture(this);
+    return ready
+        .thenCompose(_ -> run(own, prepared, arguments))
         .thenApply(result -> {
           kept.add(KeptMemory.ofColumns(result.columns().size()));
           return result;

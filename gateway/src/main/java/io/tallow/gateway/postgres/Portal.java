@@ -6,11 +6,14 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.ListedRows;
 import io.tallow.sql.api.Argument;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SystemTable;
+import io.tallow.sql.run.KeptPages;
 import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Statement;
@@ -38,6 +41,7 @@ final class Portal {
   private @Nullable Session session;
   private @Nullable CompletableFuture<Result> started;
   private @Nullable Page page;
+  private @Nullable Pages keptRest;
   private List<ResultColumn> columns = List.of();
   private int position;
   private boolean finished;
@@ -157,6 +161,23 @@ final class Portal {
           }
           return rows.range(from, position, finished);
         });
+  }
+
+  /**
+   * Reads a cursor to its end now, if the commit of its block would change a table that it reads.
+   */
+  CompletableFuture<?> prepareToOutlive(Block block) {
+    Session own = session;
+    if (own == null
+        || page == null
+        || page.last()
+        || keptRest != null
+        || own.tablesRead().stream().noneMatch(block::changes)) {
+      return completedFuture(this);
+    }
+    return start()
+        .thenCompose(result -> step(() -> KeptPages.ofRest(own.backend(), result)))
+        .thenAccept(rest -> keptRest = rest);
   }
 
   private boolean isExhausted() {
@@ -319,7 +340,7 @@ final class Portal {
   }
 
   private CompletableFuture<Portal> turnPage(Result result) {
-    return step(result.rest()::next)
+    return step((keptRest == null ? result.rest() : keptRest)::next)
         .thenApply(next -> {
           page = next;
           position = 0;

@@ -1,7 +1,10 @@
 package io.tallow.gateway.postgres;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +156,17 @@ final class Registry {
     savepointsBefore.keySet().retainAll(portals.keySet());
     held.remove(portal);
     portal.close();
+  }
+
+  /** Call it before a block commits, which would end the cursors with hold that read its tables. */
+  CompletableFuture<?> keepHeldCursors(Block block) {
+    CompletableFuture<?> done = completedFuture(this);
+    for (Map.Entry<Portal, Boolean> cursor : held.entrySet()) {
+      if (!cursor.getValue()) {
+        done = done.thenCompose(_ -> cursor.getKey().prepareToOutlive(block));
+      }
+    }
+    return done;
   }
 
   /** Closes all portals but the cursors with hold whose transactions have committed. */

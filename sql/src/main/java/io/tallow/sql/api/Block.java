@@ -98,6 +98,10 @@ public final class Block {
     return isEmpty() || requireNonNull(database).id() != databaseId ? null : draft();
   }
 
+  public boolean changes(TableSchema table) {
+    return touched(table) != null;
+  }
+
   @Nullable DraftTable touched(TableSchema table) {
     CatalogDraft own = draftOf(table.databaseId());
     return own == null ? null : own.touched(table.id());
@@ -117,12 +121,14 @@ public final class Block {
       var base = new Mirrored(connection, database());
       draft =
           CatalogDraft.of(
-              database().id(), base, new SchemaChange.Block(database().name(), changes(), seen));
+              database().id(),
+              base,
+              new SchemaChange.Block(database().name(), listedChanges(), seen));
     }
     return draft;
   }
 
-  private List<SchemaChange> changes() {
+  private List<SchemaChange> listedChanges() {
     return entries.stream().map(Entry::change).toList();
   }
 
@@ -296,7 +302,7 @@ public final class Block {
 
   /** Drivers send a statement for each row, and each would repeat the names of its columns. */
   private List<SchemaChange> withRowsJoined() {
-    List<SchemaChange> all = changes();
+    List<SchemaChange> all = listedChanges();
     List<SchemaChange> joined = new ArrayList<>();
     int next = 0;
     while (next < all.size()) {

@@ -104,7 +104,7 @@ final class ExternalSort {
 
   private SpilledRows newRun() {
     long blockValues = Math.max(LEAST_BLOCK_VALUES, shareOf(execution) / RUNS_IN_A_MERGE);
-    runs.add(new SpilledRows(execution, requireNonNull(file), types, blockValues));
+    runs.add(new SpilledRows(execution::work, requireNonNull(file), types, blockValues));
     return runs.getLast();
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Rows in a spill file, in blocks that are read back one at a time, in order and once. */
 final class SpilledRows implements Pages {
@@ -23,15 +24,20 @@ final class SpilledRows implements Pages {
 
   private record Block(long position, int bytes, int rows) {}
 
-  private final Execution execution;
+  /** Runs work on so many values where it holds up no other client. */
+  interface Worker {
+    <T> CompletableFuture<T> work(long values, Supplier<T> task);
+  }
+
+  private final Worker worker;
   private final SpillFile file;
   private final List<ValueType> types;
   private final long blockValues;
   private final Deque<Block> blocks = new ArrayDeque<>();
   private long largestBlock;
 
-  SpilledRows(Execution execution, SpillFile file, List<ValueType> types, long blockValues) {
-    this.execution = execution;
+  SpilledRows(Worker worker, SpillFile file, List<ValueType> types, long blockValues) {
+    this.worker = worker;
     this.file = file;
     this.types = types;
     this.blockValues = blockValues;
@@ -50,7 +56,7 @@ final class SpilledRows implements Pages {
 
   private CompletableFuture<?> write(Page page, int rowsInBlock) {
     List<Block> made = new ArrayList<>();
-    return execution
+    return worker
         .work(HeldRows.valuesIn(page), () -> encode(page, rowsInBlock, made))
         .thenCompose(file::append)
         .thenAccept(start ->
@@ -87,8 +93,7 @@ final class SpilledRows implements Pages {
     }
     return file.read(block.position, block.bytes)
         .thenCompose(bytes ->
-            execution.work(
-                block.bytes / Long.BYTES, () -> PageBytes.decode(bytes, types, block.rows)))
+            worker.work(block.bytes / Long.BYTES, () -> PageBytes.decode(bytes, types, block.rows)))
         .thenApply(page -> page.range(0, page.size(), blocks.isEmpty()));
   }
 }

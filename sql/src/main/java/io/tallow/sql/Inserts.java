@@ -130,7 +130,13 @@ public final class Inserts {
 
   private static Set<Column> columnsUsedBy(List<InsertValues> values) {
     Set<Column> used = new HashSet<>();
-    values.forEach(each -> used.addAll(each.columnsUsed()));
+    Set<Column> last = Set.of();
+    for (InsertValues each : values) {
+      if (!Objects.equals(last, each.columnsUsed())) {
+        last = each.columnsUsed();
+        used.addAll(last);
+      }
+    }
     return used;
   }
 
@@ -179,7 +185,12 @@ public final class Inserts {
     List<InsertValues> values = new ArrayList<>();
     position = run.start();
     for (Added added : run.inserts()) {
-      values.add(new InsertValues(added.context().again(), table, added.insert()));
+      values.add(
+          new InsertValues(
+              added.context().again(),
+              table,
+              added.insert(),
+              values.isEmpty() ? null : values.getLast()));
       position++;
     }
     position = run.start();

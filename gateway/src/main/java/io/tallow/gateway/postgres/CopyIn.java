@@ -19,6 +19,7 @@ import io.tallow.sql.syntax.CopyFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,11 @@ final class CopyIn {
   private final List<ValueType> types;
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final List<Page> full = new ArrayList<>();
+
+  /** Neighbouring rows mostly share their time or their tags, which are then read only once. */
+  private final @Nullable String[] lastCells;
+
+  private final @Nullable Object[] lastValues;
   private List<VectorBuilder> columns;
   private long pageBytes;
   private long charged;
@@ -51,6 +57,8 @@ final class CopyIn {
     this.load = load;
     types = load.columns().stream().map(column -> ValueType.of(column)).toList();
     columns = emptyColumns();
+    lastCells = new String[types.size()];
+    lastValues = new Object[types.size()];
     decoder =
         format.kind() == CopyFormat.Kind.BINARY
             ? new BinaryCopyDecoder(
@@ -153,7 +161,11 @@ final class CopyIn {
     load.check(position -> cells.get(position) == null);
     for (int position = 0; position < types.size(); position++) {
       String cell = cells.get(position);
-      columns.get(position).addValue(cell == null ? null : valueOf(cell, position));
+      if (!Objects.equals(cell, lastCells[position])) {
+        lastValues[position] = cell == null ? null : valueOf(cell, position);
+        lastCells[position] = cell;
+      }
+      columns.get(position).addValue(lastValues[position]);
       pageBytes += Long.BYTES + (cell == null ? 0 : cell.length());
     }
     if (columns.getFirst().size() == ROWS_IN_A_PAGE || pageBytes >= BYTES_IN_A_PAGE) {

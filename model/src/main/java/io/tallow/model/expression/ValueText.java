@@ -17,8 +17,6 @@ public final class ValueText {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
   private static final Pattern ZERO = Pattern.compile("[+-]?[0.]++([eE].*)?");
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
-
   private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   private ValueText() {}
@@ -118,8 +116,21 @@ public final class ValueText {
     };
   }
 
+  /** A sign, and digits with at most so many points. A pattern would cost more than the parsing. */
+  private static boolean isPlainNumber(String text, int mostPoints) {
+    int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
+    int points = 0;
+    for (int at = start; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if ((next < '0' || next > '9') && (next != '.' || ++points > mostPoints)) {
+        return false;
+      }
+    }
+    return text.length() > start + points;
+  }
+
   private static long readInteger(ValueType type, String text) {
-    if (!INTEGER.matcher(text).matches()) {
+    if (!isPlainNumber(text, 0)) {
       throw Failures.invalidText(type, text);
     }
     try {
@@ -132,7 +143,7 @@ public final class ValueText {
   }
 
   private static double readDouble(ValueType type, String text) {
-    if (!DECIMAL.matcher(text).matches()) {
+    if (!isPlainNumber(text, 1) && !DECIMAL.matcher(text).matches()) {
       return NanText.read(text).orElseGet(() -> readSpecial(type, text));
     }
     double value = type == ValueType.REAL ? Float.parseFloat(text) : Double.parseDouble(text);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of an INSERT, checked against one version of its table. */
 public final class InsertValues implements InsertedRows {
@@ -20,8 +21,19 @@ public final class InsertValues implements InsertedRows {
   private final List<List<Expression.Constant>> rows = new ArrayList<>();
 
   public InsertValues(Context context, TableSchema table, Statement.Insert insert) {
+    this(context, table, insert, null);
+  }
+
+  /**
+   * {@code before} is the previous statement of a batch, which most often fills the same columns.
+   */
+  public InsertValues(
+      Context context, TableSchema table, Statement.Insert insert, @Nullable InsertValues before) {
+    int given = insert.rows().getFirst().size();
     targets =
-        new Targets(table, insert.into(), insert.rows().getFirst().size(), context.startTime());
+        before != null && before.targets.areThoseOf(insert.into(), given)
+            ? before.targets.at(context.startTime())
+            : new Targets(table, insert.into(), given, context.startTime());
     List<Column> columns = targets.columns();
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
     UpsertedKeys keys = targets.upsertedKeys();

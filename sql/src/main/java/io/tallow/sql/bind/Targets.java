@@ -40,17 +40,19 @@ public final class Targets {
   private final boolean takesEveryColumn;
 
   /** Those that it fills, and those that ON CONFLICT updates. */
-  private final Set<Column> used = new HashSet<>();
+  private final Set<Column> used;
 
   private final List<Column> required;
   private final boolean upserts;
 
   /** The fields for which ON CONFLICT stores a NULL, where a merge keeps the old value. */
-  private final Set<Column> replaced = new HashSet<>();
+  private final Set<Column> replaced;
 
   /** Unless columns are named, at most {@code given} are taken. */
   public Targets(TableSchema table, Into into, int given, long now) {
     this.now = now;
+    used = new HashSet<>();
+    replaced = new HashSet<>();
     this.table = table;
     this.into = into;
     List<Column> all = table.visibleColumns();
@@ -69,6 +71,28 @@ public final class Targets {
     if (into.onConflict() != null) {
       requireMerge(into.onConflict());
     }
+  }
+
+  private Targets(Targets same, long now) {
+    this.now = now;
+    table = same.table;
+    into = same.into;
+    columns = same.columns;
+    needsLatestVersion = same.needsLatestVersion;
+    takesEveryColumn = same.takesEveryColumn;
+    used = same.used;
+    required = same.required;
+    upserts = same.upserts;
+    replaced = same.replaced;
+  }
+
+  boolean areThoseOf(Into other, int given) {
+    return into.equals(other) && given == columns.size();
+  }
+
+  /** The same, for a statement that began at another time. */
+  Targets at(long otherNow) {
+    return new Targets(this, otherNow);
   }
 
   /**

@@ -17,71 +17,85 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.bind.Targets;
 import io.tallow.sql.plan.Expressions;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a table around some keys, as one scan can read it.
  *
+ * @param rows how many keys it was drawn around
  * @param tagValues by column id. A tag that is not listed may have any value, or none.
  */
 record KeyArea(
     TableSchema table,
     ColumnUse use,
-    List<RowKey> keys,
+    int rows,
     Map<Integer, Set<String>> tagValues,
     long minTime,
     long maxTime) {
   private static final int MOST_LISTED_VALUES = 2000;
 
-  static KeyArea around(TableSchema table, ColumnUse use, List<RowKey> keys) {
-    Map<Integer, Set<String>> tagValues = new HashMap<>();
-    for (Column tag : tagsOf(table)) {
-      valuesOf(tag.id(), keys).ifPresent(values -> tagValues.put(tag.id(), values));
-    }
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
-    for (RowKey key : keys) {
-      minTime = Math.min(minTime, key.time());
-      maxTime = Math.max(maxTime, key.time());
-    }
-    long end = Math.min(maxTime, Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1;
-    return new KeyArea(table, use, keys, tagValues, minTime, end);
-  }
-
-  /** Gives nothing if a key lacks the tag, or if there are too many values to list. */
-  private static Optional<Set<String>> valuesOf(int tagId, List<RowKey> keys) {
-    Set<String> values = new HashSet<>();
-    for (RowKey key : keys) {
-      String value = key.tags().get(tagId);
-      if (value == null || (values.add(value) && values.size() > MOST_LISTED_VALUES)) {
-        return Optional.empty();
+  /** Around the rows whose times are whole microseconds, but for those within {@code known}. */
+  static KeyArea around(TableSchema table, InsertedRows rows, @Nullable KeyArea known) {
+    List<Integer> tagIds = ScanPlan.Table.of(table).tagIds();
+    var key = new KeyReader(tagIds);
+    List<@Nullable Set<String>> values = new ArrayList<>();
+    tagIds.forEach(_ -> values.add(new HashSet<>()));
+    var times = new LongSummaryStatistics();
+    for (int row = 0; row < rows.size(); row++) {
+      key.moveTo(rows, row);
+      if (key.time() % MICROSECOND != 0 || (known != null && known.covers(tagIds, key))) {
+        continue;
+      }
+      times.accept(key.time());
+      for (int tag = 0; tag < values.size(); tag++) {
+        Set<String> listed = values.get(tag);
+        String value = key.tag(tag);
+        if (listed != null
+            && (value == null || (listed.add(value) && listed.size() > MOST_LISTED_VALUES))) {
+          values.set(tag, null);
+        }
       }
     }
-    return Optional.of(values);
+    Map<Integer, Set<String>> tagValues = new HashMap<>();
+    for (int tag = 0; tag < values.size(); tag++) {
+      Set<String> listed = values.get(tag);
+      if (listed != null) {
+        tagValues.put(tagIds.get(tag), listed);
+      }
+    }
+    long end = Math.min(times.getMax(), Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1;
+    return new KeyArea(
+        table,
+        Targets.useOf(rows.columnsUsed()),
+        (int) times.getCount(),
+        tagValues,
+        times.getMin(),
+        end);
   }
 
-  KeyArea withoutKeys() {
-    return new KeyArea(table, use, List.of(), tagValues, minTime, maxTime);
-  }
-
-  boolean covers(RowKey key) {
+  private boolean covers(List<Integer> tagIds, KeyReader key) {
     if (key.time() < minTime || key.time() > maxTime) {
       return false;
     }
-    for (var tag : tagValues.entrySet()) {
-      if (!tag.getValue().contains(key.tags().get(tag.getKey()))) {
+    for (int tag = 0; tag < tagIds.size(); tag++) {
+      Set<String> listed = tagValues.get(tagIds.get(tag));
+      if (listed != null && !listed.contains(key.tag(tag))) {
         return false;
       }
     }
@@ -98,7 +112,8 @@ record KeyArea(
   }
 
   /** Finds the stored rows that a client reads under one of the keys. */
-  CompletableFuture<?> forEachNamedRow(Backend backend, Consumer<RowKey> action) {
+  CompletableFuture<?> forEachNamedRow(
+      Backend backend, List<RowKey> keys, Consumer<RowKey> action) {
     List<Column> tags = tagsOf(table);
     Set<RowKey> wanted = new HashSet<>(keys);
     List<Constant> times =

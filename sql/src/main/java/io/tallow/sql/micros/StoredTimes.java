@@ -14,7 +14,6 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
-import io.tallow.sql.bind.Targets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +51,8 @@ public final class StoredTimes {
     if (!session.readsMicroseconds() || !table.hasTime()) {
       return completedFuture(rows);
     }
-    return work(rows, () -> areaInDoubt(table, rows, keys))
-        .thenCompose(
-            area -> area.keys().isEmpty() ? completedFuture(rows) : match(area, rows, keys));
+    return work(rows, () -> KeyArea.around(table, rows, withoutNanoseconds))
+        .thenCompose(area -> area.rows() == 0 ? completedFuture(rows) : match(area, rows, keys));
   }
 
   private CompletableFuture<InsertedRows> match(
@@ -62,25 +60,20 @@ public final class StoredTimes {
     return area.hasNanoseconds(session.backend())
         .thenCompose(found -> {
           if (!found) {
-            if (area.keys().size() > rows.size() / 2) {
-              withoutNanoseconds = area.withoutKeys();
+            if (area.rows() > rows.size() / 2) {
+              withoutNanoseconds = area;
             }
             return completedFuture(rows);
           }
           Map<RowKey, Long> times = new HashMap<>();
-          return area.forEachNamedRow(session.backend(), stored -> note(stored, times))
+          List<RowKey> whole =
+              IntStream.range(0, rows.size())
+                  .mapToObj(keys)
+                  .filter(key -> key.time() % MICROSECOND == 0)
+                  .toList();
+          return area.forEachNamedRow(session.backend(), whole, stored -> note(stored, times))
               .thenApply(_ -> new Matched(rows, keys, times));
         });
-  }
-
-  private KeyArea areaInDoubt(TableSchema table, InsertedRows rows, IntFunction<RowKey> keys) {
-    KeyArea known = withoutNanoseconds;
-    List<RowKey> inDoubt =
-        IntStream.range(0, rows.size())
-            .mapToObj(keys)
-            .filter(key -> key.time() % MICROSECOND == 0 && (known == null || !known.covers(key)))
-            .toList();
-    return KeyArea.around(table, Targets.useOf(rows.columnsUsed()), inDoubt);
   }
 
   private void note(RowKey stored, Map<RowKey, Long> times) {

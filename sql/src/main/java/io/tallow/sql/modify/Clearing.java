@@ -54,6 +54,7 @@ public final class Clearing implements InsertedRows {
     // Until then a plain INSERT must mean what it means at a gateway of 0.4.0.
     boolean mayCorrect = session.backend().isVersionOn(5);
     return IntStream.range(0, rows.size())
+            .filter(row -> targets.apply(row).mayClear())
             .mapToObj(given)
             .anyMatch(row -> (mayCorrect || row.targets().upserts()) && clearsAny(row))
         ? new Clearing(session, table, rows, given).clearAndWrite()

@@ -78,6 +78,14 @@ final class SessionLocksTest {
     assertThat(take(2, false)).isEqualTo(Outcome.WAITING);
   }
 
+  @Test
+  void aLateRequestTakesNothing() {
+    take(1, false);
+    set(1, 2, List.of(), true);
+    take(1, false);
+    assertThat(take(2, false)).isEqualTo(Outcome.HELD);
+  }
+
   private CompletableFuture<CoordinatorRequest.Changed> addColumnAs(long holder) {
     return stage.ask(
         new CoordinatorRequest.ChangeSchema(

@@ -83,12 +83,12 @@ public final class SqlEngine {
     session.setText(sql);
     CompletableFuture<Result> result = executeText(session, sql, arguments, idempotencyKey);
     Transaction transaction = session.transaction();
-    if (session.isLasting()) {
-      return result;
-    }
+
     return result
         .handle((_, _) -> {
-          transaction.abandon();
+          if (transaction.state() == Transaction.State.IDLE) {
+            transaction.abandon();
+          }
           return transaction.locks().released().thenCompose(_ -> result);
         })
         .thenCompose(ended -> ended);
@@ -133,7 +133,7 @@ public final class SqlEngine {
   private static CompletableFuture<?> commitOwnBlock(
       Session session, @Nullable String idempotencyKey) {
     Transaction transaction = session.transaction();
-    if (session.isLasting() || transaction.block().isEmpty()) {
+    if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
       return completedFuture(session);
     }
     session.setSafeToRepeat(idempotencyKey != null);

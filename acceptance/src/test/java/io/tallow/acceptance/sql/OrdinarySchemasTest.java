@@ -3,6 +3,8 @@ package io.tallow.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.client.Pause;
+import io.tallow.client.Programs;
 import io.tallow.client.Reply;
 import io.tallow.client.TallowClient;
 import java.io.StringReader;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -18,11 +21,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Defaults, NOT NULL, serial columns, UNIQUE and tables without a key. */
@@ -188,6 +194,73 @@ class OrdinarySchemasTest extends InDatabase {
     }
     cluster.flush(database);
     expect("SELECT n FROM notes ORDER BY 1", "[[1], [2], [3], [3]]");
+  }
+
+  @Test
+  void anImportReadsDeclaredTypesAndKeepsEqualRows(@TempDir Path folder) throws Exception {
+    run(
+        """
+        CREATE TABLE keyed (time TIMESTAMP, id INTEGER, ended TIMESTAMP, day DATE, price NUMERIC, PRIMARY KEY (id, time));
+        INSERT INTO keyed VALUES (now(), 7, now(), current_date, 12345678901234567890.10);
+        CREATE TABLE keyless AS SELECT * FROM keyed UNION ALL SELECT * FROM keyed
+        """);
+    for (String table : List.of("keyed", "keyless")) {
+      run("CREATE TABLE " + table + "_again (LIKE " + table + " INCLUDING ALL)");
+      for (String command : List.of("export", "import")) {
+        Programs.run(
+            List.of(
+                System.getProperty("tallow.launcher"),
+                command,
+                folder.resolve(table + ".csv").toString(),
+                "--url",
+                cluster.http().url().toString(),
+                "--db",
+                database,
+                "--table",
+                command.equals("export") ? table : table + "_again"));
+      }
+      expect(
+          "SELECT * FROM " + table + "_again",
+          Jdbc.query(connection, "SELECT * FROM " + table).toString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the write found the row before the delete took it")
+  void aCorrectionThatCrossesItsRowsDeletionLeavesNoNull() throws Exception {
+    run(TELEMETRY);
+    run("INSERT INTO m (time, power) VALUES (to_timestamp(1), 5)");
+    cluster.holdCommits(database, true);
+    var deleted =
+        new FutureTask<>(() -> cluster.http().execute(database, "DELETE FROM m WHERE power = 5"));
+    Thread.startVirtualThread(deleted);
+    Pause.until(
+        "the delete to wait",
+        Duration.ofSeconds(20),
+        () ->
+            cluster
+                    .http()
+                    .execute(
+                        database,
+                        "SELECT 1 FROM system.procedures WHERE database = current_database() AND state = 'running' AND step = 'commit'")
+                    .size()
+                > 0);
+    var _ = cluster.http().write(database, "m wind=8 1000000000");
+    cluster.holdCommits(database, false);
+    deleted.get();
+    expect("SELECT count(*) FROM m WHERE power IS NULL", "[[0]]");
+  }
+
+  @Test
+  void rowsThatWereTruncatedDoNotComeBackUnderANewConstraint() throws SQLException {
+    run("CREATE TABLE a (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO a VALUES ('x')");
+    run("TRUNCATE a");
+    run("ALTER TABLE a ALTER n SET NOT NULL");
+    assertThatThrownBy(() -> run("UNDROP TABLE a")).hasMessageContaining("constraint");
+    run("UNDROP TABLE a AS old");
+    expect(
+        "SELECT k, is_nullable FROM old, information_schema.columns WHERE table_name = 'old' AND column_name = 'n'",
+        "[[x, YES]]");
   }
 
   @Test

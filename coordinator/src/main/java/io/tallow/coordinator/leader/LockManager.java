@@ -51,6 +51,12 @@ final class LockManager {
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final Map<Long, Integer> silentPeriods = new TreeMap<>();
 
+  /**
+   * Those that have lately given up all locks. A late copy of a first request would take them
+   * again.
+   */
+  private final Set<Long> ended = new HashSet<>();
+
   LockManager(Workspace workspace) {
     this.workspace = workspace;
     table = workspace.state().sessionLocks();
@@ -70,7 +76,7 @@ final class LockManager {
     LockHolder wanted = request.holder();
     Holding known = table.find(wanted.id());
     Waiter earlier = waiters.get(wanted.id());
-    if (known == null && request.hasHeld()) {
+    if (known == null && (request.hasHeld() || ended.contains(wanted.id()))) {
       return completedFuture(Outcome.LOST);
     }
     silentPeriods.put(wanted.id(), 0);
@@ -147,6 +153,9 @@ final class LockManager {
         LockHolder wanted = waiter.wanted();
         if (canGrant(wanted)) {
           released |= releases(wanted);
+          if (wanted.locks().isEmpty()) {
+            ended.add(wanted.id());
+          }
           waiters.remove(wanted.id());
           workspace.change(
               new Change.LocksSet(new Holding(wanted, runningFor(table.find(wanted.id())))));
@@ -216,6 +225,7 @@ final class LockManager {
   /** Returns false if the locks must stay for now. */
   private boolean expire(long holderId) {
     waiters.remove(holderId);
+    ended.remove(holderId);
     Holding holding = table.find(holderId);
     if (!runningFor(holding).isEmpty()) {
       return false;

@@ -147,7 +147,10 @@ final class BackupCut {
   private boolean hasOnlyGrown(long tableId) {
     Table now = context.catalog().findTable(tableId);
     return now != null
-        && now.schema().holds(requireNonNull(tables.get(tableId)).schema(), Reliance.WRITE, null);
+        && now.schema().holds(requireNonNull(tables.get(tableId)).schema(), Reliance.WRITE, null)
+        // With an older count, a restored serial column would give out values that its rows have.
+        && now.schema().declaration().lastSerial()
+            == requireNonNull(tables.get(tableId)).schema().declaration().lastSerial();
   }
 
   private Stream<Table> visibleTables() {

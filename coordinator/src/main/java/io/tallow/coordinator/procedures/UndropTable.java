@@ -16,6 +16,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.draft.Checks;
+import io.tallow.model.draft.NewConstraints;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
@@ -70,7 +71,9 @@ sealed interface UndropTable extends Task {
       if (live != null && (request.newName() != null || DroppedTables.origin(kept) != live.id())) {
         throw taken(name, "already exists");
       }
-
+      if (live != null && !NewConstraints.between(kept.schema(), live.schema()).isEmpty()) {
+        throw taken(name, "has a new constraint");
+      }
       Region open = stillOpen(context, kept.id());
       if (open != null) {
         return awaitRelease(context, open, this);

@@ -263,10 +263,10 @@ final class InsertBatch {
         : "; the last " + left + " of the batch's INSERTs were not stored";
   }
 
-  /** Stops a query between two writes, and what follows it. */
+  /** Stops a wait for a lock, or a query between two writes and what follows it. */
   void cancel() {
-    if (hasQueries && running != null) {
-      cancelled = true;
+    if (running != null) {
+      cancelled |= hasQueries;
       running.cancel();
     }
   }

@@ -43,7 +43,10 @@ final class Comparisons {
   }
 
   static Expression of(String symbol, Expression left, Expression right, ZoneId zone) {
-    ValueType type = Types.ofOperands(left, right, symbol);
+    ValueType type =
+        isUuidAndItsText(left, right) || isUuidAndItsText(right, left)
+            ? ValueType.UUID
+            : Types.ofOperands(left, right, symbol);
     Operation operation = Objects.requireNonNull(named(symbol));
     boolean exact = type == NUMERIC || type.isInteger();
     Expression one = exact ? left : Calls.cast(left, type, zone);
@@ -53,6 +56,13 @@ final class Comparisons {
     return flip
         ? ordered(mirrored(operation), other, one, type)
         : ordered(operation, one, other, type);
+  }
+
+  /** Drivers send a UUID as a text too, in any of its spellings. */
+  private static boolean isUuidAndItsText(Expression value, Expression other) {
+    return value.type() == ValueType.UUID
+        && other.type() == ValueType.TEXT
+        && other instanceof Constant;
   }
 
   /** Whether the value equals any of the candidates. Constants go into one lookup. */

@@ -8,12 +8,12 @@ import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FieldDefault;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
 import io.tallow.model.TableDeclaration.Index;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.draft.NewConstraints;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
@@ -70,15 +70,8 @@ public final class Constraints {
   public static CompletableFuture<?> requireMetByStoredRows(Session session, TableSchema before) {
     Block block = session.transaction().block();
     TableSchema after = block.drafted(before);
-    List<Column> unfilled =
-        after.visibleColumns().stream()
-            .filter(column -> mustBeFilled(before, after, column))
-            .toList();
-    List<Index> unique =
-        after.uniqueIndexes().stream()
-            .filter(index -> !before.uniqueIndexes().contains(index))
-            .toList();
-    if (unfilled.isEmpty() && unique.isEmpty()) {
+    NewConstraints added = NewConstraints.between(before, after);
+    if (added.isEmpty()) {
       return completedFuture(after);
     }
     Backend backend = session.backend();
@@ -97,19 +90,9 @@ public final class Constraints {
             session,
             after,
             checks ->
-                checks.requireValues(unfilled).thenCompose(_ -> checks.requireAllUnique(unique))));
-  }
-
-  /** Whether the column needs a value in every row from now on, and no fallback gives it one. */
-  private static boolean mustBeFilled(TableSchema before, TableSchema after, Column column) {
-    Declaration declared = column.declaration();
-    for (Column same = column; same != null; same = after.fallbackOf(same)) {
-      if (same.id() < before.nextColumnId()) {
-        return declared.notNull() && !before.requires(before.column(same.id()));
-      }
-    }
-    return (declared.notNull() || declared.byDefault() != null)
-        && FieldDefault.unwrittenValue(declared, after::column) == null;
+                checks
+                    .requireValues(added.required())
+                    .thenCompose(_ -> checks.requireAllUnique(added.unique()))));
   }
 
   /** Its statement has already changed the block, and so must not be bound again. */

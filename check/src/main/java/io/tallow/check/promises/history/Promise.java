@@ -9,6 +9,7 @@ public enum Promise {
   ONE_EFFECT("An INSERT that is sent again under its key takes effect once"),
   CORRECTIONS("A DELETE or an UPDATE takes effect once, everywhere, and on no later row"),
   ROLLUPS("A materialized view equals its query over all acknowledged rows"),
+  DECLARATIONS("A unique value has one row, and a default overwrites no given value"),
   SCENARIO("The scenario's own conditions hold");
 
   private final String title;

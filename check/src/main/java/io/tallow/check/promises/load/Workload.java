@@ -39,6 +39,7 @@ public final class Workload {
   private final Races races;
   private final TablePair pair;
   private final Blocks blocks;
+  private final Declarations declarations;
   private final RepeatedInserts repeated;
   private final DeletesAndUpdates corrected;
   private final Rollups rollups;
@@ -52,6 +53,7 @@ public final class Workload {
     races = new Races(gateways, recorder, database);
     pair = new TablePair(gateways, recorder, database + STRICT_SUFFIX);
     blocks = new Blocks(gateways, recorder, database + "_blocks");
+    declarations = new Declarations(gateways, recorder, database + "_declared");
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     corrected = new DeletesAndUpdates(gateways, recorder, database + "_corrected");
     rollups = new Rollups(gateways, recorder, database + "_rollups");
@@ -153,6 +155,7 @@ public final class Workload {
       races.createDatabases();
       pair.createTables();
       blocks.createTables();
+      declarations.createTables();
     }
     for (ChangingTable table : changingTables) {
       table.change(new SplittableRandom(seed));
@@ -177,6 +180,7 @@ public final class Workload {
       pacer.repeatOneAtATime(ROUNDS_OF_THE_PAIR, (gateway, _) -> pair.nextRound(gateway));
       pacer.repeat(QUERIES_OF_THE_PAIR, pair::read);
       pacer.repeatOneAtATime(BLOCKS, (_, _) -> blocks.commitNext());
+      pacer.repeatOneAtATime(BLOCKS, (_, _) -> declarations.nextRound());
       pacer.repeat(QUERIES_OF_BLOCKS, (gateway, _) -> blocks.read(gateway));
     }
     for (ChangingTable table : changingTables) {

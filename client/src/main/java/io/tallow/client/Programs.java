@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs other programs to their end. */
 public final class Programs {
@@ -52,5 +53,10 @@ public final class Programs {
       process.destroy();
       throw Pause.interrupted();
     }
+  }
+
+  /** {@link Process#onExit} of a process that ended earlier waits for whoever has its id now. */
+  public static CompletableFuture<Process> exitOf(Process process) {
+    return process.isAlive() ? process.onExit() : CompletableFuture.completedFuture(process);
   }
 }

@@ -21,6 +21,7 @@ public final class TableView {
   private final TableSchema schema;
   private final List<Route> routes;
   private final long[] lastKeys;
+  private final boolean hasTime;
   private final @Nullable RowRules rules;
 
   /** Made at first use, since a gateway serves few of the tables that it knows. */
@@ -28,6 +29,7 @@ public final class TableView {
 
   public TableView(TableSchema schema, Collection<Route> routes) {
     this.schema = schema;
+    this.hasTime = schema.hasTime();
     this.rules = RowRules.of(schema).orElse(null);
     this.routes = routes.stream().sorted(Comparator.comparingLong(r -> r.range().first())).toList();
     this.lastKeys = this.routes.stream().mapToLong(route -> route.range().last()).toArray();
@@ -35,6 +37,11 @@ public final class TableView {
 
   public TableSchema schema() {
     return schema;
+  }
+
+  /** The schema would search its columns, and every write asks. */
+  public boolean hasTime() {
+    return hasTime;
   }
 
   public @Nullable Column column(String name) {

@@ -66,7 +66,7 @@ public final class TablePlan {
     this.table = table;
 
     settled = plan.hasSettled(name);
-    takesLines = table == null || table.schema().hasTime();
+    takesLines = table == null || table.hasTime();
     earliestTime = plan.earliestTime(table);
     latestTime = plan.latestTime();
     expiredBefore = table == null ? Long.MIN_VALUE : table.schema().expiredBefore();

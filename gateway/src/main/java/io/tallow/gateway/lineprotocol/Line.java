@@ -4,7 +4,6 @@ import io.tallow.model.ColumnType;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +14,6 @@ public final class Line {
   private static final int DECIMALS_BITS = 4;
 
   private static final int INITIAL_SLOTS = 4;
-  private static final double[] POWERS_OF_TEN =
-      DoubleStream.iterate(1, power -> 10 * power).limit(1 << DECIMALS_BITS).toArray();
 
   private final Name table;
   private final int tableNumber;
@@ -119,7 +116,7 @@ public final class Line {
   /** Mantissa and power are both exact doubles, so their quotient is rounded correctly. */
   public double real(int slot) {
     return isDecimal(slot)
-        ? (double) mantissa(slot) / POWERS_OF_TEN[decimals(slot)]
+        ? (double) mantissa(slot) / NumberScanner.POWERS_OF_TEN[decimals(slot)]
         : Double.longBitsToDouble(values[slot]);
   }
 

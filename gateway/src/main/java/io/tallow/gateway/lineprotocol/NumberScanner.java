@@ -3,7 +3,7 @@ package io.tallow.gateway.lineprotocol;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.tallow.model.ColumnType;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.LongStream;
+import java.util.stream.DoubleStream;
 
 /** Reads numbers, booleans and timestamps. Each read leaves its result in {@link #bits()}. */
 final class NumberScanner {
@@ -20,8 +20,12 @@ final class NumberScanner {
     1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
   };
 
-  private static final long[] POWERS_OF_FIVE =
-      LongStream.iterate(1, power -> 5 * power).limit(SAFE_DIGITS + 1).toArray();
+  /** All of these are exact. */
+  static final double[] POWERS_OF_TEN =
+      DoubleStream.iterate(1, power -> 10 * power).limit(SAFE_DIGITS + 1).toArray();
+
+  /** Far more than the relative error of two roundings. */
+  private static final double MARGIN = 0x1p-40;
 
   private final byte[] bytes;
   private final TextScanner text;
@@ -151,16 +155,12 @@ final class NumberScanner {
     if (wholeDigits == 0 && end == wholeEnd + 1) {
       throw notAValue(start);
     }
-    // Widened 32-bit floats often are such. The library cannot round them, and falls back slowly.
-    boolean isBinaryFraction =
-        wholeDigits + decimals <= SAFE_DIGITS
-            && TextScanner.endsValue(bytes[end])
-            && bits % POWERS_OF_FIVE[decimals] == 0;
-    if (isBinaryFraction) {
-      long numerator = bits / POWERS_OF_FIVE[decimals];
-      double exact = Math.scalb((double) numerator, -decimals);
-      bits = Double.doubleToRawLongBits(bytes[start] == '-' ? -exact : exact);
-      return end;
+    if (wholeDigits + decimals <= SAFE_DIGITS && TextScanner.endsValue(bytes[end])) {
+      double value = nearest(bits, POWERS_OF_TEN[decimals]);
+      if (!Double.isNaN(value)) {
+        bits = Double.doubleToRawLongBits(bytes[start] == '-' ? -value : value);
+        return end;
+      }
     }
     if (bytes[end] == 'e' || bytes[end] == 'E') {
       int exponent = bytes[end + 1] == '-' || bytes[end + 1] == '+' ? end + 2 : end + 1;
@@ -176,6 +176,20 @@ final class NumberScanner {
     }
     bits = Double.doubleToRawLongBits(value);
     return end;
+  }
+
+  /**
+   * Divides with correct rounding, which saves the library reading the digits again. A first
+   * quotient is corrected by its remainder, which is exact. Gives NaN if the result is too near the
+   * middle between two doubles to be sure.
+   */
+  private static double nearest(long digits, double power) {
+    double rounded = (double) digits;
+    double quotient = rounded / power;
+    double correction =
+        (Math.fma(-quotient, power, rounded) + (double) (digits - (long) rounded)) / power;
+    double value = quotient + correction * (1 - MARGIN);
+    return value == quotient + correction * (1 + MARGIN) ? value : Double.NaN;
   }
 
   private int readBoolean(int start) {

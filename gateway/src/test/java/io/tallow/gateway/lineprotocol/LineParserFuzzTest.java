@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.gateway.lineprotocol.Parsed.Point;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,14 +46,24 @@ class LineParserFuzzTest {
 
   private String randomFloat() {
     double any = Double.longBitsToDouble(random.nextLong());
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
       case 0 -> Double.isFinite(any) ? Double.toString(any) : "0";
       case 1 -> new BigDecimal((float) random.nextDouble(2000)).toPlainString();
       case 2 -> sign() + "." + digits(random.nextInt(1, 10));
       case 3 -> sign() + digits(random.nextInt(1, 25));
       case 4 -> sign() + (double) (float) random.nextDouble(1 << random.nextInt(20));
+      case 5, 6 -> sign() + nearlyBetweenTwoDoubles();
       default -> sign() + digits(random.nextInt(1, 6)) + "." + digits(random.nextInt(7));
     };
+  }
+
+  /** The largest of these are exactly between. */
+  private String nearlyBetweenTwoDoubles() {
+    double below = Math.scalb(random.nextDouble(1, 2), random.nextInt(-3, 59));
+    return new BigDecimal(below)
+        .add(new BigDecimal(Math.ulp(below) / 2))
+        .round(new MathContext(random.nextInt(16, 20)))
+        .toPlainString();
   }
 
   @Test

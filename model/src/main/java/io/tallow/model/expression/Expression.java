@@ -56,7 +56,19 @@ public sealed interface Expression {
   }
 
   /** In a scan the id is the schema's column id; above a scan it is a position. */
-  record Column(int id, ValueType type) implements Expression {}
+  record Column(int id, ValueType type) implements Expression {
+    // The planner keys its maps by columns, and the quick compiler makes a record's own methods
+    // slow.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Column column && id == column.id && type == column.type;
+    }
+
+    @Override
+    public int hashCode() {
+      return id;
+    }
+  }
 
   /**
    * Text and packed values are in {@code text}, the rest in {@code bits}. With neither, it is NULL.

@@ -110,8 +110,9 @@ public final class Expressions {
     if (expression instanceof Column column) {
       return wanted.test(column);
     }
-    for (Expression child : expression.children()) {
-      if (reads(child, wanted)) {
+    List<Expression> children = expression.children();
+    for (int i = 0; i < children.size(); i++) {
+      if (reads(children.get(i), wanted)) {
         return true;
       }
     }
@@ -121,7 +122,7 @@ public final class Expressions {
   /** Replaces columns by other expressions, and computes what that has made constant. */
   public static Expression replace(
       Expression expression, Map<Column, ? extends Expression> values) {
-    if (!reads(expression, values::containsKey)) {
+    if (values.isEmpty() || !reads(expression, values::containsKey)) {
       return expression;
     }
     Expression replaced = replaced(expression, values);
@@ -194,9 +195,11 @@ public final class Expressions {
   }
 
   public static List<RowOrder> mapKeys(List<RowOrder> order, UnaryOperator<Expression> change) {
-    return order.stream()
-        .map(each -> new RowOrder(change.apply(each.key()), each.descending(), each.nullsFirst()))
-        .toList();
+    List<RowOrder> changed = new ArrayList<>(order.size());
+    for (RowOrder each : order) {
+      changed.add(new RowOrder(change.apply(each.key()), each.descending(), each.nullsFirst()));
+    }
+    return changed;
   }
 
   /** A reference to each column of rows with these types. */

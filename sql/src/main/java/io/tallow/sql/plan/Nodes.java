@@ -23,6 +23,8 @@ public final class Nodes {
 
   private static final int WORK_FOR_A_LOOK = 25;
 
+  private static final UnaryOperator<Expression> UNCHANGED = UnaryOperator.identity();
+
   private Nodes() {}
 
   /** The rows of a step at which all conditions hold. */
@@ -167,8 +169,17 @@ public final class Nodes {
     return change.apply(mapInputs(node, input -> upwards(input, change)));
   }
 
+  /**
+   * A join is rewritten for each statement, and each rewrite calls this for each step. So it copies
+   * no expression.
+   */
   public static Node mapInputs(Node node, UnaryOperator<Node> change) {
-    return map(node, change, expression -> expression);
+    return map(node, change, UNCHANGED);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // There is only one.
+  private static boolean keepsAll(UnaryOperator<Expression> change) {
+    return change == UNCHANGED;
   }
 
   /** Puts rows in the place of each {@link Node.Shared} with a slot. */
@@ -184,22 +195,28 @@ public final class Nodes {
   /** The step with other inputs, and with its own expressions changed. */
   public static Node map(Node node, UnaryOperator<Node> inputs, UnaryOperator<Expression> change) {
     Scratch.work(WORK_FOR_A_STEP);
+    boolean keeps = keepsAll(change);
     return switch (node) {
       case Node.Table _, Node.Values _, Node.Shared _ -> node;
       case Node.Filter filter ->
           new Node.Filter(
-              inputs.apply(filter.input()), Expressions.map(filter.conditions(), change));
+              inputs.apply(filter.input()),
+              keeps ? filter.conditions() : Expressions.map(filter.conditions(), change));
       case Node.Compute compute ->
-          new Node.Compute(inputs.apply(compute.input()), mapValues(compute.values(), change));
+          new Node.Compute(
+              inputs.apply(compute.input()),
+              keeps ? compute.values() : mapValues(compute.values(), change));
       case Node.Group group ->
           new Node.Group(
               inputs.apply(group.input()),
-              mapValues(group.keys(), change),
-              mapValues(group.reductions(), each -> Expressions.map(each, change)));
+              keeps ? group.keys() : mapValues(group.keys(), change),
+              keeps
+                  ? group.reductions()
+                  : mapValues(group.reductions(), each -> Expressions.map(each, change)));
       case Node.Top top ->
           new Node.Top(
               inputs.apply(top.input()),
-              Expressions.mapKeys(top.order(), change),
+              keeps ? top.order() : Expressions.mapKeys(top.order(), change),
               top.partitionKeys(),
               top.offset(),
               top.count());
@@ -243,10 +260,10 @@ public final class Nodes {
               join.kind(),
               inputs.apply(join.left()),
               inputs.apply(join.right()),
-              Expressions.map(join.conditions(), change),
+              keeps ? join.conditions() : Expressions.map(join.conditions(), change),
               join.mark(),
               join.test() == null ? null : change.apply(join.test()),
-              Expressions.mapKeys(join.order(), change),
+              keeps ? join.order() : Expressions.mapKeys(join.order(), change),
               join.foundLarge());
     };
   }

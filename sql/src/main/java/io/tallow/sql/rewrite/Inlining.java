@@ -28,6 +28,10 @@ final class Inlining {
     return Expressions.replace(expression, inlined);
   }
 
+  private Node replaceIn(Node step) {
+    return inlined.isEmpty() ? step : Nodes.map(step, input -> input, this::replace);
+  }
+
   /** Inputs are visited first, so the columns that a step reads are known by then. */
   private Node visit(Node node, boolean mayBecomeNull) {
     if (node instanceof Node.Join join) {
@@ -35,18 +39,18 @@ final class Inlining {
       Node left = visit(join.left(), mayBecomeNull || kind == Node.Kind.FULL);
       Node right =
           visit(join.right(), kind.showsRight() && (mayBecomeNull || kind != Node.Kind.INNER));
-      return Nodes.map(join.with(left, right, join.conditions()), input -> input, this::replace);
+      return replaceIn(join.with(left, right, join.conditions()));
     }
     boolean passedOn = !(node instanceof Node.Group || node instanceof Node.Union);
     boolean below = node instanceof Node.FillGaps || (mayBecomeNull && passedOn);
     Node visited = Nodes.mapInputs(node, input -> visit(input, below));
     if (visited instanceof Node.Group group) {
       // A key that kept the id of an inlined column is a new column above the group.
-      Node replaced = Nodes.map(group, input -> input, this::replace);
+      Node replaced = replaceIn(group);
       group.keys().keySet().forEach(inlined::remove);
       return replaced;
     }
-    visited = Nodes.map(visited, input -> input, this::replace);
+    visited = replaceIn(visited);
     if (!(visited instanceof Node.Compute(Node input, var values))) {
       return visited;
     }

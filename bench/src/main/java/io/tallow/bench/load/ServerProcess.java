@@ -1,6 +1,7 @@
 package io.tallow.bench.load;
 
 import io.tallow.client.Pause;
+import io.tallow.client.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,8 +43,8 @@ public final class ServerProcess implements AutoCloseable {
   @Override
   public void close() {
     process.destroy();
-    process.onExit().completeOnTimeout(process, 15, TimeUnit.SECONDS).join();
-    process.destroyForcibly().onExit().join();
+    Programs.exitOf(process).completeOnTimeout(process, 15, TimeUnit.SECONDS).join();
+    Programs.exitOf(process.destroyForcibly()).join();
     Runtime.getRuntime().removeShutdownHook(cleanUp);
   }
 }

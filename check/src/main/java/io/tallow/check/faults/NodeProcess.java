@@ -76,7 +76,7 @@ public final class NodeProcess {
     if (running != null) {
       process = null;
       paused = false;
-      running.destroyForcibly().onExit().join();
+      Programs.exitOf(running.destroyForcibly()).join();
       note("killed");
     }
   }
@@ -87,7 +87,7 @@ public final class NodeProcess {
     if (running != null) {
       resume();
       running.destroy();
-      running.onExit().completeOnTimeout(running, 10, TimeUnit.SECONDS).join();
+      Programs.exitOf(running).completeOnTimeout(running, 10, TimeUnit.SECONDS).join();
       kill();
     }
   }

@@ -140,7 +140,7 @@ public final class SeparateHosts implements ClusterControl {
   @Override
   public void close() throws IOException {
     hosts.forEach(host -> host.supervisor().destroy());
-    hosts.forEach(host -> host.supervisor().onExit().join());
+    hosts.forEach(host -> Programs.exitOf(host.supervisor()).join());
     Runtime.getRuntime().removeShutdownHook(cleanUp);
     network.close();
   }

@@ -147,6 +147,9 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     double cpu = ProcessUsage.cpuSeconds(leader);
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
+    if (coordinators.leader().pid() != leader) {
+      throw new IOException("the leader changed without a fault, so its load was not measured");
+    }
     note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
     note(
         "leader's loop, % busy",

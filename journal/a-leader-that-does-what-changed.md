@@ -19,7 +19,7 @@ A is `33a76e8e`. B adds the shares of the loop and the index of regions in doubt
 C and D do less work than B and took longer, so **even processor time depends on the neighbours,** probably through the shared cache.
 
 One more run at 300,000, at `045a121d` and under the profiler, printed 27% for the loop. **That figure is false.** The leader had changed without a fault 5 s into the stretch, so the benchmark timed a follower.
-The profile gives the new leader's loop 17 s of those 30. The benchmark now fails in that case. The leader changed again after the restart, which thus took 24 s. Neither cause is known.
+The profile gives the new leader's loop 17 s of those 30. The benchmark now fails in that case. The leader changed again after the restart, which thus took 24 s. The first change came during a G1 mixed collection that paused the leader for 584 ms. The cause of the second is not known.
 A tenth of the hosts took 5.4 s, with 0.8 s of the loop in choosing owners and as much in applying entries and sending orders. The leader's host took 0.9 s, and the backlog 1.8 s.
 
 The benchmark became easier in two ways from B on. It waits until the new regions have heirs, whose naming took at least 10 points of A's loop. Its stand-ins also move their logs

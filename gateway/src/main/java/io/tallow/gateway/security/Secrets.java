@@ -13,7 +13,10 @@ public final class Secrets {
   private static final int RANDOM_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private Secrets() {}
+  /** Finding a digest costs several times as much as hashing a token. */
+private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(Secrets::newDigest);
+
+private Secrets() {}
 
   public static String create() {
     byte[] bytes = new byte[RANDOM_BYTES];
@@ -23,10 +26,11 @@ public final class Secrets {
 
   /** A secret has 256 random bits, so a fast hash without salt gives nothing away. */
   public static String hash(String secret) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException impossible) {
+    return HexFormat.of().formatHex(DIGESTS.get().digest(secret.getBytes(UTF_8)));
+ }
+
+ private static MessageDigest newDigest() { try { return MessageDigest.getInstance("SHA-256");
+} catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
   }

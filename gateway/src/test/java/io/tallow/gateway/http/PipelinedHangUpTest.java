@@ -113,6 +113,43 @@ class PipelinedHangUpTest {
     assertThat(eachSecond(25)).isEmpty();
   }
 
+  @Test
+  void aBodyMustArriveWithinAMinute() {
+    exchange(HEAD + "ha", 55_000);
+    assertThat(channel.isOpen()).isTrue();
+
+    exchange("l", 15_000);
+
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(begun).isEmpty();
+  }
+
+  @Test
+  void onlyIdleTimeCountsTowardsClosingAConnection() {
+    exchange(HEAD + "long", 600_000);
+    loop.execute(() -> longStatement.complete(Response.noContent()));
+    assertThat(exchange("", 295_000)).startsWith("HTTP/1.1 204");
+    assertThat(channel.isOpen()).isTrue();
+
+    exchange("", 15_000);
+
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aClientThatAsksIsToldWhenToSendItsBody() {
+    String asking = HEAD.replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n");
+
+    assertThat(exchange(asking, 10)).isEqualTo("HTTP/1.1 100 Continue\r\n\r\n");
+    assertThat(exchange("body", 10)).startsWith("HTTP/1.1 204");
+  }
+
+  @Test
+  void theReplyToHeadEndsWithItsHeaders() {
+    assertThat(exchange("HEAD /nowhere HTTP/1.1\r\n\r\n" + HEAD + "next", 10))
+        .matches("(?s)HTTP/1.1 404 .*content-length: [1-9]\\d*\r\n\r\nHTTP/1.1 204 .*");
+  }
+
   private String eachSecond(int seconds) {
     return Stream.generate(() -> exchange("", 1000)).limit(seconds).collect(joining());
   }

@@ -14,9 +14,10 @@ public final class Secrets {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Finding a digest costs several times as much as hashing a token. */
-private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(Secrets::newDigest);
+  private static final ThreadLocal<MessageDigest> DIGESTS =
+      ThreadLocal.withInitial(Secrets::newDigest);
 
-private Secrets() {}
+  private Secrets() {}
 
   public static String create() {
     byte[] bytes = new byte[RANDOM_BYTES];
@@ -27,10 +28,12 @@ private Secrets() {}
   /** A secret has 256 random bits, so a fast hash without salt gives nothing away. */
   public static String hash(String secret) {
     return HexFormat.of().formatHex(DIGESTS.get().digest(secret.getBytes(UTF_8)));
- }
+  }
 
- private static MessageDigest newDigest() { try { return MessageDigest.getInstance("SHA-256");
-} catch (NoSuchAlgorithmException impossible) {
+  private static MessageDigest newDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
   }

@@ -35,6 +35,16 @@ final class JvmSizing {
   private static final List<String> FEW_WAKE_UPS =
       List.of("-XX:-G1UseConcRefinement", "-XX:AsyncDeflationInterval=60000");
 
+  /**
+   * What outlives one collection on a storage node is rows and pages that stay for minutes, so
+   * copying it again only lengthens pauses. Nor is there code to unload, without a second compiler.
+   */
+  private static final List<String> SHORT_PAUSES =
+      List.of(
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:-ClassUnloadingWithConcurrentMark",
+          "-XX:ReservedCodeCacheSize=128m");
+
   /** Up to this size, one thread collects a young generation in a few milliseconds. */
   private static final long MODEST_HEAP_MEGABYTES = 1536;
 
@@ -85,8 +95,8 @@ final class JvmSizing {
         flags.addAll(
             List.of(
                 "-XX:NewSize=" + young + "m",
-                "-XX:ParallelGCThreads=1",
-                "-XX:MaxTenuringThreshold=2"));
+                "-XX:ParallelGCThreads=1"));
+        flags.addAll(kind == NodeKind.STORAGE ? SHORT_PAUSES : List.of("-XX:MaxTenuringThreshold=2"));
       }
     }
     return flags;

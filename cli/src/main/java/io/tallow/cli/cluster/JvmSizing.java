@@ -92,11 +92,9 @@ final class JvmSizing {
       flags.addAll(FEW_WAKE_UPS);
       if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {
         // G1 takes waits for a core for work, and would collect ever more often on a full host.
+        flags.addAll(List.of("-XX:NewSize=" + young + "m", "-XX:ParallelGCThreads=1"));
         flags.addAll(
-            List.of(
-                "-XX:NewSize=" + young + "m",
-                "-XX:ParallelGCThreads=1"));
-        flags.addAll(kind == NodeKind.STORAGE ? SHORT_PAUSES : List.of("-XX:MaxTenuringThreshold=2"));
+            kind == NodeKind.STORAGE ? SHORT_PAUSES : List.of("-XX:MaxTenuringThreshold=2"));
       }
     }
     return flags;

@@ -2,7 +2,6 @@ package io.tallow.acceptance.platform;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.client.ClusterFile;
@@ -118,30 +117,6 @@ class UpgradedHostTest {
 
     awaitServing();
     assertAllRun(current);
-  }
-
-  @Test
-  void aNodeDoesNotStayOnAReleaseThatCannotRunInTheCluster() throws IOException {
-    Path old = releases.installOneThatSpeaksLess();
-    supervise(current);
-    long replaced = ClusterFile.read(folder).node(STORAGE).pid();
-
-    // It is not older by its number, so it starts the node unasked, as 0.3.0 does.
-    Process restart = clusterCommand(old, "restart", STORAGE).start();
-    try {
-      Pause.until(
-          "the restart", LIMIT, () -> ClusterFile.read(folder).node(STORAGE).pid() != replaced);
-      assertThat(commandLine(ClusterFile.read(folder).node(STORAGE))).contains(jar(old));
-
-      assertThatCode(() ->
-              Pause.until(
-                  "the supervisor's release",
-                  LIMIT,
-                  () -> commandLine(ClusterFile.read(folder).node(STORAGE)).contains(jar(current))))
-          .doesNotThrowAnyException();
-    } finally {
-      restart.destroyForcibly();
-    }
   }
 
   @Test

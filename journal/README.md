@@ -13,6 +13,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Restarting a coordinator while another is away](restarting-without-the-third.md)
 - [A fourth voter](the-arbiter.md)
 - [Two releases in one cluster](two-releases-in-one-cluster.md)
+- [Elections with four voters](elections-with-four-voters.md)
+- [A move that the coordinators abandon](moves-without-a-leader.md)
 
 ## Schema changes
 
@@ -37,6 +39,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Upkeep for years of data](upkeep-for-years-of-data.md)
 - [Incremental backups share one folder](backups-share-a-folder.md)
 - [A backup catches up with the catalog](backups-that-catch-up.md)
+- [Repair by urgency](repair-by-urgency.md)
 
 ## Failover and health
 
@@ -51,6 +54,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Judging hosts by their service](health-is-service.md)
 - [No cure without harm](no-cure-without-harm.md)
 - [Cures that add no load](cures-that-add-no-load.md)
+- [Resending across a split](resending-across-a-split.md)
 
 ## Overload and recovery
 
@@ -77,6 +81,10 @@ The stories of single bugs are in [bugs/](bugs).
 - [Planning a dashboard's query once](planning-once.md)
 - [Templates of queries](templates-of-queries.md)
 - [A hundred small JVMs: collector, compiler and start-up](jvm-flags.md)
+- [A loop for the journal](a-loop-for-the-journal.md)
+- [A write at its gateway](a-write-at-its-gateway.md)
+- [Pauses, early flushes and idle work](pauses-and-idle-work.md)
+- [Sockets without the pipeline](sockets-without-the-pipeline.md)
 
 ## The storage engine
 
@@ -108,6 +116,9 @@ The stories of single bugs are in [bugs/](bugs).
 - [Checking SQL against PostgreSQL, and what its clients needed](postgres-clients.md)
 - [A microsecond names its row](microseconds-name-their-rows.md)
 - [The catalog is tables, and its types are labels](catalog-as-tables.md)
+- [Exact percentiles in two scans](percentiles-in-two-scans.md)
+- [Spilling to disk](spilling-to-disk.md)
+- [Random numbers in a planner that copies expressions](random-numbers.md)
 
 ## Scale
 

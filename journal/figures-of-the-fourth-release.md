@@ -22,3 +22,23 @@ In the same runs one client wrote 3,000 single rows to `--role all`, which now s
 In four pairs with `deb1e755`, 503s were 268 (267-703) against 9 (5-30), and queries given up 101 (61-519) against 8 (0-42).
 Three earlier pairs, with seed 7 and `78f30899`, were noisier and worse. A write's p99 was 74 ms (41-89) against 49 (33-53), and a farm's 41 (16-53) against 22 (14-26).
 The nodes used 12.7 cores (9.5-13.7) against 10.0 (9.1-10.3), and the unchanged generator also used a quarter more. A kill was blind for 2.1 s (1.3-2.5) against 1.3 (1.1-2.1).
+
+## Fault checks
+
+Each is one run on a 32-core machine that was busy with other work. The runs on real hosts with power cuts were made for [0.1.0](figures-of-the-first-release.md#fault-checks).
+
+| Command | Commit | Result |
+|---|---|---|
+| `promises`, seeds 8001 and 8002 | 0406944d | Both pass, with 52 faults |
+| `promises --other-build`, with 0.2.0, seeds 31 and 32 | ef8d41c1 or earlier, before 0.3.0 | Both pass |
+| `crash-during-ddl`, `stalled-node`, `look-alikes`, `lost-replies`, `truncations`, `lost-disks`, `lost-racks`, `blackout`, `backup`, `poison-query`, `hostile-tenant`, `coordinator-burst --history 0`, `damaged-disks`, `disk-turnover`, `pending-limits`, `lost-region` | 0406944d | Pass |
+| `copied-backups`, seeds 1 to 4, and `look-alikes` | 2fa58dba | Pass |
+| `coordinators-down` | 49afc6ab | Passes: none of 13,482 requests was refused. At a load average of over 200, 0406944d refused 234 for overload, and so failed. |
+| `overload` | 42ca408e | Passes. It held 0.25 million samples/s, and stored 0.27 million when offered 0.83 million. |
+| `overload`, all nodes on one core | 791a3f37, before 0.3.0 | Passes. It held 0.30 million samples/s, and stored as much when offered 0.98 million. Beside it, 0.2.0 held 0.76 million, and failed with 0.61. |
+| `soak` | 53a740d3 | Passes, with 18,675 schema changes. The coordinators' live heap peaks at 182 MB in the middle third and 196 MB in the last. |
+
+At 14d41bf9 the [simulator](../docs/simulation.md) passed all of seeds 11,000,001 to 11,004,000. [At peak load](../docs/simulation.md#at-peak-load), a few of its runs are not calm in time.
+
+The check has caught each of eighteen faults planted in the server: three in [a copy's backups](bugs/a-copys-backups-among-the-checks.md), two each in pending limits and in regions that cannot open, trusting a restarted owner's refusal, a truncated region that learns a later schema, a copy that calls the original's nodes, a fence that any disk node may answer, no fence, sending an unanswered write to the next owner, acknowledging after one copy, no check before reads, no mark before a commit, a step without its checkpoint, and trimming the log early.
+Some take several seeds. [The journal](bugs/what-the-checker-found.md) has these, and every failure found so far.

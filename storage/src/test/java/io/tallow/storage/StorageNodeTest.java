@@ -265,6 +265,30 @@ final class StorageNodeTest {
   }
 
   @Test
+  void aMoveThatAsksAgainGetsTheFlushThatIsUnderWay() {
+    bench.serve(10);
+    world.await(bench.write(1, 1));
+    var target = new StorageRequest.Target(Bench.REGION, 1, Bench.schema(1).id(), 1);
+    var request = new StorageRequest.Flush(List.of(target), false, true);
+    var commit = new CompletableFuture<Done>();
+    bench.acceptsCommit =
+        _ -> {
+          bench.coordinatorAnswers = commit;
+          return true;
+        };
+    bench.send(request);
+    world.runFor(Duration.ofSeconds(1));
+    world.await(bench.write(1, 1));
+
+    CompletableFuture<Outcome> again = bench.send(request);
+    world.runFor(Duration.ofMillis(100));
+    commit.complete(Done.DONE);
+
+    assertThat(world.await(again)).isEqualTo(Outcome.DONE);
+    assertThat(bench.asked(CommitManifest.class).stream().distinct()).hasSize(1);
+  }
+
+  @Test
   void aFencedNodeAnswersNothingAndRejoins() {
     bench.serve(10);
     bench.disksAnswer = new CompletableFuture<>();

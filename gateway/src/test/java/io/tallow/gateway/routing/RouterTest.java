@@ -1,5 +1,6 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.model.TallowException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
@@ -84,6 +85,22 @@ class RouterTest {
     assertThat(tries).hasSize(4).allMatch(batch -> batch.id().equals(tries.getFirst().id()));
     assertThat(tries.get(1).unanswered()).isNull();
     assertThat(tries.get(3).unanswered()).isNotNull().isEqualTo(tries.get(2).unanswered());
+  }
+
+  @Test
+  void aFinalErrorDoesNotEndAWriteWhoseEarlierTryMayStillLand() {
+    var firstReply = new CompletableFuture<Void>();
+    cluster.owner.gate = firstReply;
+    cluster.owner.answers.add(Outcome.UNKNOWN);
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.owner.gate =
+        CompletableFuture.failedFuture(new TallowException(ErrorCode.INTERNAL, "a bug"));
+    firstReply.complete(null);
+    cluster.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(write).isNotDone();
+    assertThat(cluster.failureOf(write).code().httpStatus()).isEqualTo(503);
   }
 
   @Test

@@ -73,7 +73,7 @@ public final class Housekeeper {
       }
       Rewriter rewriter = rewriterOf(region);
       Supplier<CompletableFuture<Boolean>> flush =
-          request.mayBeHeld() ? rewriter::flushUnlessHeld : rewriter::flush;
+          request.mayBeHeld() ? rewriter::flushAhead : rewriter::flush;
       all = all.thenCompose(done -> done ? flush.get() : completedFuture(false));
       if (request.compact()) {
         all = all.thenCompose(done -> done ? rewriter.compactFully() : completedFuture(false));

@@ -36,6 +36,7 @@ public final class Rewriter {
   private final Region region;
   private final Runnable installed;
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> flushingAhead = latest;
   private final Interruptions interruptions;
   private boolean stopped;
 
@@ -67,6 +68,17 @@ public final class Rewriter {
   /** The leader is asked first, so that it can count the owners that are lost in a flush. */
   public CompletableFuture<Boolean> flushUnlessHeld() {
     return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
+  }
+
+  /**
+   * Shortens the tail before a move or a split. A repeated request joins the flush under way, since
+   * a fresh one could outlast its caller's time-out every time.
+   */
+  CompletableFuture<Boolean> flushAhead() {
+    if (flushingAhead.isDone()) {
+      flushingAhead = flushUnlessHeld();
+    }
+    return flushingAhead;
   }
 
   /** Leaves live objects that all exist, and from which any part of the region's range can open. */

@@ -16,7 +16,7 @@ The loop reads what has arrived, syncs once and replies. Appends that arrive dur
 
 - The index stays on the main loop, with reads, repair and trimming. Synced entries reach it through a queue, which every use of the index empties first. So an append never wakes the main loop.
 - A fence takes effect on the main loop at once, and then waits on the journal's loop for the appends that were accepted before it (S12). `JournalLoopTest` failed when that wait was taken out.
-- A group over 512 KB still goes to another thread, so that reading and syncing overlap under a heavy load.
+- A group over 128 KB still goes to another thread, so that reading and syncing overlap under a heavy load.
 - The caller marks the connection in a field of the greeting that 0.4.0 ignores. No port or format changes, and a 0.4.0 writer's appends are passed between the loops.
 
 **Gain.** Two clusters of scale 0.1 ran side by side on twelve cores of a busy machine, once, for 50 s. The figures are for four disk nodes together.

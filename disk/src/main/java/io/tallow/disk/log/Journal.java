@@ -45,7 +45,7 @@ final class Journal {
   private static final int TICKS_UNTIL_OLD = 30;
 
   /** A larger group is written by another thread, so that the next one is read meanwhile. */
-  private static final int MOST_BYTES_ON_LOOP = 512 << 10;
+  private static final int MOST_BYTES_ON_LOOP = 128 << 10;
 
   /** An entry that the index has yet to take. It counts among its file's live entries. */
   record Synced(Directory directory, Location location) {}

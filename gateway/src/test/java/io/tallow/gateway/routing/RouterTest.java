@@ -1,11 +1,11 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.model.TallowException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Target;

@@ -62,9 +62,11 @@ public final class GatewayOptions {
 
     /** Null if no certificate was named. */
     public @Nullable SSLContext tls() throws IOException {
-      if (authority == null) {
-        return null;
-      }
+      return authority == null ? null : trusting(authority);
+    }
+
+    /** Takes a file of PEM certificates. */
+    public static SSLContext trusting(Path authority) throws IOException {
       try (InputStream pem = Files.newInputStream(authority)) {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);

@@ -136,7 +136,7 @@ public final class Gateway {
   }
 
   /**
-   * Warms up, opens the ports and starts to join the cluster. Call it from outside the loop.
+   * Warms up, joins the cluster and opens the ports. Call it from outside the loop.
    *
    * @param sockets the gateway's own loop
    */
@@ -144,6 +144,7 @@ public final class Gateway {
     loop.workers().execute(engine::warmUp);
     CompletableFuture.runAsync(this::warmUp, loop).join();
     loop.execute(this::join);
+    CompletableFuture.completedFuture(router).thenComposeAsync(OwnersAwaited::by, loop).join();
     loop.execute(stalls::start);
     listen(sockets, config.http(), http);
     listen(

@@ -1,5 +1,8 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** When the leader gives up on a node, and when it does not. All times are simulated. */
 final class DetectionTest {
-  private final Stage stage = new Stage(2);
+  private Stage stage = new Stage(2);
   private final Region region = stage.region();
   private final Machine owner = stage.owner(region);
 
@@ -49,15 +52,21 @@ final class DetectionTest {
     assertThat(stage.results("failover")).isEmpty();
   }
 
-  /** The limit holds for this seed. Others take up to the 725 ms of a quick election, below. */
-  @Test
-  void aSilentLeadersHostIsJudgedDuringTheElection() {
+  /** {@code -Dtallow.seeds=FIRST-LAST} picks others. */
+  static LongStream seeds() {
+    return SimulationTest.seeds("1-12");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSilentLeadersHostIsJudgedDuringTheElection(long seed) {
+    stage = new Stage(seed);
     assertJudgedOnceAFollowerLeads(() -> stage.world.runFor(Duration.ofMillis(600)));
   }
 
   @Test
   void aSilentLeadersHostIsJudgedDuringASlowElection() {
-    // The next probe is due within 175 ms, and the silence counts from then.
+    // The next probe is due within 100 ms, and the silence counts from then.
     assertJudgedOnceAFollowerLeads(() -> stage.consensus.delayElection(Duration.ofMillis(500)));
   }
 
@@ -82,7 +91,7 @@ final class DetectionTest {
 
     host.forEach(Machine::pause);
     // A probe's hold, the host's silence and one review.
-    stage.world.runFor(Duration.ofMillis(175 + 500 + 50));
+    stage.world.runFor(Duration.ofMillis(100 + 500 + 50));
 
     assertThat(liveLeases()).isLessThan(live);
   }

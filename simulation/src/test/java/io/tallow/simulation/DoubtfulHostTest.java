@@ -36,6 +36,10 @@ final class DoubtfulHostTest {
     return SimulationTest.seeds("1-10");
   }
 
+  static LongStream fewSeeds() {
+    return SimulationTest.seeds("1-2");
+  }
+
   static Stream<Arguments> impairments() {
     return SimulationTest.seeds("1-4")
         .boxed()
@@ -198,6 +202,28 @@ final class DoubtfulHostTest {
     }
     stage.until("it is given regions", () -> stage.regionsOn(STORAGE) > 1);
     assertThat(stage.report(STORAGE).health()).isEqualTo("healthy");
+  }
+
+  /** Four pings in five are on time, and no request goes there once the host is empty. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void aHostThatKeepsLosingPacketsNeverPassesItsProbation(long seed) {
+    stage = Stage.onSevenHosts(seed);
+    stage.slowLoad(Duration.ofMillis(500));
+    for (int i = 0; i < 5; i++) {
+      stage.cluster.addNode(STORAGE + "-" + i, Role.STORAGE, DOUBTED);
+    }
+    stage.cluster.addNode("gateway-5", Role.GATEWAY, DOUBTED);
+    stage.world.runFor(Duration.ofSeconds(2));
+    impair(Impairment.PACKET_LOSS, DOUBTED);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    for (int second = 0; second < 60; second++) {
+      stage.world.runFor(Duration.ofSeconds(1));
+      for (String node : List.of(STORAGE, STORAGE + "-4", "disk-5", "gateway-5")) {
+        assertThat(stage.report(node).health()).as("%s after %d s", node, second).isNotEqualTo("healthy");
+      }
+    }
   }
 
   @ParameterizedTest

@@ -121,7 +121,9 @@ final class FaultInjector {
       Clock.sleepUntil(first + turns.size() * RESTART_GAP);
       List<Node> nodes = cluster.file().onHost(host);
       long start = Clock.now();
-      load.start(strike(Action.KILL, nodes).undo()::close);
+      cluster.signal("KILL", namesOf(nodes).toArray(String[]::new));
+      // Unlike `cluster up`, this does not fail if the next host is killed meanwhile.
+      load.start(() -> Parallel.forEach(namesOf(nodes), nodes.size(), cluster::restart));
       turns.add(
           Parallel.start(() -> {
             Parallel.join(load.start(() -> probe(start)));
@@ -192,7 +194,7 @@ final class FaultInjector {
     return switch (action) {
       case KILL -> {
         cluster.signal("KILL", targets);
-        yield new Struck("", () -> Parallel.forEach(names, names.size(), cluster::restart));
+        yield new Struck("", cluster::up);
       }
       case STARVE -> new Struck("", Slowdowns.starve(pids));
       case SLOW_DISK ->

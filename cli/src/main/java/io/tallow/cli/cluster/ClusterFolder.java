@@ -89,12 +89,14 @@ final class ClusterFolder {
       lock.lock();
       Layout layout = change.apply(find());
       List<Member> nodes = new ArrayList<>(layout.nodes());
+      var pace = new GradualStart(this, layout);
       try {
-        for (int i = 0; i < nodes.size(); i++) {
-          Member node = nodes.get(i);
+        for (Member node : layout.nodes().stream().sorted(Member.START_ORDER).toList()) {
           if (chosen.test(node) && !node.running()) {
-            nodes.set(
-                i, NodeLauncher.launch(layout, node, release.apply(node), data(node), log(node)));
+            pace.awaitTurn();
+            Member started = NodeLauncher.launch(layout, node, release.apply(node), this);
+            nodes.set(nodes.indexOf(node), started);
+            pace.started(started);
           }
         }
       } finally {

@@ -109,6 +109,7 @@ public final class HostCommand implements Callable<Integer> {
           "supervising {}; their logs are in {}",
           layout.nodes().stream().map(Member::name).toList(),
           folder.path().resolve("logs"));
+      HostCache.buildSoon(folder, layout);
       while (true) {
         Pause.sleep(CHECK_PERIOD);
         layout = restartStopped(layout);

@@ -1,5 +1,6 @@
 package io.tallow.cli.cluster;
 
+import java.util.Comparator;
 import io.tallow.cli.server.NodeKind;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +23,16 @@ record Member(
     String dir,
     int port,
     List<String> command) {
+  /** Each role needs those before it. */
+  static final Comparator<Member> START_ORDER =
+      Comparator.comparingInt(node ->
+          switch (node.kind()) {
+            case COORDINATOR, ARBITER, ALL -> 0;
+            case DISK -> 1;
+            case STORAGE -> 2;
+            case GATEWAY -> 3;
+          });
+
   NodeKind kind() {
     return NodeKind.valueOf(role.toUpperCase(Locale.ROOT));
   }

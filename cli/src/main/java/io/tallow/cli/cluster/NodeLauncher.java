@@ -38,9 +38,12 @@ final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static Member launch(Layout layout, Member node, Release release, Path folder, Path log)
+  static Member launch(Layout layout, Member node, Release release, ClusterFolder cluster)
       throws IOException {
-    List<String> command = new ArrayList<>(release.command(jvmFlags(layout, node.kind(), release)));
+    Path folder = cluster.data(node);
+    Path log = cluster.log(node);
+    StartCache cache = HostCache.choose(cluster, release);
+    List<String> command = new ArrayList<>(release.command(jvmFlags(layout, node.kind(), cache)));
     command.addAll(arguments(layout, node, folder));
 
     if (log.toFile().length() > MAX_LOG_BYTES) {
@@ -114,7 +117,7 @@ final class NodeLauncher {
     return arguments;
   }
 
-  private static List<String> jvmFlags(Layout layout, NodeKind kind, Release release) {
+  private static List<String> jvmFlags(Layout layout, NodeKind kind, StartCache cache) {
     List<String> chosen =
         Stream.of("TALLOW_JAVA_OPTIONS", "TALLOW_" + kind.name() + "_JAVA_OPTIONS")
             .flatMap(
@@ -127,7 +130,7 @@ final class NodeLauncher {
     if (chosen.stream().anyMatch(NodeLauncher::picksCollector)) {
       flags.removeIf(NodeLauncher::picksCollector);
     }
-    flags.addAll(OptimizeCommand.flags(release));
+    flags.addAll(cache.flags(kind));
     flags.addAll(chosen);
     return flags;
   }

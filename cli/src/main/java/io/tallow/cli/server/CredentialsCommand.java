@@ -41,7 +41,7 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  tallow credentials --dir credentials --hosts db1,db2,db3")
 public final class CredentialsCommand implements Callable<Integer> {
-  static final String ROOT_TOKEN = "root.token";
+  public static final String ROOT_TOKEN = "root.token";
 
   private static final String KEY_STORE = "authority.p12";
 

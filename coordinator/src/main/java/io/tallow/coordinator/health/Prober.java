@@ -233,8 +233,8 @@ public final class Prober {
 
   private int holdFor(Node node, NodeWatch watch) {
     if (node.role() == Role.COORDINATOR && !node.name().equals(config.self().name())) {
-      // A follower times the leader's silence by these.
-      return (SHORTEST_HOLD_MILLIS + LONGEST_HOLD_MILLIS) / 2;
+      // A follower times the leader's silence by these, so a hold adds to its host's blind time.
+      return SHORTEST_HOLD_MILLIS - term.random().nextInt(FIRST_HOLD_MILLIS);
     }
     if (node.role() != Role.STORAGE) {
       return LONGEST_HOLD_MILLIS;

@@ -1,0 +1,117 @@
+package io.tallow.cli.cluster;
+
+import io.tallow.cli.server.NodeKind;
+import io.tallow.client.Folders;
+import io.tallow.client.Ports;
+import io.tallow.client.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The JVM's ahead-of-time caches for one release, from which its processes load their classes.
+ *
+ * <p>A JVM loads every class of its cache as it starts. Most nodes are storage nodes, and need less
+ * than half of the classes, so they have a cache of their own.
+ */
+record StartCache(Release release, Path folder) {
+  private static final String GENERAL = "tallow.aot";
+  private static final String STORAGE = "storage.aot";
+  private static final int LOWEST_PRIORITY = 19;
+
+  static StartCache installedWith(Release release) {
+    return new StartCache(release, release.jar().resolveSibling(".").normalize());
+  }
+
+  boolean isCurrent() {
+    return isCurrent(GENERAL);
+  }
+
+  private boolean isCurrent(String name) {
+    return folder.resolve(name).toFile().lastModified() > release.jar().toFile().lastModified();
+  }
+
+  /** Returns the flags that use the cache, or none without a current one. */
+  List<String> flags(NodeKind kind) {
+    // Releases before 0.5.0 have only the general cache.
+    return Stream.of(kind == NodeKind.STORAGE ? STORAGE : GENERAL, GENERAL)
+        .filter(this::isCurrent)
+        .limit(1)
+        .map(name -> "-XX:AOTCache=" + folder.resolve(name))
+        .toList();
+  }
+
+  /** Builds the cache if it is missing and can be written. Nodes start without it too. */
+  void buildIfPossible() {
+    if (!isCurrent() && Files.isWritable(folder)) {
+      System.err.println("Preparing a faster start, once for this version...");
+      try {
+        build();
+      } catch (IOException failure) {
+        System.err.println("Going on without that: " + failure.getMessage());
+      }
+    }
+  }
+
+  void build() throws IOException {
+    build(0);
+  }
+
+  void buildInSpareTime() throws IOException {
+    build(LOWEST_PRIORITY);
+  }
+
+  private void build(int niceness) throws IOException {
+    // Running nodes have the old files mapped, so those are replaced and never rewritten.
+    Path drafts = Files.createTempDirectory(folder, "drafts");
+    Path data = Files.createTempDirectory("tallow-rehearsal");
+    try {
+      rehearse(drafts, data, niceness);
+      for (String name : List.of(STORAGE, GENERAL)) {
+        drafts.resolve(name).toFile().setReadable(true, false);
+        Files.move(drafts.resolve(name), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+      }
+    } finally {
+      Folders.delete(drafts);
+      Folders.delete(data);
+    }
+  }
+
+  private void rehearse(Path drafts, Path data, int niceness) throws IOException {
+    Rehearsal.makeCredentials(data);
+    String where = "--rehearse=" + data;
+    String port = "--port=" + Ports.freeRange(Rehearsal.PORTS);
+    Path log = data.resolve("storage.log");
+    Process storage =
+        recording(drafts.resolve(STORAGE), niceness, where, port, "--storage")
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      Programs.run(recording(drafts.resolve(GENERAL), niceness, where, port));
+    } finally {
+      storage.getOutputStream().close();
+      storage.onExit().join();
+    }
+    if (storage.exitValue() != 0) {
+      throw new IOException("the rehearsal's storage node failed:\n" + Files.readString(log));
+    }
+  }
+
+  private ProcessBuilder recording(Path output, int niceness, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
+    // A heap under 32 GB gives the cache the compressed pointers that nodes use.
+    command.addAll(
+            release.command(List.of("-Xmx512m", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + output)));
+    command.add("optimize");
+    command.addAll(List.of(arguments));
+    var builder = new ProcessBuilder(command);
+    // The settings of a real cluster must not reach the rehearsal's nodes.
+    builder.environment().keySet().removeIf(name -> name.startsWith("TALLOW_"));
+    return builder;
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallow.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.routing.Router;
+import io.tallow.wire.Done;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a starting gateway when to open its clients' ports: once half of the regions have an owner that
+ * answers.
+ *
+ * <p>After a blackout every client has a backlog. A gateway that took those requests would parse
+ * each one several times in vain, on the cores that the other nodes need for starting. The kernel
+ * refuses a connection for next to nothing. A cluster that does not come back still needs its
+ * gateways, for the regions that serve and for its operators, so the wait is bounded.
+ */
+public final class OwnersAwaited {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
+  /** Gateways start last, so coordinators that take longer are probably not on their way. */
+  private static final Duration LONGEST_WAIT_FOR_A_CATALOG = Duration.ofSeconds(2);
+
+  private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
+  private static final int REGIONS_SAMPLED = 16;
+
+  private final Router router;
+  private final CompletableFuture<Done> over = new CompletableFuture<>();
+
+  private OwnersAwaited(Router router) {
+    this.router = router;
+  }
+
+  /** Call it on the router's loop. */
+  public static CompletableFuture<Done> by(Router router) {
+    var wait = new OwnersAwaited(router);
+    router.loop().schedule(LONGEST_WAIT, () -> wait.over.complete(Done.DONE));
+    router.loop().schedule(LONGEST_WAIT_FOR_A_CATALOG, wait::endUnlessLoaded);
+    wait.look();
+    return wait.over;
+  }
+
+  private void endUnlessLoaded() {
+    if (!router.mirror().isLoaded()) {
+      over.complete(Done.DONE);
+    }
+  }
+
+  private void look() {
+    (router.mirror().isLoaded() ? mostOwnersAnswer() : completedFuture(false))
+        .thenAccept(enough -> {
+          if (enough) {
+            over.complete(Done.DONE);
+          } else if (!over.isDone()) {
+            router.loop().schedule(PERIOD, this::look);
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> mostOwnersAnswer() {
+    List<Route> routes =
+        router.mirror().current().databases().values().stream()
+            .flatMap(database -> database.tables().values().stream())
+            .flatMap(table -> table.routes().stream())
+            .toList();
+    int sampled = Math.min(routes.size(), REGIONS_SAMPLED);
+    CompletableFuture<Integer> answering = completedFuture(0);
+    for (int i = 0; i < sampled; i++) {
+      NodeIdentity owner = routes.get(i * routes.size() / sampled).owner();
+      if (owner != null) {
+        answering = answering.thenCombine(answers(owner), (sum, one) -> one ? sum + 1 : sum);
+      }
+    }
+    return answering.thenApply(count -> 2 * count >= sampled);
+  }
+
+  /** A node that has restarted answers at its old address before it has any regions. */
+  private CompletableFuture<Boolean> answers(NodeIdentity owner) {
+    return router
+        .call(owner.address(), new PeerRequest.Identify(), CALL_LIMIT)
+        .handle((life, failure) -> failure == null && life.bootId() == owner.bootId());
+  }
+}

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a starting gateway when to open its clients' ports: once half of the regions have an owner that
- * answers.
+ * Tells a starting gateway when to open its clients' ports: once half of the regions have an owner
+ * that answers.
  *
  * <p>After a blackout every client has a backlog. A gateway that took those requests would parse
  * each one several times in vain, on the cores that the other nodes need for starting. The kernel

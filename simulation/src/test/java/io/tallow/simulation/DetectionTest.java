@@ -1,8 +1,5 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -19,7 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** When the leader gives up on a node, and when it does not. All times are simulated. */
 final class DetectionTest {
@@ -66,7 +66,7 @@ final class DetectionTest {
 
   @Test
   void aSilentLeadersHostIsJudgedDuringASlowElection() {
-    // The next probe is due within 100 ms, and the silence counts from then.
+    // The next probe is due within 148 ms, and the silence counts from then.
     assertJudgedOnceAFollowerLeads(() -> stage.consensus.delayElection(Duration.ofMillis(500)));
   }
 
@@ -91,7 +91,7 @@ final class DetectionTest {
 
     host.forEach(Machine::pause);
     // A probe's hold, the host's silence and one review.
-    stage.world.runFor(Duration.ofMillis(100 + 500 + 50));
+    stage.world.runFor(Duration.ofMillis(148 + 500 + 50));
 
     assertThat(liveLeases()).isLessThan(live);
   }

@@ -221,7 +221,9 @@ final class DoubtfulHostTest {
     for (int second = 0; second < 60; second++) {
       stage.world.runFor(Duration.ofSeconds(1));
       for (String node : List.of(STORAGE, STORAGE + "-4", "disk-5", "gateway-5")) {
-        assertThat(stage.report(node).health()).as("%s after %d s", node, second).isNotEqualTo("healthy");
+        assertThat(stage.report(node).health())
+            .as("%s after %d s", node, second)
+            .isNotEqualTo("healthy");
       }
     }
   }

@@ -1,7 +1,7 @@
 package io.tallow.cli.cluster;
 
-import java.util.Comparator;
 import io.tallow.cli.server.NodeKind;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

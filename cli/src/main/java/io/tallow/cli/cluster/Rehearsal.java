@@ -1,19 +1,19 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.client.GatewayOptions;
 import io.tallow.cli.server.CredentialsCommand;
-import io.tallow.wire.netty.Credentials;
-import java.nio.file.Files;
-import io.tallow.client.Programs;
 import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.ServerCommand;
+import io.tallow.client.GatewayOptions;
 import io.tallow.client.Pause;
+import io.tallow.client.Programs;
 import io.tallow.client.TallowClient;
 import io.tallow.wire.Reports;
+import io.tallow.wire.netty.Credentials;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,8 +85,10 @@ final class Rehearsal {
       Path credentials = folder.path().resolve(CREDENTIALS);
       TallowClient client =
           new TallowClient(URI.create(layout.http().getFirst()))
-              .withTls(GatewayOptions.Credentials.trusting(credentials.resolve(Credentials.AUTHORITY)))
-              .withToken(Files.readString(credentials.resolve(CredentialsCommand.ROOT_TOKEN)).strip());
+              .withTls(
+                  GatewayOptions.Credentials.trusting(credentials.resolve(Credentials.AUTHORITY)))
+              .withToken(
+                  Files.readString(credentials.resolve(CredentialsCommand.ROOT_TOKEN)).strip());
       var load = new RehearsalLoad(client, ROUNDS);
       load.begin();
       exercise(client, load, health);

@@ -106,7 +106,7 @@ record StartCache(Release release, Path folder) {
     List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
     // A heap under 32 GB gives the cache the compressed pointers that nodes use.
     command.addAll(
-            release.command(List.of("-Xmx512m", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + output)));
+        release.command(List.of("-Xmx512m", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + output)));
     command.add("optimize");
     command.addAll(List.of(arguments));
     var builder = new ProcessBuilder(command);

@@ -36,6 +36,11 @@ public final class Prober {
   private static final int SHORTEST_HOLD_MILLIS = 100;
 
   private static final int LONGEST_HOLD_MILLIS = 250;
+  private static final int FOLLOWER_HOLD_MILLIS = 148;
+
+  /** The leader probes itself only for its own reports, since it cannot find itself silent. */
+  private static final int OWN_HOLD_MILLIS = 1000;
+
   private static final int NODES_A_MILLISECOND = 5;
   private static final int FIRST_HOLD_MILLIS = 25;
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
@@ -234,7 +239,10 @@ public final class Prober {
   private int holdFor(Node node, NodeWatch watch) {
     if (node.role() == Role.COORDINATOR && !node.name().equals(config.self().name())) {
       // A follower times the leader's silence by these, so a hold adds to its host's blind time.
-      return SHORTEST_HOLD_MILLIS - term.random().nextInt(FIRST_HOLD_MILLIS);
+      return FOLLOWER_HOLD_MILLIS;
+    }
+    if (node.role() == Role.COORDINATOR) {
+      return OWN_HOLD_MILLIS;
     }
     if (node.role() != Role.STORAGE) {
       return LONGEST_HOLD_MILLIS;

@@ -9,6 +9,7 @@ import io.tallow.disk.client.LogSealer;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,14 @@ public final class Watchdog {
 
   public void start() {
     term.every(Health.REVIEW_PERIOD, this::tick);
+  }
+
+  /** The last leader's host has waited for an election, and should not wait for a review too. */
+  public void checkOnceSilentEnough(Predecessor predecessor) {
+    long left = predecessor.silentFrom() + health.hostSilence - term.nanoTime();
+    if (left > 0) {
+      term.schedule(Duration.ofNanos(left + 1), this::check);
+    }
   }
 
   /** Judges now, without waiting for the next review. */

@@ -65,6 +65,7 @@ final class Membership implements Prober.Listener {
     prober.start(predecessor);
     watchdog.start();
     if (predecessor != null) {
+      watchdog.checkOnceSilentEnough(predecessor);
       predecessor.missed().thenRun(workspace.priorities()::failoverBegins);
       // Before the requests that have waited for a leader, which may take many reviews' time.
       predecessor.missed().thenRun(() -> workspace.term().schedule(FIRST_ANSWERS, watchdog::check));

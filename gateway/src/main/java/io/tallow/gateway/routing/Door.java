@@ -40,10 +40,9 @@ public final class Door {
 
   /**
    * When many tenants are behind, no delay is left to protect, and only a wide door gives each node
-   * several requests for one wake-up. So each line that is behind adds places.
+   * several requests for one wake-up. So the limit rises with the square of the lines that are
+   * behind, up to this. One greedy tenant's two lines add nothing.
    */
-  private static final int PLACES_PER_LINE = 4;
-
   private static final int MOST_PLACES_FOR_LINES = 128;
 
   /**
@@ -109,9 +108,8 @@ public final class Door {
   }
 
   private void noteLateLive() {
-    long forLines =
-        Math.min(
-            MOST_PLACES_FOR_LINES, PLACES_PER_LINE * live.window.linesBehindBy(LIVE_STAY_NANOS));
+    long behind = live.window.linesBehindBy(LIVE_STAY_NANOS);
+    long forLines = Math.min(MOST_PLACES_FOR_LINES, 2 * behind * behind);
     live.setLimit(live.limit + (live.limit < forLines ? 1 : -1));
   }
 

@@ -30,6 +30,7 @@ public final class RegionFolder implements RegionObjects {
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
   private long firstOfRewrite;
+  private long writtenBytes;
 
   /** The objects of rewrites whose commits were refused since the last accepted one. */
   private final List<ObjectName> inDoubt = new ArrayList<>();
@@ -50,6 +51,10 @@ public final class RegionFolder implements RegionObjects {
       placement = newer;
       abortOutdatedPuts();
     }
+  }
+
+  public long writtenBytes() {
+    return writtenBytes;
   }
 
   public @Nullable ObjectName manifest() {
@@ -123,6 +128,7 @@ public final class RegionFolder implements RegionObjects {
   public CompletableFuture<ObjectName> write(byte[] bytes) {
     return onLoop(() -> {
       ObjectName name = new ObjectName(epoch, nextSequence++);
+      writtenBytes += bytes.length;
       CompletableFuture<ObjectName> put =
           services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
       puts.put(name, put);

@@ -3,6 +3,7 @@ package io.tallow.storage.upkeep;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.SpareTime;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,7 +29,11 @@ final class Compactor {
 
   private static final Duration PAUSE = Duration.ofMillis(10);
 
+  /** About the most processor time that a byte of output takes. The rest of the time is waiting. */
+  private static final long NANOS_PER_BYTE = 200;
+
   private final Services services;
+  private final SpareTime spareTime;
   private final BooleanSupplier mayStart;
   private final Function<Region, Rewriter> rewriters;
   private final Map<Region, Look> looks = new HashMap<>();
@@ -41,6 +46,7 @@ final class Compactor {
 
   Compactor(Services services, BooleanSupplier mayStart, Function<Region, Rewriter> rewriters) {
     this.services = services;
+    spareTime = new SpareTime(services.loop());
     this.mayStart = mayStart;
     this.rewriters = rewriters;
   }
@@ -81,7 +87,7 @@ final class Compactor {
     for (int done = 0; !isRunning && mayStart.getAsBoolean() && isOneDue(); done++) {
       if (done == LOOKS_AT_ONCE) {
         isRunning = true;
-        goOnSoon();
+        goOnAfter(PAUSE);
       } else {
         look(soonestFirst.first());
       }
@@ -103,22 +109,26 @@ final class Compactor {
     long longest = Math.min(LONGEST_REST_NANOS, ttl == 0 ? Long.MAX_VALUE : ttl / LOOKS_PER_TTL);
     plan(region, Math.max(shortestRest(), Math.min(2 * look.restNanos, longest)));
     region.folder().collectGarbage(region.store().liveObjects());
+    long began = services.loop().nanoTime();
+    long bytesBefore = region.folder().writtenBytes();
     CompletableFuture<Boolean> compaction = rewriter.compactUnlessHeld();
     if (!compaction.isDone()) {
       isRunning = true;
       compaction.thenAccept(committed -> {
         // One merge often makes the next one due.
         plan(region, committed ? 0 : shortestRest());
-        goOnSoon();
+        long bytes = region.folder().writtenBytes() - bytesBefore;
+        long computed = Math.min(services.loop().nanoTime() - began, bytes * NANOS_PER_BYTE);
+        goOnAfter(PAUSE.plus(spareTime.restAfterComputing(computed)));
       });
     }
   }
 
-  private void goOnSoon() {
+  private void goOnAfter(Duration pause) {
     services
         .loop()
         .schedule(
-            PAUSE,
+            pause,
             () -> {
               isRunning = false;
               startNext();

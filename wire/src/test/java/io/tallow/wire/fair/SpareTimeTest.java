@@ -28,6 +28,22 @@ class SpareTimeTest {
         .isBetween(Duration.ofMillis(300), Duration.ofMillis(600));
   }
 
+  @Test
+  void anIdleHostLetsANodeComputeWithoutARest() {
+    restAfterTenMilliseconds();
+    assertThat(spareTime.restAfterComputing(100_000_000)).isZero();
+  }
+
+  @Test
+  void eightyNodesOnAHostAtItsPeakComputeOnAboutOneCore() {
+    cores.lose(0.5);
+    restAfterTenMilliseconds();
+
+    long work = 100_000_000;
+    double share = (double) work / (work + spareTime.restAfterComputing(work).toNanos());
+    assertThat(80 * share).isBetween(0.5, 2.0);
+  }
+
   private Duration restAfterTenMilliseconds() {
     loop.execute(() -> world.spend("requests", 20_000_000));
     world.runFor(Duration.ofSeconds(1));

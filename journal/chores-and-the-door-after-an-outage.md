@@ -56,3 +56,4 @@ At the full load on 32 cores, with three minutes stored, a host was killed, and 
 | Blind after the stall, s | 1.35, 0.96, 0.93 | 1.49, 2.29, 1.40 |
 
 The cause is not known, and that build has many other changes. The suspects here are cold code without the drills, heirs and caches that fill later, and the wider door.
+[Later runs](compactions-at-a-cold-start.md) did not show it again.

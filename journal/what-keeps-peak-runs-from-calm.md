@@ -41,3 +41,7 @@ None shortens the recovery by more than chance does. Not tried: accepting fewer 
 
 That test skipped itself when all runs passed, so it could never fail. With [paced background work and a wider door](chores-and-the-door-after-an-outage.md), and other changes that
 give each seed a new run, the seven seeds were calm for 15 s after 11, 30, 43, 52, 59, 78 and 79 s. The test now fails if one is late by the usual limits.
+
+With [paced compactions](compactions-at-a-cold-start.md), 4 of 300 new seeds of blackouts, killed hosts and rolling restarts were not calm in time: 40365, 40467, 40503 and 40890, all at 76% or more.
+In 40365 and 40503, hundreds of requests were still waiting. The others were calm after 43, 19 and 38 s on average.
+Seed 20009 failed on that build too: it recovered, and then kept losing its calm on cores that were about 87% busy. It passed again once unrelated changes had given it a new run, so that is no cure.

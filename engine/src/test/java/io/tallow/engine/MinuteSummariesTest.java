@@ -96,6 +96,22 @@ class MinuteSummariesTest {
   }
 
   @Test
+  void aLateRowIsAddedAloneUnlessItMayReplaceAnother() {
+    ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
+    for (; now < 30 * MINUTE; now += TICK) {
+      apply(List.<Object[]>of(row(now, 0)));
+    }
+    region.flush(schema, now);
+    region.query(plan);
+    region.query(plan);
+
+    apply(List.<Object[]>of(row(20 * MINUTE + TICK / 2, 0)));
+    assertThat(region.rowsRead(plan)).isEqualTo(1);
+    apply(List.<Object[]>of(row(20 * MINUTE + TICK / 2, 0)));
+    assertThat(region.rowsRead(plan)).isEqualTo(1 + 121);
+  }
+
+  @Test
   void theFirstQueryAfterAReopeningReadsOnlyTheLastMinutes() {
     ScanPlan plan = askForAnHour();
     region.flush(schema, now);

@@ -56,7 +56,7 @@ public record RegionView(
   }
 
   /** Counts only rows that the memtable cursors of a selection cannot tell of. */
-  private long earliestWrittenElsewhere(long since, Selection selection) {
+  long earliestWrittenElsewhere(long since, Selection selection) {
     long earliest = stamp.flushes.earliestWrittenSince(since);
     for (int i = 0; i < memtables.size(); i++) {
       MemtableView memtable = memtables.get(i);

@@ -32,9 +32,13 @@ final class SeriesFeeder {
     decoded = new boolean[columns.fields.length];
   }
 
+  boolean nextWindow(SeriesMerger series) {
+    collector.memory.check();
+    return collector.nextWindow(series);
+  }
+
   void feedWindows(SeriesMerger series, SeriesSink sink) {
-    while (collector.nextWindow(series)) {
-      collector.memory.check();
+    while (nextWindow(series)) {
       feedWindow(series, sink);
     }
   }

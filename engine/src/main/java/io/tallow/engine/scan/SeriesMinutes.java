@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.engine.series.SeriesSource;
 import io.tallow.model.scan.Aggregate;
@@ -57,7 +58,7 @@ final class SeriesMinutes {
    */
   void catchUpWith(RegionView flushed, SeriesMerger series) {
     if (position != UNKNOWN && position < flushed.stamp().position()) {
-      forgetChanges(flushed, series);
+      states.forgetFrom(noteChanges(flushed, series));
       position = flushed.stamp().position();
     }
   }
@@ -89,9 +90,13 @@ final class SeriesMinutes {
       MinuteSummaries.Span span,
       SeriesFeeder feeder,
       @Nullable StoredMinutesReader stored) {
-    forgetChanges(view, series);
+    long since = position;
+    long exactBefore = noteChanges(view, series);
     // If reading fails halfway, the next scan starts afresh.
     position = UNKNOWN;
+    if (exactBefore <= states.through() && !addLateRows(view, series, since, exactBefore, feeder)) {
+      states.forgetFrom(exactBefore);
+    }
     if (!leading.hasOverflowed() && !leading.holds(span.first(), span.start() - 1)) {
       leading.restart(span.first(), span.start() - 1);
       series.restrictTo(span.first(), span.start() - 1);
@@ -125,10 +130,39 @@ final class SeriesMinutes {
         : wanted >= flushedPosition ? unflushedFrom : Long.MIN_VALUE;
   }
 
-  private void forgetChanges(RegionView view, SeriesMerger series) {
+  /**
+   * Adds the rows that came after a position and belong among those that it has. Returns false if
+   * one of them may replace an earlier row, whose values cannot be taken out again.
+   */
+  private boolean addLateRows(
+      RegionView view, SeriesMerger series, long since, long earliest, SeriesFeeder feeder) {
+    Selection read = series.selection();
+    long through = states.through();
+    if (since == UNKNOWN
+        || since > view.stamp().position()
+        || earliest < Math.max(states.start(), read.minTime())
+        || through > read.maxTime()
+        || view.earliestWrittenElsewhere(since, read) <= through) {
+      return false;
+    }
+    series.readOnlyWrittenSince(since);
+    series.restrictTo(earliest, through);
+    boolean areNew = true;
+    while (areNew && feeder.nextWindow(series)) {
+      areNew = states.lacksAll(series.rowTimes());
+      if (areNew) {
+        feeder.feedWindow(series, states);
+      }
+    }
+    series.readOnlyWrittenSince(UNKNOWN);
+    return areNew;
+  }
+
+  /** Returns the time from which the states may differ from a view. */
+  private long noteChanges(RegionView view, SeriesMerger series) {
     long wanted = view.stamp().position();
     if (wanted == position) {
-      return;
+      return Long.MAX_VALUE;
     }
     long exactBefore = exactBefore(view, series);
     if (position == UNKNOWN || wanted < earlierPosition) {
@@ -138,10 +172,10 @@ final class SeriesMinutes {
       earlierPosition = position;
       changedFrom = exactBefore;
     }
-    states.forgetFrom(exactBefore);
     leading.forgetFrom(exactBefore);
     flushedPosition = view.flushedPosition();
     unflushedFrom = view.earliestUnflushed(series);
+    return exactBefore;
   }
 
   private boolean reaches(long minute) {

@@ -30,6 +30,7 @@ public final class SeriesMerger {
   private long windowStart;
   private long windowEnd;
   private boolean windowsLeft;
+  private boolean skipsStored;
   private long nextWindowStart;
   private long seriesCount;
   private long rowCount;
@@ -115,6 +116,17 @@ public final class SeriesMerger {
     restrictTo(time, selection.maxTime());
   }
 
+  /**
+   * Makes its windows hold only the unflushed rows that came after a position, or with -1 all rows
+   * again.
+   */
+  public void readOnlyWrittenSince(long since) {
+    skipsStored = since >= 0;
+    for (int i = 0; i < currentCount; i++) {
+      current[i].readOnlyWrittenSince(since);
+    }
+  }
+
   /** See {@link SeriesSource#earliestWrittenSince}. */
   public long earliestWrittenSince(long since) {
     long earliest = Long.MAX_VALUE;
@@ -174,7 +186,7 @@ public final class SeriesMerger {
     readingCount = 0;
     for (int i = 0; i < currentCount; i++) {
       SeriesSource source = current[i];
-      if (source.mayHold(windowStart, windowEnd)) {
+      if (source.mayHold(windowStart, windowEnd) && !(skipsStored && source.isStored())) {
         reading[readingCount++] = source;
         windowEnd = Math.min(windowEnd, source.windowEnd(windowStart, windowRows));
         rowTimes.size = rowTimes.firstAfter(windowEnd);

@@ -30,6 +30,9 @@ public abstract class SeriesSource {
    */
   public abstract long earliestWrittenSince(long since);
 
+  /** Makes a memtable leave out the rows up to a position. A negative one stands for none. */
+  public void readOnlyWrittenSince(long since) {}
+
   /** Returns a time up to which this source has about so many rows, from {@code minTime}. */
   public abstract long windowEnd(long minTime, int rows);
 

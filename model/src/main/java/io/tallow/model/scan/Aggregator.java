@@ -250,8 +250,7 @@ public final class Aggregator {
   public void mergeMinutes(IntSupplier key, MinuteStates minutes, long minTime, long maxTime) {
     int from = minutes.indexOf(minTime);
     int to = minutes.indexOf(maxTime) + 1;
-    boolean[] hasRows = minutes.hasRows;
-    while (from < to && !hasRows[from]) {
+    while (from < to && minutes.seconds[from] == 0) {
       from++;
     }
     if (from >= to) {

@@ -33,11 +33,11 @@ final class MinuteGroups {
       lastStart = minutes.start();
     }
     int[] known = groupOfMinute;
-    boolean[] hasRows = minutes.hasRows;
+    long[] seconds = minutes.seconds;
     int group = UNKNOWN;
     long start = 0;
     for (int minute = from; minute < to; minute++) {
-      if (known[minute] == UNKNOWN && hasRows[minute]) {
+      if (known[minute] == UNKNOWN && seconds[minute] != 0) {
         long time = minutes.timeOf(minute);
         if (group == UNKNOWN) {
           start = bucket == null ? 0 : bucket.floor(time);

@@ -14,13 +14,15 @@ public final class MinuteStates implements SeriesSink {
   private static final int BYTES_PER_ACCUMULATOR = 64;
 
   final Accumulator[] accumulators;
-  final boolean[] hasRows;
+
+  /** For each minute, a bit for each second that may have a row. None is set if it has no rows. */
+  final long[] seconds;
 
   private long start;
   private long through = -1;
 
   public MinuteStates(List<Aggregate> aggregates, int minutes) {
-    hasRows = new boolean[minutes];
+    seconds = new long[minutes];
     accumulators = new Accumulator[aggregates.size()];
     for (int i = 0; i < accumulators.length; i++) {
       accumulators[i] = Accumulator.of(aggregates.get(i));
@@ -36,7 +38,7 @@ public final class MinuteStates implements SeriesSink {
   /** Copies one cell of each of the first minutes. */
   public void copyCells(int cell, int minutes, long[] into, int offset) {
     for (int minute = 0; cell == 0 && minute < minutes; minute++) {
-      into[offset + minute] = hasRows[minute] ? 1 : 0;
+      into[offset + minute] = seconds[minute] != 0 ? 1 : 0;
     }
     int own = cell - 1;
     for (Accumulator each : accumulators) {
@@ -50,7 +52,7 @@ public final class MinuteStates implements SeriesSink {
   /** Undoes {@link #copyCells}. Once it has been called for each cell, those minutes are whole. */
   public void restoreCells(int cell, int minutes, long[] from) {
     for (int minute = 0; cell == 0 && minute < minutes; minute++) {
-      hasRows[minute] = from[minute] != 0;
+      seconds[minute] = from[minute] != 0 ? -1 : 0;
     }
     int own = cell - 1;
     for (Accumulator each : accumulators) {
@@ -63,7 +65,7 @@ public final class MinuteStates implements SeriesSink {
   }
 
   public int minutes() {
-    return hasRows.length;
+    return seconds.length;
   }
 
   public long start() {
@@ -76,7 +78,7 @@ public final class MinuteStates implements SeriesSink {
   }
 
   public long heapBytes() {
-    long bytes = hasRows.length;
+    long bytes = (long) seconds.length * Long.BYTES;
     for (Accumulator accumulator : accumulators) {
       bytes += BYTES_PER_ACCUMULATOR + (long) accumulator.cells.length * Long.BYTES;
     }
@@ -101,19 +103,24 @@ public final class MinuteStates implements SeriesSink {
 
   /** Forgets the oldest minutes, all of which have been added, to make room for as many new. */
   public void advance(int minutes) {
-    keep(minutes, hasRows.length);
+    keep(minutes, seconds.length);
     start = timeOf(minutes);
   }
 
   /** Moves some minutes to the front, and empties the rest. */
   private void keep(int from, int to) {
     if (from > 0) {
-      System.arraycopy(hasRows, from, hasRows, 0, to - from);
+      System.arraycopy(seconds, from, seconds, 0, to - from);
     }
-    Arrays.fill(hasRows, to - from, hasRows.length, false);
+    Arrays.fill(seconds, to - from, seconds.length, 0);
     for (Accumulator accumulator : accumulators) {
       accumulator.keep(from, to);
     }
+  }
+
+  /** Divides by a little less than a second, since a true division for each row is slow. */
+  private static int secondOf(long nanos) {
+    return (int) ((nanos * 9) >>> 33);
   }
 
   int indexOf(long time) {
@@ -124,13 +131,31 @@ public final class MinuteStates implements SeriesSink {
     return start + index * MINUTE;
   }
 
-  /** The rows must follow those so far, and lie within the minutes. */
+  /** Tells whether it is plain that it has none of some rows, which lie within the minutes. */
+  public boolean lacksAll(Samples rows) {
+    for (int row = 0; row < rows.size; row++) {
+      int minute = indexOf(rows.times[row]);
+      if (((seconds[minute] >>> secondOf(rows.times[row] - timeOf(minute))) & 1) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The rows must be new to it, and lie within the minutes. */
   @Override
   public void startRows(Samples rows) {
-    for (int from = 0; from < rows.size; from = endOfMinute(rows, from)) {
-      hasRows[indexOf(rows.times[from])] = true;
+    long[] times = rows.times;
+    for (int row = 0; row < rows.size; ) {
+      int minute = indexOf(times[row]);
+      long first = timeOf(minute);
+      long bits = 0;
+      for (; row < rows.size && times[row] - first < MINUTE; row++) {
+        bits |= 1L << secondOf(times[row] - first);
+      }
+      seconds[minute] |= bits;
     }
-    through = rows.times[rows.size - 1];
+    through = Math.max(through, times[rows.size - 1]);
   }
 
   @Override

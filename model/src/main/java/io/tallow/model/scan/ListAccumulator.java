@@ -1,5 +1,7 @@
 package io.tallow.model.scan;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Percentiles;
@@ -8,9 +10,7 @@ import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 
 /**
- * Keeps a list of numbers for each group. The last cell is its length. The list is packed into the
- * text only to travel, and the result is a text of the other cells and then the list.
- */
+ * Keeps a list of numbers for each group. The last cell is its length. The result is a text of the other cells and then the list. */
 abstract sealed class ListAccumulator extends Accumulator
     permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
@@ -19,7 +19,7 @@ abstract sealed class ListAccumulator extends Accumulator
   private long heapBytes;
 
   ListAccumulator(Aggregate aggregate, int width) {
-    super(aggregate, width, true);
+    super(aggregate, width);
   }
 
   final int lengthOf(int group) {
@@ -57,7 +57,7 @@ abstract sealed class ListAccumulator extends Accumulator
   }
 
   static long[] listIn(ScanResult.State state, int group) {
-    long[] list = Percentiles.unpack(requireNonNull(state.texts()[group]));
+    long[] list = requireNonNull(state.lists()).get(group);
     Scratch.charge(2L * Long.BYTES * list.length);
     return list;
   }
@@ -69,16 +69,21 @@ abstract sealed class ListAccumulator extends Accumulator
 
   @Override
   final ScanResult.State state(int groupCount) {
-    for (int group = 0; group < groupCount; group++) {
-      texts[group] =
-          cells[group * width] == 0 ? null : Percentiles.pack(listOf(group, 0), lengthOf(group));
-    }
-    return super.state(groupCount);
+    List<long[]> whole = new ArrayList<>(groupCount);
+for (int group = 0; group < groupCount; group++) {
+long[] list = listOf(group, 0);
+lists[group] = list.length == lengthOf(group) ? list : Arrays.copyOf(list, lengthOf(group));
+whole.add(lists[group]); }
+ScanResult.State plain = super.state(groupCount);
+return new ScanResult.State(plain.cells(), plain.texts(), whole);
   }
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
-    long[] own = Arrays.copyOfRange(state.cells(), group * width, (group + 1) * width);
-    results.addText(Percentiles.pack(own, width - 1).concat(requireNonNull(state.texts()[group])));
+    long[] list = requireNonNull(state.lists()).get(group);
+long[] all = new long[width - 1 + list.length];
+System.arraycopy(state.cells(), group * width, all, 0, width - 1);
+System.arraycopy(list, 0, all, width - 1, list.length);
+results.addText(Percentiles.pack(all, all.length));
   }
 }

@@ -41,7 +41,7 @@ final class SampleAccumulator extends ListAccumulator {
 
   @Override
   void merge(int group, ScanResult.State other, int otherGroup) {
-    long[] theirs = listIn(other, otherGroup);
+    long[] theirs = listIn(other, otherGroup).clone();
     int theirHalvings = (int) other.cells()[otherGroup * width + HALVINGS];
     cells[group * width] += other.cells()[otherGroup * width];
     thin(group, Math.max(halvingsOf(group), theirHalvings));

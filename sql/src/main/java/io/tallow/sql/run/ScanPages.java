@@ -122,7 +122,7 @@ final class ScanPages implements Pages {
             case ScanResult.Page page ->
                 results.size() == 1 ? 0 : (long) page.size() * page.columns().size();
             case ScanResult.Partial partial ->
-                (long) partial.size() * (1 + partial.states().size());
+                Math.max(partial.weight(), (long) partial.size() * (1 + partial.states().size()));
           };
     }
     return values;

@@ -1,5 +1,6 @@
 package io.tallow.storage.read;
 
+import io.tallow.wire.fair.SpareTime;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -41,20 +42,23 @@ public final class Scans {
   private final Regions regions;
   private final VersionCheck versions;
   private final SharedLoop loop;
-  private int running;
+  private final LargeScanPacer pacer; private int running;
 
   public Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
     this.services = services;
     this.log = log;
     this.regions = regions;
     this.versions = versions;
-    this.loop = new SharedLoop(services.loop());
+    this.loop = new SharedLoop(services.loop()); this.pacer = new LargeScanPacer(services.loop(), services.workers(), new SpareTime(services.loop())::share);
   }
 
   /** Cancelling the future stops the scan. */
   public CompletableFuture<Scanned> scan(Scan request) {
-    return new Run(request).start();
-  }
+    if (!request.plan().readsEverySeries()) { giveWay(); }
+return new Run(request).start(); }
+
+/** Notes a live request, to which large scans leave the cores that it needs. */
+public void giveWay() { pacer.noteLiveRequest(); }
 
   /** Counts the scans that still hold anything, also those that are already answered. */
   public int running() {
@@ -203,7 +207,7 @@ public final class Scans {
         return;
       }
       ScanPlan plan = request.plan().liveAt(schema, pinnedAt).withoutSeriesOfLostTags(schema);
-      Executor workers = services.workers().of(job);
+      Executor workers = pacer.of(job, request.plan().readsEverySeries());
       // A small scan is quickest on the loop, as long as the loop has time for it.
       rows =
           loop.isInDemand()

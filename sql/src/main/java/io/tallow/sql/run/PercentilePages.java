@@ -1,5 +1,8 @@
 package io.tallow.sql.run;
 
+import io.tallow.model.expression.Expression;
+import java.util.function.Function;
+import io.tallow.sql.plan.Refiltering;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.expression.Percentiles;
@@ -171,12 +174,35 @@ final class PercentilePages implements Pages {
           if (!ScanPages.isTooLarge(failure) || Scratch.isTooSlow(failure)) {
             return failedFuture(failure);
           }
-          next = new Steps(execution).pages(plan.onGateway());
+          next = new Steps(execution).pages(inLessMemory());
           return next();
         });
   }
 
-  private Page takeSamples(Page found, List<Aggregate> distinct) {
+  /** Groups by a bucket of the time are taken in two halves, which together read each row once. */
+  private Plan inLessMemory() {
+    ScanPlan all = plan.samples().scan();
+    long last = Math.min(all.maxTime(), execution.backend().wallNanos());
+    for (Expression key : groups.keys()) {
+      if (key instanceof Expression.Bucket bucket
+          && bucket.input() instanceof Expression.Column time
+          && time.id() == all.table().timeColumnId()
+          && all.minTime() > Long.MIN_VALUE
+          && bucket.floor(last) > all.minTime()) {
+        long middle = bucket.floor(all.minTime() / 2 + last / 2);
+        long cut = middle > all.minTime() ? middle : bucket.floor(last);
+        return new Plan.Concatenate(plan.types(), List.of(() -> within(all.minTime(), cut - 1), () -> within(cut, all.maxTime())));
+      }
+    }
+    return plan.onGateway();
+  }
+
+  private Plan within(long first, long last) {
+    Function<Plan.Scan, Plan> narrowed = scan -> new Plan.Scan(scan.table(), scan.scan().within(first, last));
+    return new Plan.Percentiles((Plan.Scan) narrowed.apply(plan.samples()), plan.reductions(), (Plan.Group) Refiltering.withScan(plan.onGateway(), narrowed));
+  }
+
+private Page takeSamples(Page found, List<Aggregate> distinct) {
     sampledValues = HeldRows.valuesIn(found);
     execution.keep(sampledValues);
     size = found.size();

@@ -95,14 +95,19 @@ class PercentilesTest {
 
   @Test
   void tooManyBucketsAreTakenInHalves() {
-    client.backend.refusal = scan -> client.backend.rowsOf(scan).size() > 4000 ? new TallowException(ErrorCode.LIMIT_EXCEEDED, "too large") : null;
-    String query = "SELECT farm, time_bucket('1 day', time), median(power + 1) FROM fleet WHERE time > now() - INTERVAL '300 hours' GROUP BY 1, 2";
+    client.backend.refusal =
+        scan ->
+            client.backend.rowsOf(scan).size() > 4000
+                ? new TallowException(ErrorCode.LIMIT_EXCEEDED, "too large")
+                : null;
+    String query =
+        "SELECT farm, time_bucket('1 day', time), median(power + 1) FROM fleet WHERE time > now() - INTERVAL '300 hours' GROUP BY 1, 2";
     List<String> found = client.run(query);
     client.backend.refusal = _ -> null;
     assertThat(found).containsExactlyInAnyOrderElementsOf(sorted(query));
   }
 
-private List<String> sorted(String query) {
+  private List<String> sorted(String query) {
     client.backend.version = 4;
     return client.run(query);
   }

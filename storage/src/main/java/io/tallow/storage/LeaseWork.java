@@ -96,7 +96,8 @@ final class LeaseWork {
   CompletableFuture<?> handle(StorageRequest<?> request) {
     return switch (request) {
       case StorageRequest.Write write -> {
-        inheritances.giveWay(); scans.giveWay();
+        inheritances.giveWay();
+        scans.giveWay();
         yield writes.write(write);
       }
       case StorageRequest.Scan scan -> scans.scan(scan);

@@ -1,16 +1,18 @@
 package io.tallow.model.scan;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.memory.Scratch;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Keeps a list of numbers for each group. The last cell is its length. The result is a text of the other cells and then the list. */
+ * Keeps a list of numbers for each group. The last cell is its length. The result is a text of the
+ * other cells and then the list.
+ */
 abstract sealed class ListAccumulator extends Accumulator
     permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
@@ -70,20 +72,21 @@ abstract sealed class ListAccumulator extends Accumulator
   @Override
   final ScanResult.State state(int groupCount) {
     List<long[]> whole = new ArrayList<>(groupCount);
-for (int group = 0; group < groupCount; group++) {
-long[] list = listOf(group, 0);
-lists[group] = list.length == lengthOf(group) ? list : Arrays.copyOf(list, lengthOf(group));
-whole.add(lists[group]); }
-ScanResult.State plain = super.state(groupCount);
-return new ScanResult.State(plain.cells(), plain.texts(), whole);
+    for (int group = 0; group < groupCount; group++) {
+      long[] list = listOf(group, 0);
+      lists[group] = list.length == lengthOf(group) ? list : Arrays.copyOf(list, lengthOf(group));
+      whole.add(lists[group]);
+    }
+    ScanResult.State plain = super.state(groupCount);
+    return new ScanResult.State(plain.cells(), plain.texts(), whole);
   }
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
     long[] list = requireNonNull(state.lists()).get(group);
-long[] all = new long[width - 1 + list.length];
-System.arraycopy(state.cells(), group * width, all, 0, width - 1);
-System.arraycopy(list, 0, all, width - 1, list.length);
-results.addText(Percentiles.pack(all, all.length));
+    long[] all = new long[width - 1 + list.length];
+    System.arraycopy(state.cells(), group * width, all, 0, width - 1);
+    System.arraycopy(list, 0, all, width - 1, list.length);
+    results.addText(Percentiles.pack(all, all.length));
   }
 }

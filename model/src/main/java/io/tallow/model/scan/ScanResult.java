@@ -1,8 +1,8 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.version.Since;
 import io.tallow.model.bytes.TextReader;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,14 +61,22 @@ public sealed interface ScanResult {
     }
   }
 
-  /** One aggregate's state: a fixed number of cells for each group, and a text or a list if it keeps one. */
-record State(long[] cells, @Nullable String[] texts, @Since(5) @Nullable List<long[]> lists) {
+  /**
+   * One aggregate's state: a fixed number of cells for each group, and a text or a list if it keeps
+   * one.
+   */
+  record State(long[] cells, @Nullable String[] texts, @Since(5) @Nullable List<long[]> lists) {
     private static final int BYTES_PER_VALUE = 32;
 
-    public State(long[] cells, @Nullable String[] texts) { this(cells, texts, null); }
+    public State(long[] cells, @Nullable String[] texts) {
+      this(cells, texts, null);
+    }
 
-long weight() { long bytes = 0;
-for (int group = 0; lists != null && group < lists.size(); group++) { bytes += BYTES_PER_VALUE + (long) Long.BYTES * lists.get(group).length; }
+    long weight() {
+      long bytes = 0;
+      for (int group = 0; lists != null && group < lists.size(); group++) {
+        bytes += BYTES_PER_VALUE + (long) Long.BYTES * lists.get(group).length;
+      }
       for (String text : texts) {
         bytes += text == null ? 0 : TextReader.heapBytesOf(text);
       }

@@ -33,6 +33,7 @@ public final class WeighedRange {
 
   private @Nullable Node stored;
   private boolean readsUnion;
+  private boolean mayBecomeNull;
 
   public WeighedRange(Node input, Expression time) {
     this.time = time;
@@ -63,6 +64,14 @@ public final class WeighedRange {
     return List.copyOf(conditions);
   }
 
+  /**
+   * Whether an outer join adds rows without a time, which the range would drop if it stood above
+   * it.
+   */
+  public boolean mayBecomeNull() {
+    return mayBecomeNull;
+  }
+
   /** The part of the rows that reads and filters the time's table, if only joins lie above it. */
   @Nullable Node stored() {
     return stored;
@@ -74,11 +83,14 @@ public final class WeighedRange {
     long to = Long.MAX_VALUE;
     for (Expression condition : conditions) {
       TimeRange stated = requireNonNull(TimeRange.statedBy(condition, time));
-      times = times.intersect(stated);
       if (condition.children().getLast() instanceof Constant bound && bound.hasValue()) {
-        from = stated.first() == Long.MIN_VALUE ? from : Math.max(from, bound.asLong());
+        // Gap filling repeats "time > a" as "time >= a + 1 ns", and the range still starts at a.
+        if (stated.first() != Long.MIN_VALUE && stated.first() >= times.first()) {
+          from = stated.first() > times.first() ? bound.asLong() : Math.min(from, bound.asLong());
+        }
         to = stated.last() == Long.MAX_VALUE ? to : Math.min(to, bound.asLong());
       }
+      times = times.intersect(stated);
     }
     return new Weighing(from, to, times.first(), times.last(), now, bucket, null);
   }
@@ -176,6 +188,10 @@ public final class WeighedRange {
           default -> node;
         };
     readsUnion |= node instanceof Node.Union;
+    mayBecomeNull |=
+        node instanceof Node.Join join
+            && join.kind() != Node.Kind.INNER
+            && (join.kind() == Node.Kind.FULL || Expressions.reads(time, Nodes.of(join.right())));
     Node.Table table = Nodes.tableOf(rest);
     if (table != null && table.time().equals(time)) {
       stored = rest;

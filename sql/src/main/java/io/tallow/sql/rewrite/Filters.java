@@ -69,9 +69,10 @@ final class Filters {
 
   private static Node group(Node.Group group, List<Expression> conditions) {
     Expression time = WeighedRange.timeOf(group);
-    if (time != null) {
+    WeighedRange range = time == null ? null : new WeighedRange(group.input(), time);
+    if (range != null && !range.mayBecomeNull()) {
       // The rows next to the range are samples too, so the range must reach no step below.
-      var range = new WeighedRange(group.input(), time);
+
       Node pushed =
           groupOfAllRows(
               new Node.Group(range.rows(), group.keys(), group.reductions()), conditions);

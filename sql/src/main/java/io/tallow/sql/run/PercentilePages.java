@@ -1,10 +1,8 @@
 package io.tallow.sql.run;
 
-import io.tallow.model.expression.Expression;
-import java.util.function.Function;
-import io.tallow.sql.plan.Refiltering;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -19,12 +17,14 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.Refiltering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -191,18 +191,24 @@ final class PercentilePages implements Pages {
           && bucket.floor(last) > all.minTime()) {
         long middle = bucket.floor(all.minTime() / 2 + last / 2);
         long cut = middle > all.minTime() ? middle : bucket.floor(last);
-        return new Plan.Concatenate(plan.types(), List.of(() -> within(all.minTime(), cut - 1), () -> within(cut, all.maxTime())));
+        return new Plan.Concatenate(
+            plan.types(),
+            List.of(() -> within(all.minTime(), cut - 1), () -> within(cut, all.maxTime())));
       }
     }
     return plan.onGateway();
   }
 
   private Plan within(long first, long last) {
-    Function<Plan.Scan, Plan> narrowed = scan -> new Plan.Scan(scan.table(), scan.scan().within(first, last));
-    return new Plan.Percentiles((Plan.Scan) narrowed.apply(plan.samples()), plan.reductions(), (Plan.Group) Refiltering.withScan(plan.onGateway(), narrowed));
+    Function<Plan.Scan, Plan> narrowed =
+        scan -> new Plan.Scan(scan.table(), scan.scan().within(first, last));
+    return new Plan.Percentiles(
+        (Plan.Scan) narrowed.apply(plan.samples()),
+        plan.reductions(),
+        (Plan.Group) Refiltering.withScan(plan.onGateway(), narrowed));
   }
 
-private Page takeSamples(Page found, List<Aggregate> distinct) {
+  private Page takeSamples(Page found, List<Aggregate> distinct) {
     sampledValues = HeldRows.valuesIn(found);
     execution.keep(sampledValues);
     size = found.size();

@@ -1,11 +1,12 @@
 package io.tallow.storage.read;
 
-import java.util.function.DoubleSupplier;
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import io.tallow.wire.fair.Job;
-import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.fair.SharedWorkers;
+import java.util.function.DoubleSupplier;
+
 /**
  * Keeps large scans to the processor time that live work leaves.
  *
@@ -78,7 +79,8 @@ final class LargeScanPacer {
       if (nanos < SHORTEST_REST_NANOS) {
         workers.of(job).execute(turn);
       } else {
-        loop.execute(() -> loop.schedule(Duration.ofNanos(nanos), () -> workers.of(job).execute(turn)));
+        loop.execute(
+            () -> loop.schedule(Duration.ofNanos(nanos), () -> workers.of(job).execute(turn)));
       }
     }
 
@@ -89,7 +91,9 @@ final class LargeScanPacer {
       }
       restedFor += worked;
       hasLargeScan = true;
-      return loop.nanoTime() - lastLiveAt > LIVE_FOR_NANOS ? 0 : Math.min(LIVE_FOR_NANOS, (long) ((double) worked * rest));
+      return loop.nanoTime() - lastLiveAt > LIVE_FOR_NANOS
+          ? 0
+          : Math.min(LIVE_FOR_NANOS, (long) ((double) worked * rest));
     }
   }
 }

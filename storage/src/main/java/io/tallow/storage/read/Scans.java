@@ -1,6 +1,5 @@
 package io.tallow.storage.read;
 
-import io.tallow.wire.fair.SpareTime;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,6 +23,7 @@ import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedLoop;
+import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,23 +42,32 @@ public final class Scans {
   private final Regions regions;
   private final VersionCheck versions;
   private final SharedLoop loop;
-  private final LargeScanPacer pacer; private int running;
+  private final LargeScanPacer pacer;
+  private int running;
 
   public Scans(Services services, LogWriter log, Regions regions, VersionCheck versions) {
     this.services = services;
     this.log = log;
     this.regions = regions;
     this.versions = versions;
-    this.loop = new SharedLoop(services.loop()); this.pacer = new LargeScanPacer(services.loop(), services.workers(), new SpareTime(services.loop())::share);
+    this.loop = new SharedLoop(services.loop());
+    this.pacer =
+        new LargeScanPacer(
+            services.loop(), services.workers(), new SpareTime(services.loop())::share);
   }
 
   /** Cancelling the future stops the scan. */
   public CompletableFuture<Scanned> scan(Scan request) {
-    if (!request.plan().readsEverySeries()) { giveWay(); }
-return new Run(request).start(); }
+    if (!request.plan().readsEverySeries()) {
+      giveWay();
+    }
+    return new Run(request).start();
+  }
 
-/** Notes a live request, to which large scans leave the cores that it needs. */
-public void giveWay() { pacer.noteLiveRequest(); }
+  /** Notes a live request, to which large scans leave the cores that it needs. */
+  public void giveWay() {
+    pacer.noteLiveRequest();
+  }
 
   /** Counts the scans that still hold anything, also those that are already answered. */
   public int running() {

@@ -1,13 +1,14 @@
 package io.tallow.storage.read;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import io.tallow.wire.fair.Job;
-import io.tallow.wire.runtime.Loop;
-import io.tallow.wire.fair.SharedWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.fair.Job;
+import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +26,8 @@ class LargeScanPacerTest {
     "false, 35, true, 0.25, 0",
     "false, 300, true, 0.5, 10"
   })
-  void aLargeScanRestsOnlyBesideLiveWorkOnFullCores(boolean isWide, long usedMillis, boolean hasLiveWork, double spareShare, long restMillis) {
+  void aLargeScanRestsOnlyBesideLiveWorkOnFullCores(
+      boolean isWide, long usedMillis, boolean hasLiveWork, double spareShare, long restMillis) {
     World world = new World(1);
     Loop loop = world.machine("storage").boot().loop();
     var pacer = new LargeScanPacer(loop, new SharedWorkers(loop, 2), () -> spareShare);

@@ -7,6 +7,7 @@ import io.tallow.bench.load.Request;
 import io.tallow.client.Reply;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 
 /** One device. It sends one row a second, and the next only once the last is acknowledged. */
 final class Device {
@@ -16,10 +17,12 @@ final class Device {
   private final String target;
   private final int fields;
   private final Gateways gateways;
+  private final Semaphore connections;
   private final SplittableRandom random;
   private long sumOfCounts;
 
-  Device(int number, String database, int fields, Gateways gateways) {
+  Device(int number, String database, int fields, Gateways gateways, Semaphore connections) {
+    this.connections = connections;
     this.number = number;
     this.target = "/write?precision=s&db=" + database;
     this.fields = fields;
@@ -39,7 +42,13 @@ final class Device {
     line.append(' ').append(due / Clock.SECOND);
     Request request = Request.post(target, line.toString());
     Clock.sleepUntil(due);
-    Reply reply = gateways.send(number, request, Manners.PATIENT);
+    Reply reply;
+    connections.acquireUninterruptibly();
+    try {
+      reply = gateways.send(number, request, Manners.PATIENT);
+    } finally {
+      connections.release();
+    }
     if (!reply.succeeded()) {
       throw new IOException("device " + number + " got " + reply);
     }

@@ -24,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLContext;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ import picocli.CommandLine.Option;
         "Has each of many devices send one row a second to a running local cluster, and checks what is stored.")
 public final class DevicesCommand implements Callable<Integer> {
   private static final int TENANTS = 10;
+  private static final int SHARED_CONNECTIONS = 2_000;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(30);
 
   @Option(
@@ -90,10 +93,11 @@ public final class DevicesCommand implements Callable<Integer> {
         shared.execute("", "CREATE DATABASE " + prefix + tenant);
       }
       List<Device> devices = new ArrayList<>();
+      var connections = new Semaphore(sharedConnections ? SHARED_CONNECTIONS : count, true);
       for (int number = 0; number < count; number++) {
         Gateways own =
             sharedConnections ? shared : connect(List.of(urls.get(number % urls.size())));
-        devices.add(new Device(number, prefix + tenantOf(number), fields, own));
+        devices.add(new Device(number, prefix + tenantOf(number), fields, own, connections));
       }
       var out = new PrintWriter(System.out, true, UTF_8);
       measure(devices, cluster.file().nodes(), out);
@@ -119,6 +123,8 @@ public final class DevicesCommand implements Callable<Integer> {
   private void measure(List<Device> devices, List<Node> nodes, PrintWriter out) throws IOException {
     long start = (Clock.second() + 2 + warmUp) * Clock.SECOND;
     var micros = new ConcurrentHistogram(3);
+    // It includes rows of the warm-up, if the devices are behind.
+    var acknowledged = new LongAdder();
     var phases = new SplittableRandom(1);
     List<Future<Device>> running = new ArrayList<>();
     for (Device device : devices) {
@@ -127,6 +133,7 @@ public final class DevicesCommand implements Callable<Integer> {
           Parallel.start(() -> {
             for (int second = -warmUp; second < duration; second++) {
               long took = device.send(start + second * Clock.SECOND + phase);
+              acknowledged.add(Clock.now() >= start ? 1 : 0);
               if (second >= 0) {
                 micros.recordValue(took);
               }
@@ -137,11 +144,12 @@ public final class DevicesCommand implements Callable<Integer> {
     Clock.sleepUntil(start);
     Map<String, Double> before = secondsByRole(nodes);
     Parallel.results(running);
+    double elapsed = Math.max(duration, Clock.secondsSince(start));
     out.printf(
         Locale.ROOT,
         "%,d writes in %.1f s: p50 %.1f ms, p99 %.1f ms, worst %.1f ms%n",
-        micros.getTotalCount(),
-        Clock.secondsSince(start),
+        acknowledged.sum(),
+        elapsed,
         micros.getValueAtPercentile(50) / 1e3,
         micros.getValueAtPercentile(99) / 1e3,
         micros.getMaxValue() / 1e3);
@@ -152,8 +160,8 @@ public final class DevicesCommand implements Callable<Integer> {
               Locale.ROOT,
               "%s: %.2f cores, %.0f µs a write%n",
               role,
-              used / duration,
-              used * 1e6 / duration / count);
+              used / elapsed,
+              used * 1e6 / acknowledged.doubleValue());
         });
   }
 

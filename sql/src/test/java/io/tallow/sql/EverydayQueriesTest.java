@@ -90,4 +90,16 @@ class EverydayQueriesTest {
     assertThat(client.failure("SELECT sind(power) FROM fleet")).hasMessageContaining("version 5");
     assertThat(client.failure("SELECT random() FROM fleet")).hasMessageContaining("version 5");
   }
+
+  @Test
+  void aSubqueryNarrowsARangeOfLiterals() {
+    assertThat(
+            client.run(
+                """
+                SELECT max(power) FROM fleet
+                WHERE time BETWEEN now() - INTERVAL '4 minutes' AND now() + INTERVAL '1 hour' AND time <= (SELECT max(time) FROM fleet)
+                GROUP BY time_bucket_gapfill('1 minute', time) ORDER BY time_bucket_gapfill('1 minute', time)
+                """))
+        .containsExactly("7", "8", "null", "9");
+  }
 }

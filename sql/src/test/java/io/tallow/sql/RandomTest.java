@@ -76,4 +76,26 @@ class RandomTest {
     client.backend.now += 1000;
     return client.run(query);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH s AS (SELECT random() AS r FROM fleet) SELECT count(*) FROM s a JOIN s b USING (r)",
+        "WITH s AS (SELECT random() AS r FROM fleet) SELECT (SELECT count(*) FROM s WHERE r < 0.5) + (SELECT count(*) FROM s WHERE r >= 0.5)",
+        "WITH s AS (SELECT random() AS r FROM fleet), u AS (TABLE s) SELECT count(*) FROM u a JOIN u b USING (r)",
+        "SELECT count(CASE floor(random() * 2) WHEN 0 THEN 1 WHEN 1 THEN 2 END) FROM fleet",
+        "SELECT count(*) FROM fleet WHERE random() NOT BETWEEN 0.6 AND 0.4",
+        "SELECT sum(n) FROM (SELECT floor(random() * 3), count(*) AS n FROM fleet GROUP BY floor(random() * 3)) g"
+      })
+  void everyUseOfOneCallSeesTheSameNumber(String countOfAllRows) {
+    assertThat(client.run(countOfAllRows)).containsExactly("1000");
+  }
+
+  @Test
+  void aSortKeyThatRepeatsAnOutputIsThatOutput() {
+    assertThat(client.run("SELECT random() FROM fleet ORDER BY random() LIMIT 20"))
+        .map(Double::valueOf)
+        .hasSize(20)
+        .isSorted();
+  }
 }

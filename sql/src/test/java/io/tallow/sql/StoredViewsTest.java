@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view keeps the meaning that it had in the release which stored it. */
 class StoredViewsTest {
@@ -119,5 +120,14 @@ class StoredViewsTest {
         .containsExactly("1");
 
     assertThatThrownBy(this::rowsOfItsText).hasMessageContaining("function rewrite_this_view()");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the view does not say which release made it, and 0.4.0 sorts by the column",
+      withExceptions = AssertionError.class)
+  void aViewOfTheThirdReleaseStillSortsByItsOutput() {
+    assertThat(rowsOf(older("SELECT farm < 'i' AS \"Farm\" FROM fleet ORDER BY farm LIMIT 1", 1)))
+        .containsExactly("false");
   }
 }

@@ -3,6 +3,7 @@ package io.tallow.sql.bind;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class Clause {
   private final @Nullable Windows windows;
   private final @Nullable SetFunctions setFunctions;
   private @Nullable RandomCalls randomCalls;
+
+  /** An operand may be bound several times, but draws once. */
+  private @Nullable IdentityHashMap<Syntax, Expression> drawn;
 
   /** One that allows subqueries, but no windows or functions that give rows. */
   Clause(Scope scope) {
@@ -62,7 +66,10 @@ final class Clause {
       return binder.grouping().setOf(call.arguments().stream().map(binder::bind).toList());
     }
     if (call.equals(RANDOM)) {
-      return random(place);
+      if (drawn == null) {
+        drawn = new IdentityHashMap<>();
+      }
+      return drawn.computeIfAbsent(call, _ -> random(place));
     }
     if (Windows.needsWindow(call.name())) {
       throw Errors.windowing("window function " + call.name() + " requires an OVER clause");

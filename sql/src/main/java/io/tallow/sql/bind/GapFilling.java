@@ -76,17 +76,22 @@ final class GapFilling {
       range = buckets.stated();
       return within(rows, time);
     }
-    List<Expression> known = Conditions.unmarked(conditions);
+    List<Expression> written =
+        Conditions.unmarked(conditions).stream()
+            .filter(each -> each.children().contains(time))
+            .toList();
+    List<Expression> known = new ArrayList<>(new EarlySubqueries(scope).putInto(written, rows));
     range = rangeOf(known, time);
-    if (isBounded(range)) {
+    if (isBounded(range) && known.equals(written)) {
       bounds = conditions;
       return rows;
     }
     if (open != null) {
       open.forbidReuse();
     }
-    known = new ArrayList<>(new EarlySubqueries(scope).putInto(known, rows));
-    addJoinConditions(scope.relation().node(), time, known);
+    if (!isBounded(range)) {
+      addJoinConditions(scope.relation().node(), time, known);
+    }
     range = bounded(rangeOf(known, time));
     return within(rows, time);
   }

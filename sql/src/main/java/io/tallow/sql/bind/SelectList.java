@@ -33,6 +33,9 @@ final class SelectList {
   private final List<Relation.Named> columns = new ArrayList<>();
   private final Map<Syntax, Integer> outputsOfKeys = new HashMap<>();
 
+  /** A key that repeats one of these means that output, and does not draw again. */
+  private final Map<Syntax, Integer> randomOutputs = new HashMap<>();
+
   SelectList(Binder binder, Scope scope, List<Body.Item> items) {
     this.binder = binder;
     this.scope = scope;
@@ -42,7 +45,11 @@ final class SelectList {
         addAll(star.table() == null ? scope.relation().columns() : scope.columnsOf(star.table()));
       } else {
         Syntax value = item.value();
+        int earlierDraws = scope.context().draws();
         Expression bound = binder.bind(value);
+        if (scope.context().draws() > earlierDraws) {
+          randomOutputs.putIfAbsent(value, columns.size());
+        }
         // A stored name keeps its case, however it was written.
         String name =
             item.alias() == null && named(value) instanceof Syntax.ColumnName column
@@ -181,7 +188,7 @@ final class SelectList {
       throw Errors.syntax("non-integer constant in " + clause);
     }
     if (!(syntax instanceof Syntax.ColumnName name) || name.table() != null) {
-      return -1;
+      return randomOutputs.getOrDefault(syntax, -1);
     }
     List<Relation.Named> found = name.column().matches(columns, Relation.Named::name);
     if (found.stream().anyMatch(other -> !other.value().equals(found.getFirst().value()))) {

@@ -31,7 +31,9 @@ final class WithQuery {
     if (!written.recursive()) {
       rows = bind(written.query());
       // A filtered table is read anew for each use, so that each can have its own filters.
-      shared = written.uses() > 1 && Nodes.tableOf(rows.node()) == null;
+      // That would draw random numbers anew, also those of an earlier query that this one names.
+      shared =
+          written.uses() > 1 && (Nodes.tableOf(rows.node()) == null || scope.context().draws() > 0);
       return;
     }
     Query query = written.query();

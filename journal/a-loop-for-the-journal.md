@@ -28,6 +28,16 @@ The loop reads what has arrived, syncs once and replies. Appends that arrive dur
 
 The same build gave each call of the log's writer one object in place of several lambdas. Storage loops did not change: 289 against 290.
 
+`LogBenchmark` ran twice for each build, alternately. The later build also has the cheaper transport.
+
+| Appends a second | Before | After |
+|---|---|---|
+| One copy, 10 KB, one at a time | 984; 1,025 | 1,328; 1,423 |
+| One copy, 400 KB, eight at a time | 2,026; 1,863 | 1,927; 2,008 |
+| Three copies, 400 KB, sixteen at a time | 1,209; 1,275 | 1,116; 1,246 |
+
+In those runs, groups of up to 512 KB stayed on the loop. The limit was lowered because of the last row, and not timed again.
+
 **The floor.** A C program that writes 14 KB and syncs it, with pauses between, sleeps three times for each sync on this machine.
 
 | | Processor time, µs | Elapsed, µs |

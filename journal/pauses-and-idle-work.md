@@ -63,3 +63,9 @@ Once a node's log passed 64 MB, all its regions flushed up to twelve times as of
 | Little disk space | A region flushes if it keeps about 72 MB of log from being trimmed | After a quarter |
 
 A first version allowed 256 MB of log, which four replicas of 80 logs would turn into 80 GB. `EarlyFlushTest` shows which regions flush. The gain in processor time was not measured.
+
+## Late flushes
+
+On 16 full cores, the logs of the reference load grew until they filled the disk. Reading the code gave two causes. A full host flushed in one round of four, which is barely the
+steady rate. And the turns went to the longest tails, so small regions waited longest, while one region keeps its whole log and one log keeps a disk's journal files.
+Turns now go to the region that has waited longest, and one that is past 1.2 flush ages does not wait for spare time. That run was not repeated.

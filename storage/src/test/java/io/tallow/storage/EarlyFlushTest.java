@@ -36,6 +36,19 @@ final class EarlyFlushTest {
     assertThat(flushedWithinSeconds(22)).containsExactly(2L);
   }
 
+  @Test
+  void whenFlushesAreBehindTheRegionThatHasWaitedLongestGoesFirst() {
+    write(1, 1);
+    write(2, 3);
+    write(3, 2);
+    bench.world.machine("storage").pause();
+    bench.world.runFor(Duration.ofMinutes(4));
+    bench.world.machine("storage").resume();
+
+    assertThat(flushedWithinSeconds(10)).hasSize(3);
+    assertThat(bench.asked(CommitManifest.class).getFirst().regionId()).isEqualTo(1);
+  }
+
   private List<Long> flushedWithinSeconds(int seconds) {
     bench.world.runFor(Duration.ofSeconds(seconds));
     return bench.asked(CommitManifest.class).stream()

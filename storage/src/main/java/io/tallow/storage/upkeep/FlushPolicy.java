@@ -120,6 +120,11 @@ final class FlushPolicy {
     return (long) (config.flushAge().toNanos() * shareOfAge(flushed, 1) / flushes);
   }
 
+  /** Past the most that any region waits by choice. A disk frees no journal file that it needs. */
+  boolean isLate(long dirtyNanos) {
+    return dirtyNanos > config.flushAge().toNanos() * Housekeeper.MOST_JITTER;
+  }
+
   /** {@code patience} is about 1, and keeps regions from falling due together. */
   boolean isDue(Region region, long dirtyNanos, double patience) {
     double usual = region.tail().isInherited() ? INHERITED_SHARE_OF_AGE : 1;

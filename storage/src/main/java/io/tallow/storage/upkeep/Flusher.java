@@ -25,7 +25,7 @@ final class Flusher {
   private final Function<Region, Rewriter> rewriters;
   private final Map<Region, Unflushed> watched = new LinkedHashMap<>();
 
-  /** As of the last survey, the longest tail first. */
+  /** As of the last survey, in the order of {@link Unflushed#rank}. */
   private final Deque<Unflushed> due = new ArrayDeque<>();
 
   private int running;
@@ -50,6 +50,14 @@ final class Flusher {
           && now >= restUntil
           && policy.isDue(region, now - since, patience)
           && !rewriters.apply(region).isBusy();
+    }
+
+    /**
+     * Urgent flushes free memory, so the longest tail goes first. The others go by how long they
+     * have waited, since the smallest region can keep the whole log from being trimmed.
+     */
+    long rank() {
+      return policy.isUrgent(region) ? -1 - region.tail().bytes() : 0;
     }
 
     boolean isOver() {
@@ -121,7 +129,9 @@ final class Flusher {
     due.clear();
     watched.values().stream()
         .filter(each -> each.isDue(now))
-        .sorted(Comparator.comparingLong(each -> -each.region.tail().bytes()))
+        .sorted(
+            Comparator.comparingLong(Unflushed::rank)
+                .thenComparingLong(each -> Math.max(each.since, each.restUntil)))
         .forEach(due::add);
     startDue();
     trimmer.trimBefore(needed);
@@ -145,7 +155,8 @@ final class Flusher {
       Unflushed next = due.remove();
       if (next.isDue(now)
           && (policy.isUrgent(next.region)
-              || pace.takeTurn(policy.gapNanos(next.region, watched.size())))) {
+              || pace.takeTurn(
+                  policy.gapNanos(next.region, watched.size()), policy.isLate(now - next.since)))) {
         running++;
         rewriters
             .apply(next.region)

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 /** Runs a lease's background work. None of it looks at a region that has nothing due. */
 public final class Housekeeper {
   public static final Duration PERIOD = Duration.ofSeconds(1);
+  static final double MOST_JITTER = 1.2;
 
   private final Services services;
   private final long lease;
@@ -111,6 +112,6 @@ public final class Housekeeper {
 
   /** Regions that opened together must not do their chores together. */
   static double jitter(Loop loop) {
-    return loop.random().nextDouble(0.6, 1.2);
+    return loop.random().nextDouble(MOST_JITTER / 2, MOST_JITTER);
   }
 }

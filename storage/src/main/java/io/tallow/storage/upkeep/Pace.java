@@ -36,10 +36,13 @@ final class Pace {
     return rests > 0;
   }
 
-  /** Says whether a flush may start now, and if so keeps the next one back by the gap. */
-  boolean takeTurn(long gapNanos) {
+  /**
+   * Says whether a flush may start now, and if so keeps the next one back by the gap. A late flush
+   * does not wait for spare time, or the log would grow without end.
+   */
+  boolean takeTurn(long gapNanos, boolean isLate) {
     long now = loop.nanoTime();
-    if (isResting() || nextFlush - now > 0) {
+    if ((isResting() && !isLate) || nextFlush - now > 0) {
       return false;
     }
     nextFlush = now - Math.min(now - nextFlush, ROUND_NANOS) + gapNanos;

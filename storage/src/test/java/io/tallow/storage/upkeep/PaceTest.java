@@ -16,6 +16,7 @@ class PaceTest {
   private final Cores cores = new Cores(world, 1);
   private final Loop loop = boot();
   private final Pace pace = new Pace(loop);
+  private boolean areLate;
 
   @Test
   void aLongRestSavesUpNoMoreThanARound() {
@@ -31,13 +32,21 @@ class PaceTest {
     assertThat(flushesIn(20)).isBetween(20, 30);
   }
 
+  @Test
+  void lateFlushesKeepTheirGapOnAFullHost() {
+    cores.lose(0.9);
+    areLate = true;
+
+    assertThat(flushesIn(20)).isBetween(80, 85);
+  }
+
   private int flushesIn(int rounds) {
     int flushes = 0;
     for (int round = 0; round < rounds; round++) {
       loop.execute(() -> world.spend("requests", 50_000_000));
       world.runFor(Housekeeper.PERIOD);
       pace.beginRound();
-      while (pace.takeTurn(GAP_NANOS)) {
+      while (pace.takeTurn(GAP_NANOS, areLate)) {
         flushes++;
       }
     }

@@ -51,6 +51,8 @@ The cluster had 80 storage nodes, 8 disk nodes, 8 gateways and 6,000 empty regio
 | Collectors, all roles, mostly for the first trim | 300 | 310 |
 | All | 1,590 | 1,170 |
 
+In its fourth minute, between two trims, such a cluster took 695: storage nodes 366, voters 224, disk nodes 62 and gateways 43. The earlier build was not measured that late.
+
 The shared ticks alone took eight idle storage nodes from 76 to 61, side by side. Probes, the pulse and the idle log's checks were left at their rates, since those decide how soon a fault is found.
 
 ## Early flushes

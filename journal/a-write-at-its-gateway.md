@@ -31,6 +31,18 @@ Nearly half of what is left there is the kernel's.
 
 **The rewrite did not leave less code.** With the transport it added about 1,200 lines, mostly in place of code in the library.
 
+## 60,000 small requests a second
+
+The machine allows 20,000 open files, so a throw-away generator had 15,000 connections each offer four rows a second. It skipped a row while the last was unanswered, and checked only the replies' status.
+It shared twelve cores with four gateways, six storage nodes and four disk nodes. Each build ran once, for 10 s after 25 s of load.
+
+| | Writes a second | p50, ms | p99, ms | Gateway, µs | Storage, µs | Disks, µs |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 26,700 | 381 | 914 | 189 | 51 | 41 |
+| 0d34a4e5 | 51,200 | 66 | 521 | 65 | 30 | 26 |
+
+Neither kept up, and what limited the new build is not known. `tallow bench devices` with 60,000 devices stored every row, but its generator ran out of open files, so that run's times mean nothing.
+
 ## Parsing
 
 These are nanoseconds a line with warm caches, for a table of four regions. Each is the best of 60 rounds in the better of two runs.

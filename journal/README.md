@@ -69,6 +69,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Background work and the door after an outage](chores-and-the-door-after-an-outage.md)
 - [Cold hosts under load](cold-hosts.md)
 - [A cold gateway that did not answer](a-cold-gateway.md)
+- [A lean start](a-lean-start.md)
+- [Compactions at a cold start](compactions-at-a-cold-start.md)
 
 ## The request path
 

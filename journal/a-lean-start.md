@@ -43,3 +43,14 @@ Neither was calm for three seconds within the 74 to 83 s that were watched, so *
 The waiting gateways used 0.7 cores from second 4 to second 12, against 1.8.
 
 What is left is mostly compiling. The storage nodes' compilers took about 100 core-seconds in the first 40 s, and their main threads 24. The disk nodes took about 25 in the first 12 s, when they scan their journals.
+
+## The first write of a new cluster
+
+Without the drills, that write loads the code of a write and of a new table. These are single runs of the quick start, with a start-up cache.
+
+| Seconds | 0.4.0 | Without drills | With the lean start |
+|---|---|---|---|
+| On 12 free cores | 0.10 | 0.23 | 0.28 |
+| At a load average of 150 on 20 cores | 0.57 | 1.5 | 3.1 |
+
+At that load and with no cache, it twice passed its 3.5 s and got a 503. The quick start now lets curl send it again, as every collector does.

@@ -207,7 +207,10 @@ public sealed interface SchemaChange {
   record AttachRows(String database, String table, String staged, List<Column> columns)
       implements SchemaChange {}
 
-  /** In a block, says that its rows have used the values of a serial column up to {@code last}. */
+  /**
+   * In a block, says that its rows depend on the table's others, so that no other block may write
+   * to it first. They have used the values of its serial column, if it has one, up to {@code last}.
+   */
   @Since(5)
   record AdvanceSerial(String database, String table, long last) implements SchemaChange {}
 

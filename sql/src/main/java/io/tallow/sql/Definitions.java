@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 record Definitions(Session session, Queries queries, List<Argument> arguments) {
   CompletableFuture<Result> run(
       Definition definition, @Nullable BoundView view, @Nullable String idempotencyKey) {
-    if (!definition.dependsOnCatalog()) {
+    if (!definition.needsBlock()) {
       return change(definition, view, idempotencyKey);
     }
     return session
@@ -40,13 +40,22 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
           if (!session.backend().isVersionOn(Block.SINCE)) {
             throw Errors.unsupported("before cluster version 5, this statement");
           }
-          session.transaction().block().noteDependsOnCatalog();
+          session.transaction().block().requireAsDrafted();
           return switch (definition) {
             case Definition.CreateTableAs create -> createAndFill(create);
             case Definition.AlterTable alter -> alterAndCheck(alter);
+            case Definition.Several several -> changeAll(several);
             default -> change(definition, null, null);
           };
         });
+  }
+
+  private CompletableFuture<Result> changeAll(Definition.Several several) {
+    CompletableFuture<Result> done = completedFuture(Result.done(""));
+    for (Definition part : several.parts()) {
+      done = done.thenCompose(_ -> change(part, null, null));
+    }
+    return done;
   }
 
   private CompletableFuture<Result> change(

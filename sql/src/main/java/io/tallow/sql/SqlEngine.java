@@ -99,7 +99,7 @@ public final class SqlEngine {
     return parse(session, sql)
         .thenCompose(statements -> {
           if (statements.size() > 1
-              || (statements.getFirst() instanceof Definition only && only.dependsOnCatalog())) {
+              || (statements.getFirst() instanceof Definition only && only.needsBlock())) {
             List<Argument> given = statements.size() > 1 ? List.of() : arguments;
             return new RequestBlock(session, each -> run(session, each, given, null))
                 .run(statements, idempotencyKey);

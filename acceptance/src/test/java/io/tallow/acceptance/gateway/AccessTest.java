@@ -129,6 +129,24 @@ class AccessTest {
   }
 
   @Test
+  void theHistoryNamesTokensAndShowsATenantOnlyItsOwnChanges() throws IOException {
+    intruder.execute("intruder", "COMMENT ON TABLE own IS 'mine'");
+    String others =
+        "SELECT DISTINCT type FROM system.changes WHERE database IS DISTINCT FROM 'intruder'";
+
+    assertThat(intruder.execute("intruder", others).rows()).isEmpty();
+    assertThat(cluster.client(cluster.rootToken()).execute(null, others).rows())
+        .contains(List.of("create_token"));
+    assertThat(
+            intruder
+                .execute(
+                    "intruder",
+                    "SELECT token <> 'root' FROM system.changes WHERE statement LIKE 'COMMENT%'")
+                .rows())
+        .containsExactly(List.of(true));
+  }
+
+  @Test
   void aTenantIsToldOfNoRightsToAnothersDatabase() throws IOException {
     String rights =
         """

@@ -7,6 +7,14 @@ import org.junit.jupiter.api.Test;
 /** What {@code system.changes} shows. */
 class ChangeHistoryTest extends InDatabase {
   @Test
+  void namesTheTokenOfACollectorThatAddsColumns() throws Exception {
+    cluster.http().store(database, "m,farm=a power=1");
+    expect(
+        "SELECT token, statement FROM system.changes WHERE target = current_database() || '.m'",
+        "[[root, a write with the new columns farm, power]]");
+  }
+
+  @Test
   void showsEachStatementThatChangedTablesOrRemovedValues() throws Exception {
     run("CREATE TABLE a (k TEXT PRIMARY KEY, n BIGINT)");
     run("BEGIN; INSERT INTO a VALUES ('x'), ('y'); COMMIT");

@@ -148,6 +148,16 @@ class OrdinarySchemasTest extends InDatabase {
   }
 
   @Test
+  void changingARowIsNoConflictWithANewOne() throws Exception {
+    run(
+        "CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT UNIQUE, n BIGINT); INSERT INTO farms (name) VALUES ('a')");
+    run("BEGIN; UPDATE farms SET n = 1");
+    cluster.http().execute(database, "INSERT INTO farms (name) VALUES ('b')");
+    run("INSERT INTO farms (name) VALUES ('c'); COMMIT");
+    expect("SELECT * FROM farms ORDER BY id", "[[1, a, 1], [2, b, null], [3, c, null]]");
+  }
+
+  @Test
   void aSerialValueIsNeverGivenTwice() throws Exception {
     run(
         "BEGIN; CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT); INSERT INTO farms (name) VALUES ('a'); COMMIT");

@@ -99,3 +99,10 @@ UPDATE versions SET rank = NULL
 SELECT * FROM versions WHERE id = '00000000-0000-0000-0000-00000000000a' AND day = '2024-07-10' ORDER BY 1
 SELECT rank FROM versions WHERE rank IN (3, 12, 3000000000) ORDER BY 1
 CREATE SCHEMA IF NOT EXISTS public
+TRUNCATE notes, totals
+SELECT (SELECT count(*) FROM notes), count(*) FROM totals
+DROP TABLE notes, missing
+DROP TABLE IF EXISTS notes, missing, totals CASCADE
+SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1
+SELECT hashtext(left('migrations of the north fleet, å', g)) FROM generate_series(0, 32) g
+SELECT pg_try_advisory_xact_lock(hashtext('migrations'))

@@ -30,6 +30,7 @@ record ClusterLocks(
         .resume(waiting.job().failOnStop(known.thenCompose(_ -> ask(waiting, locks, wait))))
         .thenApply(outcome -> {
           waiting.renewPatience();
+          waiting.restartStepLimit();
           return isHeld(outcome);
         });
   }

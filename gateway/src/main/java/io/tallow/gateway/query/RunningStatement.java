@@ -364,6 +364,17 @@ final class RunningStatement {
     return timer == null ? Deadline.after(loop, Router.PATIENCE) : patience;
   }
 
+  /**
+   * Waiting for a lock counts against a statement's time-out, but not against the limit on a step.
+   */
+  void restartStepLimit() {
+    if (isWorking()) {
+      workedNanos = workedNanos();
+      stepStart = loop.nanoTime();
+      setTimer();
+    }
+  }
+
   void renewPatience() {
     patience = Deadline.after(loop, Router.PATIENCE);
   }

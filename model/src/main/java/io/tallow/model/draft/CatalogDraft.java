@@ -68,7 +68,7 @@ public final class CatalogDraft {
     DraftTable table = touched.get(asSeen.id());
     if (table != null
         && !table.rows.isEmpty()
-        && table.schema.isWrittenInTurn()
+        && table.takesTurn
         && table.schema.version() != asSeen.version()) {
       throw SeenTable.conflict("another client wrote to \"" + asSeen.name() + "\"");
     }
@@ -92,6 +92,7 @@ public final class CatalogDraft {
       case SchemaChange.AttachRows attach -> attach(attach);
       case SchemaChange.AdvanceSerial(_, String name, long last) -> {
         TableSchema table = require(name);
+        touch(table).takesTurn = true;
         redefine(table, table.withDeclaration(table.declaration().withSerialPast(last)));
       }
       case SchemaChange.RequireUnwritten(_, String name, List<Long> counts) -> {

@@ -15,6 +15,7 @@ public final class DraftTable {
   boolean truncated;
   boolean purged;
   boolean needsAnchor;
+  boolean takesTurn;
   @Nullable String staged;
   @Nullable List<Long> writeCounts;
 

@@ -159,6 +159,8 @@ public enum Operation {
   CHR(TEXTS),
   OCTET_LENGTH(TEXTS),
   MD5(TEXTS),
+  @Since(5)
+  HASH_TEXT(TEXTS),
   TO_HEX(TEXTS),
   QUOTE_LITERAL(TEXTS),
   QUOTE_IDENT(TEXTS),

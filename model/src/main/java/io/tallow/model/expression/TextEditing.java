@@ -28,6 +28,7 @@ final class TextEditing {
       case ASCII -> row -> Long.valueOf(row.text(0).codePoints().findFirst().orElse(0));
       case CHR -> row -> character(row.integer(0));
       case OCTET_LENGTH -> row -> Long.valueOf(row.text(0).getBytes(UTF_8).length);
+      case HASH_TEXT -> row -> Long.valueOf(TextHash.of(row.text(0)));
       case MD5 -> row -> md5(row.text(0));
       case TO_HEX ->
           row ->

@@ -79,7 +79,7 @@ public final class Block {
   private final SequencedMap<String, Integer> statements = new LinkedHashMap<>();
 
   private List<SeenTable> seen = List.of();
-  private boolean dependsOnCatalog;
+  private boolean mustBeAsDrafted;
   private @Nullable TableSchema beforeLastAlter;
   private @Nullable Database database;
   private @Nullable CatalogDraft draft;
@@ -206,8 +206,13 @@ public final class Block {
             + (continues(last.change(), put) ? 0 : names + put.table().length());
     if (rowBytes > MOST_ROW_BYTES) {
       throw Errors.pastLimit(
-          "a transaction can hold %d bytes of rows for tables that it has altered or that have no time column; commit sooner, load \"%s\" outside a transaction, or truncate it first"
-              .formatted(MOST_ROW_BYTES, put.table()));
+          "a transaction can hold %d bytes of rows for tables that it has altered or that have no time column; commit sooner, load \"%s\" %s, or truncate it first"
+              .formatted(
+                  MOST_ROW_BYTES,
+                  put.table(),
+                  requireNonNull(draft().find(put.table())).isWrittenInTurn()
+                      ? "in smaller statements"
+                      : "outside a transaction"));
     }
     return new Entry(
         change, last.definitions(), rowBytes, last.memory() + BYTES_PER_CHANGE + names + 3 * bytes);
@@ -229,8 +234,8 @@ public final class Block {
   }
 
   /** Has the commit fail if a table has changed, even if the block is a single statement. */
-  public void noteDependsOnCatalog() {
-    dependsOnCatalog = true;
+  public void requireAsDrafted() {
+    mustBeAsDrafted = true;
   }
 
   public int size() {
@@ -288,7 +293,7 @@ public final class Block {
         !clientHasSeen
                 && entries.size() == 1
                 && entries.getFirst().definitions() == 1
-                && !dependsOnCatalog
+                && !mustBeAsDrafted
             ? entries.getFirst().change()
             : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
@@ -352,7 +357,7 @@ public final class Block {
     staged.handOver().run();
     entries.clear();
     copied.clear();
-    dependsOnCatalog = false;
+    mustBeAsDrafted = false;
     statements.clear();
     removed.clear();
     draft = null;

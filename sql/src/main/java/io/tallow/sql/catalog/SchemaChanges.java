@@ -51,7 +51,7 @@ public final class SchemaChanges {
       @Nullable String idempotencyKey) {
     SchemaChanges changes = new SchemaChanges(session, view, defaults);
     // What is refused in any catalog is refused without the coordinators.
-    if (!definition.dependsOnCatalog() && session.backend().isVersionOn(5)) {
+    if (!definition.needsBlock() && session.backend().isVersionOn(5)) {
       var _ = changes.bind(definition);
     }
     Backend backend = session.backend();
@@ -134,6 +134,7 @@ public final class SchemaChanges {
       case Definition.CreateTableAs _ -> "CREATE TABLE AS";
       case Definition.AlterTable alter -> alter.command();
       case Definition.DropIndex _ -> "DROP INDEX";
+      case Definition.Several several -> command(several.parts().getFirst());
       case Definition.EnsureSchema _ -> "CREATE SCHEMA";
       case Definition.TruncateTable _ -> "TRUNCATE TABLE";
       case Definition.DropTable _ -> "DROP TABLE";
@@ -160,7 +161,7 @@ public final class SchemaChanges {
       case Definition.DropDatabase drop ->
           new SchemaChange.DropDatabase(owned(drop.name().text()), drop.ifExists());
       case Definition.CreateTable create -> createTable(create);
-      case Definition.CreateTableAs _ ->
+      case Definition.CreateTableAs _, Definition.Several _ ->
           throw new IllegalArgumentException("it must be spelled out first");
       case Definition.DropIndex drop -> dropIndex(drop);
       case Definition.EnsureSchema(TableName name) -> nothingIn(administered(name));

@@ -190,11 +190,7 @@ final class NewRows {
   /** Call it once the rows are in the block. */
   void noteWritten() {
     if (lastSerial > table.declaration().lastSerial()) {
-      session
-          .transaction()
-          .block()
-          .advanceSerial(
-              requireNonNull(session.backend().database(table.databaseId())), table, lastSerial);
+      WriteTurns.note(session, table, lastSerial);
     }
   }
 }

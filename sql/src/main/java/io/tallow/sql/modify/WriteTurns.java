@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.SessionLock;
@@ -28,7 +29,11 @@ public final class WriteTurns {
     session.transaction().expectDefinition();
     HeldLocks held = session.transaction().locks();
     var lock = new SessionLock(table.databaseId(), "new rows of table " + table.id(), true);
-    if (!session.carries(table) || held.isHeldByTransaction(lock)) {
+    if (!session.carries(table)) {
+      return completedFuture(table);
+    }
+    if (held.isHeldByTransaction(lock)) {
+      note(session, table, table.declaration().lastSerial());
       return completedFuture(table);
     }
     return held.take(session, List.of(lock), HeldLocks.Scope.TRANSACTION, true)
@@ -36,5 +41,14 @@ public final class WriteTurns {
         .thenRun(() -> {
           throw new StaleSchemaException();
         });
+  }
+
+  /** Tells the block that it has the turn, and how far its rows have taken the serial column. */
+  static void note(Session session, TableSchema table, long lastSerial) {
+    session
+        .transaction()
+        .block()
+        .advanceSerial(
+            requireNonNull(session.backend().database(table.databaseId())), table, lastSerial);
   }
 }

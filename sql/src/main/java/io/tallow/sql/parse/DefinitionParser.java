@@ -5,6 +5,7 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
 import java.util.List;
+import java.util.function.Function;
 
 /** CREATE, ALTER, TRUNCATE, DROP, UNDROP and PURGE. */
 final class DefinitionParser {
@@ -60,8 +61,10 @@ final class DefinitionParser {
     }
     if (tokens.accept("drop", "table")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.DropTable(
-          onlyTable("DROP TABLE"), ifExists, tokens.cascade(), tokens.accept("purge"));
+      List<TableName> tables = tokens.separatedBy(",", tokens::tableName);
+      boolean cascade = tokens.cascade();
+      boolean purge = tokens.accept("purge");
+      return forEach(tables, table -> new Definition.DropTable(table, ifExists, cascade, purge));
     }
     boolean orReplace = tokens.accept("create", "or", "replace", "view");
     if (orReplace || tokens.accept("create", "view")) {
@@ -76,10 +79,11 @@ final class DefinitionParser {
       return new Definition.DropView(onlyTable("DROP VIEW"), ifExists, tokens.cascade());
     }
     if (tokens.accept("truncate", "table") || tokens.accept("truncate")) {
-      TableName table = onlyTable("TRUNCATE");
+      List<TableName> tables = tokens.separatedBy(",", tokens::tableName);
       // No table refers to another's rows, so both rules mean the same.
       var _ = tokens.cascade();
-      return new Definition.TruncateTable(table, tokens.accept("purge"));
+      boolean purge = tokens.accept("purge");
+      return forEach(tables, table -> new Definition.TruncateTable(table, purge));
     }
     if (tokens.accept("undrop", "table")) {
       return new Definition.UndropTable(
@@ -149,6 +153,12 @@ final class DefinitionParser {
     var _ = tokens.accept("asc") || tokens.accept("desc");
     var _ = tokens.accept("nulls", "first") || tokens.accept("nulls", "last");
     return column;
+  }
+
+  private static Definition forEach(
+      List<TableName> tables, Function<TableName, Definition.InBlock> statement) {
+    List<Definition.InBlock> parts = tables.stream().distinct().map(statement).toList();
+    return parts.size() == 1 ? parts.getFirst() : new Definition.Several(parts);
   }
 
   private TableName onlyTable(String command) {

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** A statement that changes the catalog. Options are kept as text, by their lower-case names. */
 public sealed interface Definition extends Statement {
   /**
-   * Whether the gateway must read other definitions or stored rows in order to carry it out. It is
-   * then drafted as a block, even by itself.
+   * Whether it is drafted as a block even by itself. That is so if it makes several changes, or if
+   * the gateway must read other definitions or stored rows for it.
    */
-  default boolean dependsOnCatalog() {
+  default boolean needsBlock() {
     return switch (this) {
-      case CreateTableAs _, DropIndex _ -> true;
+      case CreateTableAs _, DropIndex _, Several _ -> true;
       case CreateTable create -> create.elements().stream().anyMatch(Like.class::isInstance);
       case AlterTable alter ->
           alter.actions().stream()
@@ -63,6 +63,14 @@ public sealed interface Definition extends Statement {
       implements InBlock {
     public AlterTable(TableName name, List<Action> actions, boolean ifExists) {
       this(name, actions, ifExists, "ALTER TABLE");
+    }
+  }
+
+  /** A DROP or a TRUNCATE that names several tables. */
+  record Several(List<InBlock> parts) implements InBlock {
+    @Override
+    public TableName name() {
+      return parts.getFirst().name();
     }
   }
 

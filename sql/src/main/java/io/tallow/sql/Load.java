@@ -57,7 +57,7 @@ public final class Load {
   private final Sources sources;
   private final StoredTimes storedTimes;
   private final boolean holdsAll;
-  private final boolean isDeferred;
+  private boolean isDeferred;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
   private TableSchema latest;
@@ -250,6 +250,7 @@ public final class Load {
                   .thenCompose(rows -> {
                     writing = true;
                     latest = table;
+isDeferred = session.defers(table);
                     return (rehearsing ? rows.rehearse() : rows.write()).thenApply(_ -> piece);
                   });
         });

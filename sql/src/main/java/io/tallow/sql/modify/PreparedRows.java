@@ -1,4 +1,7 @@
 package io.tallow.sql.modify;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import io.tallow.sql.api.Block;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -42,11 +45,23 @@ public final class PreparedRows {
       TableSchema table,
       InsertedRows given,
       IntFunction<Targets> targets) {
-    return WriteTurns.await(session, table)
+    return knowVersion(session, table, given).thenCompose(_ -> WriteTurns.await(session, table))
         .thenCompose(_ -> new PreparedRows(session, table, given, targets).prepare(times));
   }
 
-  private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
+  /**
+ * From cluster version 5 on, rows of a table without a time wait for their transaction's commit,
+ * and their NULLs clear fields. A gateway that has just started or was cut off may not have heard of
+ * that version, so only the leader can say that it is still off.
+ */
+private static CompletableFuture<?> knowVersion(Session session, TableSchema table, InsertedRows rows) {
+IntPredicate hasNull = row -> IntStream.range(0, rows.columnsOf(row).size()).mapToObj(rows.valuesOf(row)).anyMatch(value -> !value.hasValue());
+boolean isInDoubt = !session.backend().isVersionOn(Block.SINCE) && !table.hasTime()
+ && (session.transaction().defersDefinitions() || IntStream.range(0, rows.size()).anyMatch(hasNull));
+return isInDoubt ? session.backend().refreshCatalog() : completedFuture(table);
+}
+
+private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
     if (!completion.isNeedless()) {
       rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets)));
     }

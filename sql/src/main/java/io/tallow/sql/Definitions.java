@@ -1,4 +1,9 @@
 package io.tallow.sql;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.catalog.Replanning;
+import io.tallow.sql.bind.Relation;
+import io.tallow.sql.bind.OutputTypes;
+import io.tallow.sql.bind.QueryBinder;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -90,10 +95,10 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
     }
     var insert =
         new Statement.InsertQuery(new Into(create.name(), List.of(), null), create.query());
-    return queries
-        .describe(Context.describing(session, arguments), create.query())
-        .thenCompose(query -> change(spelledOut(create, query.columns()), null, null))
-        .thenCompose(_ ->
+    return Replanning.<Relation>run(session, tables -> {
+Relation rows = QueryBinder.bind(Context.running(session, arguments), tables, new ColumnIds(), create.query());
+return () -> completedFuture(rows);
+}).thenCompose(rows -> change(spelledOut(create, rows.resultColumns(), OutputTypes.of(rows)), null, null)).thenCompose(_ ->
             create.withData()
                 ? queries
                     .insert(Context.running(session, arguments), insert)
@@ -103,7 +108,7 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
   }
 
   private static Definition spelledOut(
-      Definition.CreateTableAs create, List<ResultColumn> outputs) {
+      Definition.CreateTableAs create, List<ResultColumn> outputs, List<TypeName> types) {
     if (create.columns().size() > outputs.size()) {
       throw Errors.syntax("too many column names were specified");
     }
@@ -114,7 +119,7 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
               ? create.columns().get(columns.size())
               : new Name(output.name(), true);
       columns.add(
-          new Definition.NewColumn(name, TypeName.of(output.type()), false, false, null, false));
+          new Definition.NewColumn(name, types.get(columns.size()), false, false, null, false));
     }
     return new Definition.CreateTable(create.name(), columns, List.of(), create.options(), false);
   }

@@ -106,3 +106,8 @@ DROP TABLE IF EXISTS notes, missing, totals CASCADE
 SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1
 SELECT hashtext(left('migrations of the north fleet, å', g)) FROM generate_series(0, 32) g
 SELECT pg_try_advisory_xact_lock(hashtext('migrations'))
+CREATE TABLE copied AS SELECT name, price, price::numeric(3,1) AS one FROM m LEFT JOIN farms ON false WHERE false GROUP BY 1, 2
+INSERT INTO copied VALUES ('eight ch   ', 9.999, 1.25) RETURNING *
+INSERT INTO copied VALUES ('nine char')
+CREATE TABLE amounts (id SERIAL PRIMARY KEY, n NUMERIC UNIQUE, f FLOAT8 UNIQUE); INSERT INTO amounts (n, f) VALUES (2.50, 0)
+INSERT INTO amounts (n, f) VALUES (2.5, 1), (3, '-0') ON CONFLICT DO NOTHING

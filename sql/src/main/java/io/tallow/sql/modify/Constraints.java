@@ -1,4 +1,5 @@
 package io.tallow.sql.modify;
+import io.tallow.model.expression.ValueOrder;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -209,13 +210,13 @@ public final class Constraints {
         .thenApply(stored -> {
           Map<List<Constant>, List<Constant>> keys = new HashMap<>();
           stored.forEach(row ->
-              keys.put(row.subList(0, columns.size()), row.subList(columns.size(), row.size())));
+              keys.put(identityOf(row.subList(0, columns.size())), row.subList(columns.size(), row.size())));
           List<GivenRow> rows = new ArrayList<>();
           for (GivenRow row : given) {
             List<Constant> own = values.get(rows.size());
             List<Constant> taken =
                 own.stream().allMatch(Constant::hasValue)
-                    ? keys.putIfAbsent(own, key.stream().map(row::value).toList())
+                    ? keys.putIfAbsent(identityOf(own), key.stream().map(row::value).toList())
                     : null;
             GivenRow keyed = row;
             for (int i = 0; taken != null && i < key.size(); i++) {
@@ -227,7 +228,16 @@ public final class Constraints {
         });
   }
 
-  private Expression shown(Column column) {
+  /** The same for values that are equal, as 2.5 and 2.50 are. */
+private static List<Constant> identityOf(List<Constant> values) {
+return values.stream().map(value -> switch (value.type().storage()) {
+case TEXTS -> Constant.of(ValueOrder.identity(value.type(), value.asText()));
+case DOUBLES -> Constant.of(ValueType.BIGINT, ValueOrder.rank(value.asDouble()));
+case LONGS -> value;
+}).toList();
+}
+
+private Expression shown(Column column) {
     return DeclaredValues.shown(table, column, source::column);
   }
 

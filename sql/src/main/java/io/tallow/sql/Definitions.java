@@ -1,9 +1,4 @@
 package io.tallow.sql;
-import io.tallow.sql.plan.ColumnIds;
-import io.tallow.sql.catalog.Replanning;
-import io.tallow.sql.bind.Relation;
-import io.tallow.sql.bind.OutputTypes;
-import io.tallow.sql.bind.QueryBinder;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,10 +11,15 @@ import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.Defaults;
+import io.tallow.sql.bind.OutputTypes;
+import io.tallow.sql.bind.QueryBinder;
+import io.tallow.sql.bind.Relation;
 import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Catalog;
+import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
 import io.tallow.sql.modify.Constraints;
+import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Into;
@@ -95,10 +95,17 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
     }
     var insert =
         new Statement.InsertQuery(new Into(create.name(), List.of(), null), create.query());
-    return Replanning.<Relation>run(session, tables -> {
-Relation rows = QueryBinder.bind(Context.running(session, arguments), tables, new ColumnIds(), create.query());
-return () -> completedFuture(rows);
-}).thenCompose(rows -> change(spelledOut(create, rows.resultColumns(), OutputTypes.of(rows)), null, null)).thenCompose(_ ->
+    return Replanning.<Relation>run(
+            session,
+            tables -> {
+              Relation rows =
+                  QueryBinder.bind(
+                      Context.running(session, arguments), tables, new ColumnIds(), create.query());
+              return () -> completedFuture(rows);
+            })
+        .thenCompose(rows ->
+            change(spelledOut(create, rows.resultColumns(), OutputTypes.of(rows)), null, null))
+        .thenCompose(_ ->
             create.withData()
                 ? queries
                     .insert(Context.running(session, arguments), insert)

@@ -250,7 +250,7 @@ public final class Load {
                   .thenCompose(rows -> {
                     writing = true;
                     latest = table;
-isDeferred = session.defers(table);
+                    isDeferred = session.defers(table);
                     return (rehearsing ? rows.rehearse() : rows.write()).thenApply(_ -> piece);
                   });
         });

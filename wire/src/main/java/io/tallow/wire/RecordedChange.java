@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param databaseId 0 for a change to tokens, and for a database that did not exist yet
  * @param procedureId 0 if the change needed no procedure
  * @param error null unless the procedure has failed
+ * @param withheld whether a token for one database may not read the statements
  */
 @Since(5)
 public record RecordedChange(
@@ -21,7 +22,8 @@ public record RecordedChange(
     String target,
     List<String> statements,
     long procedureId,
-    @Nullable String error) {
+    @Nullable String error,
+    boolean withheld) {
   /**
    * Entries, the oldest first.
    *
@@ -32,6 +34,15 @@ public record RecordedChange(
 
   public RecordedChange failedWith(String message) {
     return new RecordedChange(
-        atNanos, databaseId, database, token, type, target, statements, procedureId, message);
+        atNanos,
+        databaseId,
+        database,
+        token,
+        type,
+        target,
+        statements,
+        procedureId,
+        message,
+        withheld);
   }
 }

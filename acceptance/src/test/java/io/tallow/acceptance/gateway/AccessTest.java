@@ -147,6 +147,19 @@ class AccessTest {
   }
 
   @Test
+  void theHistoryWithholdsFromATenantTextThatMayTellOfOthers() throws IOException {
+    var root = cluster.client(cluster.rootToken());
+    root.execute("intruder", "COMMENT ON TABLE own IS 'checked' /* as was victim.secrets */");
+    String telling = "SELECT token FROM system.changes WHERE statement LIKE '%checked%victim%'";
+    String withheld =
+        "SELECT DISTINCT token FROM system.changes WHERE statement IS NULL AND target LIKE '%own'";
+
+    assertThat(root.execute("intruder", telling).rows()).hasSize(1);
+    assertThat(intruder.execute("intruder", telling).rows()).isEmpty();
+    assertThat(intruder.execute("intruder", withheld).rows()).contains(List.of("root"));
+  }
+
+  @Test
   void aTenantIsToldOfNoRightsToAnothersDatabase() throws IOException {
     String rights =
         """

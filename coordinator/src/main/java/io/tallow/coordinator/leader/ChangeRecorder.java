@@ -70,7 +70,8 @@ record ChangeRecorder(Workspace workspace) {
                 ProcedureListings.cut(target),
                 author == null ? List.of() : author.statements(),
                 procedureId,
-                null)));
+                null,
+                author != null && author.forAllDatabases())));
   }
 
   private void watch(long procedureId) {

@@ -32,6 +32,15 @@ class ChangeHistoryTest {
 
   private static RecordedChange change(long nanos, long databaseId, String statement) {
     return new RecordedChange(
-        nanos, databaseId, "db", "root", "block", "db.t", List.of(statement), nanos + 1, null);
+        nanos,
+        databaseId,
+        "db",
+        "root",
+        "block",
+        "db.t",
+        List.of(statement),
+        nanos + 1,
+        null,
+        false);
   }
 }

@@ -35,6 +35,7 @@ import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.Author;
+import io.tallow.wire.Token;
 import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.Collection;
@@ -289,7 +290,10 @@ final class ClusterBackend implements Backend {
   }
 
   private Author author() {
-    return Author.of(principal.token().name(), recordedAs, lease.holderId());
+    Author author = Author.of(principal.token().name(), recordedAs, lease.holderId());
+    return principal.token().databaseId() == Token.ALL_DATABASES
+        ? author.withRightsToAllDatabases()
+        : author;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tallow.sql.api.SystemTable;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.LockHolder;
 import io.tallow.wire.RecordedChange;
+import io.tallow.wire.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,12 +62,15 @@ record SessionReports(Router router, Principal principal) {
   CompletableFuture<SystemTable> changes() {
     return ask(AdminRequest.ListChanges::new, new RecordedChange.Listing(List.of(), List.of()))
         .thenApply(listing -> {
+          boolean isTenant = principal.token().databaseId() != Token.ALL_DATABASES;
           Set<Long> running = Set.copyOf(listing.running());
           List<Changed> rows = new ArrayList<>();
           for (RecordedChange change : listing.changes()) {
             boolean isRunning = running.contains(change.procedureId());
-            change.statements().forEach(text -> rows.add(new Changed(change, text, isRunning)));
-            if (change.statements().isEmpty()) {
+            List<String> statements =
+                change.withheld() && isTenant ? List.of() : change.statements();
+            statements.forEach(text -> rows.add(new Changed(change, text, isRunning)));
+            if (statements.isEmpty()) {
               rows.add(new Changed(change, null, isRunning));
             }
           }

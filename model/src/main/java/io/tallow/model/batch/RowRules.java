@@ -172,8 +172,10 @@ public final class RowRules {
   private static boolean fits(Column column, String text) {
     try {
       Constant stored = StoredValues.parse(column, text, ZoneOffset.UTC);
-      boolean isConvertedWhenRead = column.role() == ColumnRole.FIELD && column.declaration().type() != null;
-return (isConvertedWhenRead || text.equals(stored.text())) && (column.declaration().fallback() == null || !text.equals(NullMark.TEXT));
+      boolean isConvertedWhenRead =
+          column.role() == ColumnRole.FIELD && column.declaration().type() != null;
+      return (isConvertedWhenRead || text.equals(stored.text()))
+          && (column.declaration().fallback() == null || !text.equals(NullMark.TEXT));
     } catch (TallowException _) {
       return false;
     }

@@ -39,14 +39,19 @@ public final class TextLimits {
     }
   }
 
-  /** Refuses a text that is longer than its column allows, unless only by spaces, which are cut off. A length of 0 allows any. */
+  /**
+   * Refuses a text that is longer than its column allows, unless only by spaces, which are cut off.
+   * A length of 0 allows any.
+   */
   public static String fit(String text, long length) {
     if (length == 0 || text.codePointCount(0, text.length()) <= length) {
-return text;
-}
-int end = text.offsetByCodePoints(0, (int) length);
-if (text.chars().skip(end).anyMatch(character -> character != ' ')) { throw new TallowException(
-          ErrorCode.TEXT_TOO_LONG, "value too long for type character varying(" + length + ")"); }
-return text.substring(0, end);
+      return text;
+    }
+    int end = text.offsetByCodePoints(0, (int) length);
+    if (text.chars().skip(end).anyMatch(character -> character != ' ')) {
+      throw new TallowException(
+          ErrorCode.TEXT_TOO_LONG, "value too long for type character varying(" + length + ")");
+    }
+    return text.substring(0, end);
   }
 }

@@ -1,13 +1,14 @@
 package io.tallow.sql.bind;
-import java.util.HashMap;
-import io.tallow.sql.syntax.TypeName;
-import java.util.List;
-import io.tallow.sql.plan.Nodes;
-import io.tallow.sql.plan.Node;
-import java.util.Map;
+
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.syntax.TypeName;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Gives a query's outputs the lengths and scales of the columns or casts that they come from. */
 public final class OutputTypes {
@@ -18,17 +19,26 @@ public final class OutputTypes {
 
   public static List<TypeName> of(Relation rows) {
     var types = new OutputTypes();
-    var _ = Nodes.any(rows.node(), step -> {
-      types.note(step);
-      return false;
-    });
+    var _ =
+        Nodes.any(
+            rows.node(),
+            step -> {
+              types.note(step);
+              return false;
+            });
     return rows.values().stream().map(types::typeOf).toList();
   }
 
   private void note(Node step) {
     switch (step) {
-      case Node.Table table -> table.schema().visibleColumns()
-          .forEach(column -> ofColumns.put(DeclaredValues.shown(table.schema(), column, table::column), TypeName.of(column)));
+      case Node.Table table ->
+          table
+              .schema()
+              .visibleColumns()
+              .forEach(column ->
+                  ofColumns.put(
+                      DeclaredValues.shown(table.schema(), column, table::column),
+                      TypeName.of(column)));
       case Node.Compute compute -> computed.putAll(compute.values());
       case Node.Group group -> computed.putAll(group.keys());
       default -> {}
@@ -36,11 +46,16 @@ public final class OutputTypes {
   }
 
   private TypeName typeOf(Expression value) {
-    if (Calls.operand(value, Operation.FIT_NUMERIC, 1) instanceof Constant digits && Calls.operand(value, Operation.FIT_NUMERIC, 2) instanceof Constant scale
-        && scale.asLong() >= 0 && scale.asLong() <= digits.asLong()) {
-      return new TypeName("numeric", List.of((int) digits.asLong(), (int) scale.asLong()), null, false);
+    if (Calls.operand(value, Operation.FIT_NUMERIC, 1) instanceof Constant digits
+        && Calls.operand(value, Operation.FIT_NUMERIC, 2) instanceof Constant scale
+        && scale.asLong() >= 0
+        && scale.asLong() <= digits.asLong()) {
+      return new TypeName(
+          "numeric", List.of((int) digits.asLong(), (int) scale.asLong()), null, false);
     }
     Expression source = computed.getOrDefault(value, value);
-    return source.equals(value) ? ofColumns.getOrDefault(value, TypeName.of(value.type())) : typeOf(source);
+    return source.equals(value)
+        ? ofColumns.getOrDefault(value, TypeName.of(value.type()))
+        : typeOf(source);
   }
 }

@@ -1,5 +1,4 @@
 package io.tallow.sql.modify;
-import io.tallow.model.expression.ValueOrder;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -19,6 +18,7 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.api.Backend;
@@ -210,7 +210,9 @@ public final class Constraints {
         .thenApply(stored -> {
           Map<List<Constant>, List<Constant>> keys = new HashMap<>();
           stored.forEach(row ->
-              keys.put(identityOf(row.subList(0, columns.size())), row.subList(columns.size(), row.size())));
+              keys.put(
+                  identityOf(row.subList(0, columns.size())),
+                  row.subList(columns.size(), row.size())));
           List<GivenRow> rows = new ArrayList<>();
           for (GivenRow row : given) {
             List<Constant> own = values.get(rows.size());
@@ -229,15 +231,18 @@ public final class Constraints {
   }
 
   /** The same for values that are equal, as 2.5 and 2.50 are. */
-private static List<Constant> identityOf(List<Constant> values) {
-return values.stream().map(value -> switch (value.type().storage()) {
-case TEXTS -> Constant.of(ValueOrder.identity(value.type(), value.asText()));
-case DOUBLES -> Constant.of(ValueType.BIGINT, ValueOrder.rank(value.asDouble()));
-case LONGS -> value;
-}).toList();
-}
+  private static List<Constant> identityOf(List<Constant> values) {
+    return values.stream()
+        .map(value ->
+            switch (value.type().storage()) {
+              case TEXTS -> Constant.of(ValueOrder.identity(value.type(), value.asText()));
+              case DOUBLES -> Constant.of(ValueType.BIGINT, ValueOrder.rank(value.asDouble()));
+              case LONGS -> value;
+            })
+        .toList();
+  }
 
-private Expression shown(Column column) {
+  private Expression shown(Column column) {
     return DeclaredValues.shown(table, column, source::column);
   }
 

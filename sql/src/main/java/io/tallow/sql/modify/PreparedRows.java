@@ -1,11 +1,9 @@
 package io.tallow.sql.modify;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import io.tallow.sql.api.Block;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TableSchema;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.WaitingRows;
@@ -19,7 +17,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The rows of a plain INSERT or a COPY, once they follow all that their table declares. */
 public final class PreparedRows {
@@ -45,23 +45,32 @@ public final class PreparedRows {
       TableSchema table,
       InsertedRows given,
       IntFunction<Targets> targets) {
-    return knowVersion(session, table, given).thenCompose(_ -> WriteTurns.await(session, table))
+    return knowVersion(session, table, given)
+        .thenCompose(_ -> WriteTurns.await(session, table))
         .thenCompose(_ -> new PreparedRows(session, table, given, targets).prepare(times));
   }
 
   /**
- * From cluster version 5 on, rows of a table without a time wait for their transaction's commit,
- * and their NULLs clear fields. A gateway that has just started or was cut off may not have heard of
- * that version, so only the leader can say that it is still off.
- */
-private static CompletableFuture<?> knowVersion(Session session, TableSchema table, InsertedRows rows) {
-IntPredicate hasNull = row -> IntStream.range(0, rows.columnsOf(row).size()).mapToObj(rows.valuesOf(row)).anyMatch(value -> !value.hasValue());
-boolean isInDoubt = !session.backend().isVersionOn(Block.SINCE) && !table.hasTime()
- && (session.transaction().defersDefinitions() || IntStream.range(0, rows.size()).anyMatch(hasNull));
-return isInDoubt ? session.backend().refreshCatalog() : completedFuture(table);
-}
+   * From cluster version 5 on, rows of a table without a time wait for their transaction's commit,
+   * and their NULLs clear fields. A gateway that has just started or was cut off may not have heard
+   * of that version, so only the leader can say that it is still off.
+   */
+  private static CompletableFuture<?> knowVersion(
+      Session session, TableSchema table, InsertedRows rows) {
+    IntPredicate hasNull =
+        row ->
+            IntStream.range(0, rows.columnsOf(row).size())
+                .mapToObj(rows.valuesOf(row))
+                .anyMatch(value -> !value.hasValue());
+    boolean isInDoubt =
+        !session.backend().isVersionOn(Block.SINCE)
+            && !table.hasTime()
+            && (session.transaction().defersDefinitions()
+                || IntStream.range(0, rows.size()).anyMatch(hasNull));
+    return isInDoubt ? session.backend().refreshCatalog() : completedFuture(table);
+  }
 
-private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
+  private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
     if (!completion.isNeedless()) {
       rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets)));
     }

@@ -48,7 +48,7 @@ public final class Planner {
     this.later = later;
   }
 
-  public SqlLimits limits() {
+  SqlLimits limits() {
     return limits;
   }
 

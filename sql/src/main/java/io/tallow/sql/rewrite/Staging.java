@@ -27,7 +27,7 @@ public final class Staging {
   /** A side with more rows than this is given up, and the other side is tried. */
   private static final int MOST_ROWS_READ_FIRST = 100_000;
 
-  private static final int SHARE_READ_FIRST = 4;
+  
 
   private final ColumnIds ids;
   private final Rewriter rewriter;
@@ -95,23 +95,18 @@ public final class Staging {
     read.addAll(Expressions.columns(rest.outputs()));
     List<Column> columns = read.stream().filter(Nodes.of(side)).toList();
     boolean onTrial = streams(side);
-    // A wide side must be given up while there is still memory to join it in another way.
-    long mostRows =
-        Math.min(
-            MOST_ROWS_READ_FIRST,
-            planner.limits().heldValues() / SHARE_READ_FIRST / (1L + columns.size()));
-    Node first = onTrial ? Node.Top.limit(side, mostRows + 1) : side;
+    
+    Node first = onTrial ? Node.Top.limit(side, MOST_ROWS_READ_FIRST + 1) : side;
     return new Plan.Staged(
         plan(new Projection(first, List.copyOf(columns))),
         rest.types(),
         rows ->
-            onTrial && rows.size() > mostRows
-                ? plan(cut.close(rest, (join, at) -> join.withLarge(at).with(at, side)))
-                : plan(
+            plan(
                     cut.close(rest, (join, at) -> join.with(at, new Node.Values(columns, rows)))),
         () ->
             planner.plan(
-                cut.close(rest, (join, at) -> join.with(at, new Node.Shared(cut.slot, columns)))));
+                cut.close(rest, (join, at) -> join.with(at, new Node.Shared(cut.slot, columns)))),
+onTrial ? new Plan.Trial(MOST_ROWS_READ_FIRST, () -> plan(cut.close(rest, (join, at) -> join.withLarge(at).with(at, side)))) : null);
   }
 
   /** Whether a step gives its first rows without holding all of them. */

@@ -59,17 +59,15 @@ final class ExternalSort {
     return Stages.later(() -> Draining.forEach(input, this::add).thenCompose(_ -> finish()));
   }
 
-  /** How many values a step holds before it spills. */
-  private static long shareOf(Execution execution) {
-    return execution.mostHeld() / SHARE_OF_MEMORY;
-  }
+  /** How many values it holds before it spills. Other sorts of the statement may be holding theirs. */
+private long share() { return (execution.room() + held.values()) / SHARE_OF_MEMORY; }
 
   int rowsHeld() {
     return held.rows();
   }
 
   boolean spillsWith(Page page) {
-    return !page.last() && held.values() + HeldRows.valuesIn(page) > shareOf(execution);
+    return !page.last() && held.values() + HeldRows.valuesIn(page) > share();
   }
 
   boolean hasSpilled() {
@@ -84,7 +82,7 @@ final class ExternalSort {
     }
     // The sorting may have dropped so many that there is no need.
     return sortHeld()
-        .thenCompose(_ -> held.values() > shareOf(execution) / 2 ? spill() : completedFuture(null));
+        .thenCompose(_ -> held.values() > share() / 2 ? spill() : completedFuture(null));
   }
 
   /** Gives up a sort that has not spilled. */
@@ -103,7 +101,7 @@ final class ExternalSort {
   }
 
   private SpilledRows newRun() {
-    long blockValues = Math.max(LEAST_BLOCK_VALUES, shareOf(execution) / RUNS_IN_A_MERGE);
+    long blockValues = Math.max(LEAST_BLOCK_VALUES, share() / RUNS_IN_A_MERGE);
     runs.add(new SpilledRows(execution::work, requireNonNull(file), types, blockValues));
     return runs.getLast();
   }
@@ -120,7 +118,7 @@ final class ExternalSort {
     SpillFile source = requireNonNull(file);
     List<SpilledRows> all = runs;
     long block = all.stream().mapToLong(SpilledRows::largestBlock).max().orElseThrow();
-    int atOnce = Math.clamp(shareOf(execution) / Math.max(1, block), 2, RUNS_IN_A_MERGE);
+    int atOnce = Math.clamp(share() / Math.max(1, block), 2, RUNS_IN_A_MERGE);
     if (all.size() <= atOnce) {
       Pages merged = new MergedPages(execution, types, keys, all);
       return completedFuture(() ->

@@ -28,29 +28,26 @@ import org.jspecify.annotations.Nullable;
  * If that side outgrows the memory, a {@link SortedJoin} takes over.
  */
 final class JoinPages implements Pages {
-  private static final int VALUES_IN_PAGE = 1 << 18;
+  private static final int VALUES_IN_PAGE = 1 << 18; private static final int PAGES_IN_MEMORY = 32;
 
   /** The index takes about this many values for each held row. */
   private static final int INDEX_VALUES = 2;
 
-  /**
-   * Sorting both sides is dear, so it begins only when less than this share of the memory is left.
-   */
-  private static final int LEAST_FREE_SHARE = 8;
+  /** The held side takes at most this share of the free memory. Its copies and the other side need the rest. */
+private static final int SHARE_OF_MEMORY = 2;
 
   private final Execution execution;
   private final Plan.Join join;
   private final Pages streamed;
   private final Pages heldPages;
   private final HeldRows heldRows;
-  private final int width;
+  private final int width; private final boolean maySpill;
   private @Nullable Partners partners;
   private @Nullable Pairing pairing;
   private @Nullable Pages sorted;
   private boolean streamEnded;
 
-  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held) {
-    this.execution = execution;
+  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held, boolean maySpill) { this.maySpill = maySpill && !join.match().equalities().isEmpty(); this.execution = execution;
     this.join = join;
     this.width = Math.max(1, join.types().size());
     this.streamed = new Slices(streamed, width);
@@ -88,15 +85,10 @@ final class JoinPages implements Pages {
   /** Returns a last page once no more are to be held. */
   private Page hold(Page page) {
     int rows = heldRows.add(page);
-    long free =
-        execution.room() - HeldRows.valuesIn(page) - (long) INDEX_VALUES * (rows + page.size());
-    if (page.last()
-        || free >= execution.mostHeld() / LEAST_FREE_SHARE
-        || join.match().equalities().isEmpty()) {
-      return page;
-    }
-    Pages all =
-        () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : heldPages.next();
+    long index = (long) (INDEX_VALUES + join.match().equalities().size()) * rows;
+if (!maySpill || heldRows.values() + index <= (execution.room() + heldRows.values()) / SHARE_OF_MEMORY) { return page; }
+    Pages rest = page.last() ? () -> completedFuture(HeldRows.none(join.held().types())) : heldPages; Pages all =
+        () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : rest.next();
     sorted = new SortedJoin(execution, join).of(streamed, all);
     return page.range(0, 0, true);
   }
@@ -203,7 +195,7 @@ final class JoinPages implements Pages {
 
     private void addCandidates(IntArrayList rows, IntArrayList others) {
       int[] from = stretches.from();
-      int most = Math.max(1, VALUES_IN_PAGE / width);
+      int most = Math.clamp(execution.mostHeld() / PAGES_IN_MEMORY, width, Math.max(width, VALUES_IN_PAGE)) / width;
       for (; row < page.size(); row++) {
         boolean done = join.partners() == Plan.Partners.FIRST && matched.get(row);
         for (int to = done ? 0 : stretches.to()[row]; from[row] < to; from[row]++) {

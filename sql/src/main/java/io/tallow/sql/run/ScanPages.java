@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of a scan: one round over all regions, then each unfinished range in turn. */
 final class ScanPages implements Pages {
-  private final Execution execution;
+  /** In values. It is sixteen times a usual round. */
+private static final long LEAST_MEMORY_FOR_FULL_ROUNDS = 16 << 20;
+
+private final Execution execution;
 
   private final Deque<Resume> unfinished = new ArrayDeque<>();
   private ScanPlan plan;
@@ -28,12 +31,24 @@ final class ScanPages implements Pages {
 
   ScanPages(Execution execution, Plan.Scan scan) {
     this.execution = execution;
-    this.plan = scan.scan();
+    this.plan = fitted(scan.scan(), execution);
     this.table = scan.table();
   }
 
-  @Override
-  public CompletableFuture<Page> next() {
+  /** A small gateway reads a whole table in smaller rounds, which leave room to sort or join them. */
+  private static ScanPlan fitted(ScanPlan plan, Execution execution) {
+    if (plan.readsEverySeries()
+        && plan.output() instanceof ScanPlan.RawRows(var columns, var order, long limit, int pageRows)
+        && limit == ScanPlan.RawRows.NO_LIMIT
+        && pageRows < Integer.MAX_VALUE
+        && execution.mostHeld() < LEAST_MEMORY_FOR_FULL_ROUNDS) {
+      int fewer = (int) Math.ceilDiv(pageRows * execution.mostHeld(), LEAST_MEMORY_FOR_FULL_ROUNDS);
+      return plan.giving(new ScanPlan.RawRows(columns, order, limit, fewer));
+    }
+    return plan;
+  }
+
+@Override public CompletableFuture<Page> next() {
     return nextWith(List.of());
   }
 

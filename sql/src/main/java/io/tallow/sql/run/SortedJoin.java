@@ -167,7 +167,7 @@ final class SortedJoin {
                   inLastStretch ? null : new Boundary(stretch, stretch.size() - 1, byKeys);
               Page whole = stretch.range(0, stretch.size(), true);
               return new JoinPages(
-                  execution, keyed, () -> upTo(end, streamed), () -> completedFuture(whole));
+                  execution, keyed, () -> upTo(end, streamed), () -> completedFuture(whole), false);
             });
       }
 

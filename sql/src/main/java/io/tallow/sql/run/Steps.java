@@ -60,7 +60,7 @@ record Steps(Execution execution) {
               window.calls().size(),
               page -> WindowFunctions.apply(execution, window, page));
       case Plan.Join join ->
-          new JoinPages(execution, join, pages(join.streamed()), pages(join.held()));
+          new JoinPages(execution, join, pages(join.streamed()), pages(join.held()), true);
       case Plan.Expand expand -> new SeriesPages(execution, expand);
       case Plan.Concatenate parts -> new Stages(execution).concatenate(parts);
       case Plan.Staged staged -> new Stages(execution).staged(staged);

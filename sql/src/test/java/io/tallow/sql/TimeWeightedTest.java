@@ -124,14 +124,15 @@ class TimeWeightedTest {
       delimiter = '@',
       textBlock =
           """
-          time >= START @ name @ marge|22000|2 none|null|1
-          time > START @ name, time_bucket_gapfill('1 day', time) @ marge|22000|2 none|null|null
+          time >= START AND time < END @ name, time_bucket_gapfill('1 day', time) @ marge|22000|2 none|null|null
+          time >= START AND time <= END @ name @ marge|22000|2 none|null|1
+          time > START AND time <= END @ name, time_bucket_gapfill('1 day', time) @ marge|22000|2 none|null|null
           """)
-  void aRangeInAnOuterJoinKeepsTheRowsWithoutPartners(String start, String keys, String expected) {
+  void aRangeInAnOuterJoinKeepsTheRowsWithoutPartners(String range, String keys, String expected) {
     String query =
         "SELECT name, integral(power, time, INTERVAL '1 minute', 'locf'), count(*) FROM (VALUES ('marge'), ('none')) farms (name)"
-            + " LEFT JOIN fleet ON farm = name AND %s AND time <= END GROUP BY %s ORDER BY name"
-                .formatted(start, keys);
+            + " LEFT JOIN fleet ON farm = name AND %s GROUP BY %s ORDER BY name"
+                .formatted(range, keys);
     assertThat(client.run(spelled(query))).containsExactly(expected.split(" "));
   }
 

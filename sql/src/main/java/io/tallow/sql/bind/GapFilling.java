@@ -135,8 +135,13 @@ final class GapFilling {
         List.of(
             Expressions.test(
                 Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), range.first())),
-            Expressions.test(
-                Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last())));
+            // A time-weighted value holds up to the bound itself, so that must not be a nanosecond
+            // early.
+            range.last() == Long.MAX_VALUE
+                ? Expressions.test(
+                    Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), range.last()))
+                : Expressions.test(
+                    Operation.LESS, time, Constant.of(time.type(), range.last() + 1)));
     if (!Nodes.any(rows, Node.Join.class::isInstance)) {
       return Nodes.where(rows, inRange);
     }

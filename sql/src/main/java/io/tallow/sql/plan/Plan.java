@@ -130,11 +130,23 @@ public sealed interface Plan {
    * @param outline the rest as far as it is known beforehand, for EXPLAIN
    */
   record Staged(
-      Plan first, List<ValueType> types, Function<Page, Plan> rest, Supplier<Plan> outline, @Nullable Trial trial) implements Plan {
-public Staged(Plan first, List<ValueType> types, Function<Page, Plan> rest, Supplier<Plan> outline) { this(first, types, rest, outline, null); } }
+      Plan first,
+      List<ValueType> types,
+      Function<Page, Plan> rest,
+      Supplier<Plan> outline,
+      @Nullable Trial trial)
+      implements Plan {
+    public Staged(
+        Plan first, List<ValueType> types, Function<Page, Plan> rest, Supplier<Plan> outline) {
+      this(first, types, rest, outline, null);
+    }
+  }
 
-/** The first rows of a {@link Staged} are given up if they are more than this, or take much of the memory. */
-record Trial(long mostRows, Supplier<Plan> otherwise) {}
+  /**
+   * The first rows of a {@link Staged} are given up if they are more than this, or take much of the
+   * memory.
+   */
+  record Trial(long mostRows, Supplier<Plan> otherwise) {}
 
   /** In an outline, stands for rows that were read first. It never runs. */
   record Earlier(List<ValueType> types) implements Plan {}

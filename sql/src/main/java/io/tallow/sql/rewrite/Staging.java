@@ -27,8 +27,6 @@ public final class Staging {
   /** A side with more rows than this is given up, and the other side is tried. */
   private static final int MOST_ROWS_READ_FIRST = 100_000;
 
-  
-
   private final ColumnIds ids;
   private final Rewriter rewriter;
   private final Planner planner;
@@ -95,18 +93,20 @@ public final class Staging {
     read.addAll(Expressions.columns(rest.outputs()));
     List<Column> columns = read.stream().filter(Nodes.of(side)).toList();
     boolean onTrial = streams(side);
-    
+
     Node first = onTrial ? Node.Top.limit(side, MOST_ROWS_READ_FIRST + 1) : side;
     return new Plan.Staged(
         plan(new Projection(first, List.copyOf(columns))),
         rest.types(),
-        rows ->
-            plan(
-                    cut.close(rest, (join, at) -> join.with(at, new Node.Values(columns, rows)))),
+        rows -> plan(cut.close(rest, (join, at) -> join.with(at, new Node.Values(columns, rows)))),
         () ->
             planner.plan(
                 cut.close(rest, (join, at) -> join.with(at, new Node.Shared(cut.slot, columns)))),
-onTrial ? new Plan.Trial(MOST_ROWS_READ_FIRST, () -> plan(cut.close(rest, (join, at) -> join.withLarge(at).with(at, side)))) : null);
+        onTrial
+            ? new Plan.Trial(
+                MOST_ROWS_READ_FIRST,
+                () -> plan(cut.close(rest, (join, at) -> join.withLarge(at).with(at, side))))
+            : null);
   }
 
   /** Whether a step gives its first rows without holding all of them. */

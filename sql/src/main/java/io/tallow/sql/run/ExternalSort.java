@@ -59,8 +59,12 @@ final class ExternalSort {
     return Stages.later(() -> Draining.forEach(input, this::add).thenCompose(_ -> finish()));
   }
 
-  /** How many values it holds before it spills. Other sorts of the statement may be holding theirs. */
-private long share() { return (execution.room() + held.values()) / SHARE_OF_MEMORY; }
+  /**
+   * How many values it holds before it spills. Other sorts of the statement may be holding theirs.
+   */
+  private long share() {
+    return (execution.room() + held.values()) / SHARE_OF_MEMORY;
+  }
 
   int rowsHeld() {
     return held.rows();

@@ -28,26 +28,33 @@ import org.jspecify.annotations.Nullable;
  * If that side outgrows the memory, a {@link SortedJoin} takes over.
  */
 final class JoinPages implements Pages {
-  private static final int VALUES_IN_PAGE = 1 << 18; private static final int PAGES_IN_MEMORY = 32;
+  private static final int VALUES_IN_PAGE = 1 << 18;
+  private static final int PAGES_IN_MEMORY = 32;
 
   /** The index takes about this many values for each held row. */
   private static final int INDEX_VALUES = 2;
 
-  /** The held side takes at most this share of the free memory. Its copies and the other side need the rest. */
-private static final int SHARE_OF_MEMORY = 2;
+  /**
+   * The held side takes at most this share of the free memory. Its copies and the other side need
+   * the rest.
+   */
+  private static final int SHARE_OF_MEMORY = 2;
 
   private final Execution execution;
   private final Plan.Join join;
   private final Pages streamed;
   private final Pages heldPages;
   private final HeldRows heldRows;
-  private final int width; private final boolean maySpill;
+  private final int width;
+  private final boolean maySpill;
   private @Nullable Partners partners;
   private @Nullable Pairing pairing;
   private @Nullable Pages sorted;
   private boolean streamEnded;
 
-  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held, boolean maySpill) { this.maySpill = maySpill && !join.match().equalities().isEmpty(); this.execution = execution;
+  JoinPages(Execution execution, Plan.Join join, Pages streamed, Pages held, boolean maySpill) {
+    this.maySpill = maySpill && !join.match().equalities().isEmpty();
+    this.execution = execution;
     this.join = join;
     this.width = Math.max(1, join.types().size());
     this.streamed = new Slices(streamed, width);
@@ -86,9 +93,13 @@ private static final int SHARE_OF_MEMORY = 2;
   private Page hold(Page page) {
     int rows = heldRows.add(page);
     long index = (long) (INDEX_VALUES + join.match().equalities().size()) * rows;
-if (!maySpill || heldRows.values() + index <= (execution.room() + heldRows.values()) / SHARE_OF_MEMORY) { return page; }
-    Pages rest = page.last() ? () -> completedFuture(HeldRows.none(join.held().types())) : heldPages; Pages all =
-        () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : rest.next();
+    if (!maySpill
+        || heldRows.values() + index <= (execution.room() + heldRows.values()) / SHARE_OF_MEMORY) {
+      return page;
+    }
+    Pages rest =
+        page.last() ? () -> completedFuture(HeldRows.none(join.held().types())) : heldPages;
+    Pages all = () -> heldRows.rows() > 0 ? completedFuture(heldRows.removeFirst()) : rest.next();
     sorted = new SortedJoin(execution, join).of(streamed, all);
     return page.range(0, 0, true);
   }
@@ -195,7 +206,9 @@ if (!maySpill || heldRows.values() + index <= (execution.room() + heldRows.value
 
     private void addCandidates(IntArrayList rows, IntArrayList others) {
       int[] from = stretches.from();
-      int most = Math.clamp(execution.mostHeld() / PAGES_IN_MEMORY, width, Math.max(width, VALUES_IN_PAGE)) / width;
+      int most =
+          Math.clamp(execution.mostHeld() / PAGES_IN_MEMORY, width, Math.max(width, VALUES_IN_PAGE))
+              / width;
       for (; row < page.size(); row++) {
         boolean done = join.partners() == Plan.Partners.FIRST && matched.get(row);
         for (int to = done ? 0 : stretches.to()[row]; from[row] < to; from[row]++) {

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The pages of a scan: one round over all regions, then each unfinished range in turn. */
 final class ScanPages implements Pages {
   /** In values. It is sixteen times a usual round. */
-private static final long LEAST_MEMORY_FOR_FULL_ROUNDS = 16 << 20;
+  private static final long LEAST_MEMORY_FOR_FULL_ROUNDS = 16 << 20;
 
-private final Execution execution;
+  private final Execution execution;
 
   private final Deque<Resume> unfinished = new ArrayDeque<>();
   private ScanPlan plan;
@@ -35,10 +35,13 @@ private final Execution execution;
     this.table = scan.table();
   }
 
-  /** A small gateway reads a whole table in smaller rounds, which leave room to sort or join them. */
+  /**
+   * A small gateway reads a whole table in smaller rounds, which leave room to sort or join them.
+   */
   private static ScanPlan fitted(ScanPlan plan, Execution execution) {
     if (plan.readsEverySeries()
-        && plan.output() instanceof ScanPlan.RawRows(var columns, var order, long limit, int pageRows)
+        && plan.output()
+            instanceof ScanPlan.RawRows(var columns, var order, long limit, int pageRows)
         && limit == ScanPlan.RawRows.NO_LIMIT
         && pageRows < Integer.MAX_VALUE
         && execution.mostHeld() < LEAST_MEMORY_FOR_FULL_ROUNDS) {
@@ -48,7 +51,8 @@ private final Execution execution;
     return plan;
   }
 
-@Override public CompletableFuture<Page> next() {
+  @Override
+  public CompletableFuture<Page> next() {
     return nextWith(List.of());
   }
 

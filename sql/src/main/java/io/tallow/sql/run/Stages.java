@@ -22,7 +22,7 @@ record Stages(Execution execution) {
 
   private static final int SHARE_ON_TRIAL = 4;
 
-/** Few enough that a LIMIT above a nested loop stops it soon. */
+  /** Few enough that a LIMIT above a nested loop stops it soon. */
   private static final int ROWS_IN_LOOP = 512;
 
   /** Pages, of which the last is not the end if more of these follow. */
@@ -66,15 +66,20 @@ record Stages(Execution execution) {
   }
 
   Pages staged(Plan.Staged plan) {
-    HeldRows first = new HeldRows(execution, plan.first().types()); return new Chain() { private boolean isGivenUp;
-
+    HeldRows first = new HeldRows(execution, plan.first().types());
+    return new Chain() {
+      private boolean isGivenUp;
 
       @Override
       CompletableFuture<Pages> nextPart() {
         Pages all = new Steps(execution).pages(plan.first());
         Plan.Trial trial = plan.trial();
         return first
-            .addAll(trial == null ? all : execution.freeingAtEnd(() -> all.next().thenApply(page -> tried(trial, page))))
+            .addAll(
+                trial == null
+                    ? all
+                    : execution.freeingAtEnd(
+                        () -> all.next().thenApply(page -> tried(trial, page))))
             .thenCompose(_ -> {
               if (trial == null || !isGivenUp) {
                 return start(first.values(), () -> plan.rest().apply(first.all()));
@@ -85,8 +90,9 @@ record Stages(Execution execution) {
       }
 
       private Page tried(Plan.Trial trial, Page page) {
-        isGivenUp = first.rows() + (long) page.size() > trial.mostRows()
-            || first.values() + HeldRows.valuesIn(page) > execution.mostHeld() / SHARE_ON_TRIAL;
+        isGivenUp =
+            first.rows() + (long) page.size() > trial.mostRows()
+                || first.values() + HeldRows.valuesIn(page) > execution.mostHeld() / SHARE_ON_TRIAL;
         return isGivenUp ? page.range(0, 0, true) : page;
       }
 

@@ -26,6 +26,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Transaction blocks that undo nothing, and still tell the truth](transactions-that-undo-nothing.md)
 - [A view has no region to refuse a stale plan](views-without-regions.md)
 - [A dropped table is parked](undrop.md)
+- [Defaults are read from behind their fields](defaults-behind-their-fields.md)
+- [Connections' locks, and the history of changes](connections-locks.md)
 
 ## Logs, disks and backups
 
@@ -87,6 +89,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A write at its gateway](a-write-at-its-gateway.md)
 - [Pauses, early flushes and idle work](pauses-and-idle-work.md)
 - [Sockets without the pipeline](sockets-without-the-pipeline.md)
+- [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
 
 ## The storage engine
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rollup counts every acknowledged row once, also after the rows have expired (S22). */
 final class RollupsUnderFaultsTest {
@@ -107,6 +108,30 @@ final class RollupsUnderFaultsTest {
     stage.world.runFor(DOWN_TIME);
     assertThat(stage.await(client.write(DATABASE, "t,farm=f0 n=1i " + old)).status())
         .isEqualTo(503);
+    assertExact(DATABASE, "totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {45, 100})
+  void anyConditionOnTagsAndTimeRemovesExpiredBucketsOrIsRefused(int seconds) {
+    begin(14);
+    long edge = (stage.world.wallNanos() / BUCKET - 1) * BUCKET;
+    String start = "'" + Instant.EPOCH.plusNanos(edge) + "'";
+    stage.stopLoad();
+    stage.world.runFor(Duration.ofSeconds(seconds));
+
+    run("DELETE FROM t WHERE farm = 'f0' AND date_bin('10 seconds', time) = " + start);
+    run(
+        "DELETE FROM t WHERE (farm = 'f1' AND time < %1$s) OR (farm = 'f2' AND time >= %1$s)"
+            .formatted(start));
+
+    rows.keySet().removeIf(key -> key.farm.equals("f0") && key.time / BUCKET * BUCKET == edge);
+    rows.keySet().removeIf(key -> key.farm.equals(key.time < edge ? "f1" : "f2"));
+    assertExact(DATABASE, "totals");
+    assertThat(client.decide(DATABASE, "DELETE FROM t WHERE farm = 'f3' RETURNING n").error())
+        .contains("totals");
+    assertThat(client.decide(DATABASE, "DELETE FROM t WHERE time::text < farm").error())
+        .contains("totals");
     assertExact(DATABASE, "totals");
   }
 

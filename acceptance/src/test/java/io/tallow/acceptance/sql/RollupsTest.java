@@ -164,6 +164,22 @@ class RollupsTest extends InDatabase {
   }
 
   @Test
+  void aDeleteThatWouldSpareExpiredBucketsIsRefused() throws SQLException {
+    run(HOURLY);
+    run("ALTER TABLE readings SET (ttl = '1 day')");
+    refuse("DELETE FROM readings WHERE farm = 'f' RETURNING *", "0A000", "hourly");
+    run("DELETE FROM readings WHERE time > now() - INTERVAL '1 hour' RETURNING *");
+    run("DELETE FROM readings WHERE power > 1 RETURNING *");
+    connection.setAutoCommit(false);
+    for (String change :
+        List.of("ALTER TABLE readings ADD z INT", "CREATE TABLE other (k TEXT PRIMARY KEY)")) {
+      run(change);
+      refuse("DELETE FROM readings WHERE farm = 'f'", "0A000", "hourly");
+      connection.rollback();
+    }
+  }
+
+  @Test
   void aBlockSeesTheViewThatItMakes() throws SQLException {
     run("INSERT INTO readings VALUES ('2024-01-01Z', 'f', 't', 1)");
     connection.setAutoCommit(false);

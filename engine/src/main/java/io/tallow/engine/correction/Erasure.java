@@ -13,6 +13,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ import java.util.function.Function;
 public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
   public static final Erasure NOTHING = new Erasure(List.of(), Map.of());
 
+  /** Each becomes a mask. */
+  private static final int MOST_RANGES = 1024;
+
   /** Takes a reader for any manifest of the region. */
   public static CompletableFuture<Erasure> of(
       Correction correction,
@@ -39,27 +43,54 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
       Function<Manifest, Editor.Reader> readers) {
     if (table.allRollups().isEmpty()
         || !(correction instanceof Correction.ByRule rule)
-        || !rule.assignments().isEmpty()
-        || rule.where().rowFilter() != null) {
+        || !rule.assignments().isEmpty()) {
       return completedFuture(NOTHING);
     }
     ScanPlan scan = rule.where().scanOf(table).withoutSeriesOfLostTags(table);
-    TimeSet expired = TimeSet.of(table.oldestLiveTime(nowNanos), Long.MAX_VALUE).complement();
-    TimeSet covered = TimeSet.NONE;
-    Map<Integer, List<Cover>> buckets = new HashMap<>();
-    CompletableFuture<?> done = completedFuture(buckets);
+    long oldestLive = table.oldestLiveTime(nowNanos);
+    if (!scan.fieldsOfRowFilter().isEmpty() || scan.minTime() >= oldestLive) {
+      return completedFuture(NOTHING);
+    }
+    var erasure = new Erasure(new ArrayList<>(), new HashMap<>());
+    CompletableFuture<?> done = completedFuture(erasure);
     for (Rollup rollup : table.allRollups()) {
       StoredRollup stored = StoredRollup.in(manifest, rollup.contents());
-      TimeSet whole = stored.wholePeriods(scan.minTime(), scan.maxTime());
-      TimeSet sealed = whole.minus(TimeSet.of(stored.sealedBefore(), Long.MAX_VALUE));
-      covered = covered.plus(whole);
-      done =
-          done.thenCompose(_ -> coversOf(scan, sealed, stored.buckets(), readers))
-              .thenAccept(covers -> buckets.put(rollup.id(), covers));
+      List<Cover> buckets = new ArrayList<>();
+      erasure.buckets.put(rollup.id(), buckets);
+      long first = Math.min(manifest.minTime(), stored.buckets().minTime());
+      TimeSet span =
+          TimeSet.of(stored.query().periodStart(first), stored.query().periodEnd(oldestLive - 1))
+              .within(scan.minTime(), scan.maxTime());
+      for (TagsAndTimes part :
+          span.isEmpty() ? List.<TagsAndTimes>of() : partsOf(scan, span, rollup)) {
+        TimeSet whole =
+            TimeSet.unionOf(
+                part.times().ranges().stream()
+                    .flatMap(
+                        each -> stored.wholePeriods(each.first(), each.last()).ranges().stream()));
+        TimeSet sealed = whole.minus(TimeSet.of(stored.sealedBefore(), Long.MAX_VALUE));
+        TimeSet hidden = whole.within(Long.MIN_VALUE, oldestLive - 1);
+        ScanPlan series = part.seriesIn(scan);
+        done =
+            done.thenCompose(_ -> coversOf(series, sealed, stored.buckets(), readers))
+                .thenAccept(buckets::addAll)
+                .thenCompose(_ -> coversOf(series, hidden, manifest, readers))
+                .thenAccept(erasure.rows::addAll);
+      }
     }
-    TimeSet hidden = covered.within(expired.first(), expired.last());
-    return done.thenCompose(_ -> coversOf(scan, hidden, manifest, readers))
-        .thenApply(rows -> new Erasure(rows, buckets));
+    return done.thenApply(_ -> erasure);
+  }
+
+  private static List<TagsAndTimes> partsOf(ScanPlan scan, TimeSet span, Rollup rollup) {
+    List<TagsAndTimes> parts = TagsAndTimes.of(scan.rowFilter(), PagedRows.timeOf(scan), span);
+    if (parts == null
+        || parts.stream().mapToInt(each -> each.times().ranges().size()).sum() > MOST_RANGES) {
+      throw new TallowException(
+          ErrorCode.NOT_SUPPORTED,
+          "the condition is too intricate to tell which expired buckets of materialized view \"%s\" it covers; delete by tags and plain ranges of time"
+              .formatted(rollup.name()));
+    }
+    return parts;
   }
 
   public boolean isEmpty() {

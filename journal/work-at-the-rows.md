@@ -33,3 +33,21 @@ The first run followed the load, and the second a restart with gap filling added
 
 The target is three times the plain pass. **The integral by minute misses it** in the second run. It makes 900,000 spans, and was not profiled. **A farm's median is refused** at this gateway's 323 MB,
 since its groups span series and nothing spills to disk yet. One row a second was not tried.
+
+## Plain loops
+
+Lookups by a number, conjunctions and `floor` then became loops without calls, and spans were no longer packed as texts. The same rows were flushed, and all nodes shared two cores, with the quick compiler only.
+Each figure is the least of five tries. The last column has one row a second, which is 54 million, a later build and the second of two tries.
+
+| Processor time, s | Before | After | At one row a second |
+|---|---|---|---|
+| One plain pass | 0.15 | 0.14 | 1.6 |
+| Over the set-point | 0.98 | 0.40 | 3.5 |
+| Lost against the power curve | 1.12 | 0.59 | 6.0 |
+| `integral` by grid node and minute | 0.70 | 0.56 | 2.5 |
+| Energy by `lag` | 0.66 | 0.70 | 8.2 |
+| Each turbine's median | 0.30 | 0.30 | 3.0 |
+| [Each farm's median](percentiles-in-two-scans.md) | 0.48 | 0.52 | 6.5 |
+
+At one row a second, **the power curve, `lag` and a farm's median miss three times the plain pass**, at 3.7, 5.1 and 4.0. After a restart that median took 2.7 times. Each farm's median by minute took 17 times.
+A rolling mean still runs on the gateway. It spilled to disk, and passed the 60 s limit on those two cores.

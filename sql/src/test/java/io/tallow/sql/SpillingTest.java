@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement with room for 2,000 values gives the same rows as one that holds them all. */
 class SpillingTest {
@@ -48,5 +50,13 @@ class SpillingTest {
     assertThat(roomy.backend.spillFilesMade).isZero();
     assertThat(tight.backend.spillFilesMade).isPositive();
     assertThat(tight.backend.spillFilesOpen).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Of the window functions, only lag and lead run on storage nodes")
+  void aRollingMeanOfEachSeriesNeedsNoDisk() {
+    tight.run(
+        "SELECT max(mean) FROM (SELECT avg(power) OVER (PARTITION BY farm, turbine ORDER BY time ROWS 9 PRECEDING) AS mean FROM fleet) means");
+    assertThat(tight.backend.spillFilesMade).isZero();
   }
 }

@@ -90,6 +90,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Pauses, early flushes and idle work](pauses-and-idle-work.md)
 - [Sockets without the pipeline](sockets-without-the-pipeline.md)
 - [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
+- [A shorter path for scans](a-shorter-path-for-scans.md)
+- [Large scans on spare cores](large-scans-on-spare-cores.md)
 
 ## The storage engine
 
@@ -107,6 +109,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Where a storage node's memory goes](memory-of-a-storage-node.md)
 - [One memory budget for a node's scans](scan-memory.md)
 - [Shares that add up](shares-of-a-heap.md)
+- [Rollups](rollups.md)
+- [Why minute totals are not a rollup](minutes-beside-rollups.md)
 
 ## SQL
 

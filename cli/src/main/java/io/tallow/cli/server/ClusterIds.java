@@ -23,6 +23,7 @@ public final class ClusterIds {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIds.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
+  private static final int MOST_TRIES = 4;
 
   private final NettyLoop loop;
   private final NettyNetwork network;
@@ -45,10 +46,13 @@ public final class ClusterIds {
 
   /** Also settles for one coordinator's word, so that an operator can see a lone survivor. */
   public Optional<String> askAny() {
-    List<String> first = answers();
-    // On a busy machine, a new JVM can spend its first time-out on loading the transport.
-    List<String> answers = first.isEmpty() ? answers() : first;
-    return majority(answers, coordinators.size() / 2 + 1).or(() -> majority(answers, 1));
+    List<String> answers = List.of();
+    // On a busy machine, a new JVM can spend its first time-outs on loading the transport.
+    for (int tries = 0; tries < MOST_TRIES && answers.isEmpty(); tries++) {
+      answers = answers();
+    }
+    Optional<String> agreed = majority(answers, coordinators.size() / 2 + 1);
+    return agreed.isPresent() ? agreed : majority(answers, 1);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tallow.disk.object;
 
+import java.util.ArrayList;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.WorkLimit;
 import io.tallow.model.ErrorCode;
@@ -153,11 +154,7 @@ public final class ObjectFolders {
               }
               return samples;
             })
-        .thenAccept(absent -> {
-          int before = damagedObjects;
-          absent.forEach(this::noteAbsence);
-          listingAll = damagedObjects > before;
-        });
+        .thenCompose(absent -> { int before = damagedObjects; return confirmAbsence(absent).thenRun(() -> listingAll = damagedObjects > before); });
   }
 
   private CompletableFuture<?> listSomeFolders() {
@@ -173,8 +170,24 @@ public final class ObjectFolders {
       listingAll = false;
     }
     return loop.offload(() -> withoutPresent(expected))
-        .thenAccept(absent -> absent.forEach(this::noteAbsence));
-  }
+        .thenCompose(this::confirmAbsence); }
+
+/**
+ * An object may have been deleted and stored again since its file was looked for. This looks once
+ * more, in the folder's turn, when nothing else changes it.
+ */
+private CompletableFuture<Void> confirmAbsence(Map<Long, Set<ObjectName>> absent) {
+ List<CompletableFuture<Done>> looks = new ArrayList<>();
+ absent.forEach((regionId, names) -> {
+  Folder folder = folders.get(regionId);
+  if (folder != null && !names.isEmpty()) { looks.add(inTurn(folder, () -> lookFor(regionId, names))); }
+ });
+ return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new));
+}
+
+private CompletableFuture<Done> lookFor(long regionId, Set<ObjectName> names) {
+ return loop.offload(() -> withoutPresent(Map.of(regionId, names))).thenApply(absent -> { absent.forEach(this::noteAbsence); return Done.DONE; });
+}
 
   /**
    * Fails unless the files of a region's intact objects are there. Peers delete theirs on this

@@ -332,4 +332,17 @@ class OrdinarySchemasTest extends InDatabase {
         .getCopyAPI()
         .copyIn("COPY " + into + " FROM STDIN CSV", new StringReader(line));
   }
+
+  @Test
+  void aRowThatIsSkippedTakesNoUniqueValue() throws SQLException {
+    run("CREATE TABLE u (id INT PRIMARY KEY, a TEXT UNIQUE, n INT UNIQUE)");
+
+    expect(
+        "INSERT INTO u VALUES (1, 'y', 9), (2, 'y', 10), (3, 'x', 10) ON CONFLICT DO NOTHING RETURNING id",
+        "[[1], [3]]");
+    run(
+        "INSERT INTO u VALUES (1, 'z', 0), (4, 'z', NULL), (5, 'w', NULL), (6, 'v', 9) ON CONFLICT DO NOTHING");
+    run("INSERT INTO u VALUES (7, 'y', 0) ON CONFLICT DO NOTHING");
+    expect("SELECT id, a FROM u ORDER BY id", "[[1, y], [3, x], [4, z], [5, w]]");
+  }
 }

@@ -1,6 +1,5 @@
 package io.tallow.disk.object;
 
-import java.util.ArrayList;
 import io.tallow.disk.io.DiskCondition;
 import io.tallow.disk.io.WorkLimit;
 import io.tallow.model.ErrorCode;
@@ -14,6 +13,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +154,10 @@ public final class ObjectFolders {
               }
               return samples;
             })
-        .thenCompose(absent -> { int before = damagedObjects; return confirmAbsence(absent).thenRun(() -> listingAll = damagedObjects > before); });
+        .thenCompose(absent -> {
+          int before = damagedObjects;
+          return confirmAbsence(absent).thenRun(() -> listingAll = damagedObjects > before);
+        });
   }
 
   private CompletableFuture<?> listSomeFolders() {
@@ -169,25 +172,31 @@ public final class ObjectFolders {
       lastChecked = -1;
       listingAll = false;
     }
-    return loop.offload(() -> withoutPresent(expected))
-        .thenCompose(this::confirmAbsence); }
+    return loop.offload(() -> withoutPresent(expected)).thenCompose(this::confirmAbsence);
+  }
 
-/**
- * An object may have been deleted and stored again since its file was looked for. This looks once
- * more, in the folder's turn, when nothing else changes it.
- */
-private CompletableFuture<Void> confirmAbsence(Map<Long, Set<ObjectName>> absent) {
- List<CompletableFuture<Done>> looks = new ArrayList<>();
- absent.forEach((regionId, names) -> {
-  Folder folder = folders.get(regionId);
-  if (folder != null && !names.isEmpty()) { looks.add(inTurn(folder, () -> lookFor(regionId, names))); }
- });
- return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new));
-}
+  /**
+   * An object may have been deleted and stored again since its file was looked for. This looks once
+   * more, in the folder's turn, when nothing else changes it.
+   */
+  private CompletableFuture<Void> confirmAbsence(Map<Long, Set<ObjectName>> absent) {
+    List<CompletableFuture<Done>> looks = new ArrayList<>();
+    absent.forEach((regionId, names) -> {
+      Folder folder = folders.get(regionId);
+      if (folder != null && !names.isEmpty()) {
+        looks.add(inTurn(folder, () -> lookFor(regionId, names)));
+      }
+    });
+    return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new));
+  }
 
-private CompletableFuture<Done> lookFor(long regionId, Set<ObjectName> names) {
- return loop.offload(() -> withoutPresent(Map.of(regionId, names))).thenApply(absent -> { absent.forEach(this::noteAbsence); return Done.DONE; });
-}
+  private CompletableFuture<Done> lookFor(long regionId, Set<ObjectName> names) {
+    return loop.offload(() -> withoutPresent(Map.of(regionId, names)))
+        .thenApply(absent -> {
+          absent.forEach(this::noteAbsence);
+          return Done.DONE;
+        });
+  }
 
   /**
    * Fails unless the files of a region's intact objects are there. Peers delete theirs on this

@@ -27,6 +27,7 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.bind.DeclaredValues;
 import io.tallow.sql.bind.GivenRow;
+import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -38,11 +39,14 @@ import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Checks a table's rows, as the session sees them, against NOT NULL and UNIQUE. */
 public final class Constraints {
@@ -180,15 +184,80 @@ public final class Constraints {
    */
   static CompletableFuture<List<GivenRow>> withKeysOfConflicts(
       Session session, TableSchema table, Index index, List<GivenRow> given) {
+    List<Column> key = table.rowKey();
+    return storedKeys(session, table, index, given)
+        .thenApply(keys -> {
+          List<GivenRow> rows = new ArrayList<>();
+          for (GivenRow row : given) {
+            List<Constant> own = valuesOf(table, index, row);
+            List<Constant> taken =
+                own.stream().allMatch(Constant::hasValue)
+                    ? keys.putIfAbsent(identityOf(own), key.stream().map(row::value).toList())
+                    : null;
+            GivenRow keyed = row;
+            for (int i = 0; taken != null && i < key.size(); i++) {
+              keyed = keyed.with(key.get(i), taken.get(i));
+            }
+            rows.add(keyed);
+          }
+          return rows;
+        });
+  }
+
+  /**
+   * The rows that a DO NOTHING without a target inserts. All indexes judge a row together, since a
+   * row that one of them skips must not take its values in another.
+   */
+  static CompletableFuture<List<GivenRow>> withoutConflicts(
+      Session session, TableSchema table, List<Index> indexes, List<GivenRow> given) {
+    Set<Claim> taken = new HashSet<>();
+    CompletableFuture<?> read = completedFuture(taken);
+    for (Index index : indexes) {
+      read =
+          read.thenCompose(_ -> storedKeys(session, table, index, given))
+              .thenAccept(keys -> keys.keySet().forEach(each -> taken.add(new Claim(index, each))));
+    }
+    Set<RowKey> givenKeys = given.stream().map(GivenRow::key).collect(Collectors.toSet());
+    return read.thenCompose(_ -> Edits.existing(session, table, givenKeys))
+        .thenApply(stored -> {
+          Set<RowKey> keys = new HashSet<>(stored);
+          List<GivenRow> rows = new ArrayList<>();
+          for (GivenRow row : given) {
+            List<Claim> claims = claimsOf(table, indexes, row);
+            if (claims.stream().noneMatch(taken::contains) && keys.add(row.key())) {
+              taken.addAll(claims);
+              rows.add(row);
+            }
+          }
+          return rows;
+        });
+  }
+
+  private record Claim(Index index, List<Constant> identity) {}
+
+  private static List<Claim> claimsOf(TableSchema table, List<Index> indexes, GivenRow row) {
+    List<Claim> claims = new ArrayList<>();
+    for (Index index : indexes) {
+      List<Constant> values = valuesOf(table, index, row);
+      if (values.stream().allMatch(Constant::hasValue)) {
+        claims.add(new Claim(index, identityOf(values)));
+      }
+    }
+    return claims;
+  }
+
+  private static List<Constant> valuesOf(TableSchema table, Index index, GivenRow row) {
+    return table.columnsOf(index).stream()
+        .map(column -> Evaluator.fold(DeclaredValues.shown(table, column, row::value)))
+        .toList();
+  }
+
+  /** The keys of the stored rows that may share their values for an index with a given row. */
+  private static CompletableFuture<Map<List<Constant>, List<Constant>>> storedKeys(
+      Session session, TableSchema table, Index index, List<GivenRow> given) {
     var checks = new Constraints(session, table);
     List<Column> columns = table.columnsOf(index);
-    List<List<Constant>> values =
-        given.stream()
-            .map(row ->
-                columns.stream()
-                    .map(column -> Evaluator.fold(DeclaredValues.shown(table, column, row::value)))
-                    .toList())
-            .toList();
+    List<List<Constant>> values = given.stream().map(row -> valuesOf(table, index, row)).toList();
     List<Expression> outputs = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
     for (Column column : columns) {
@@ -213,20 +282,7 @@ public final class Constraints {
               keys.put(
                   identityOf(row.subList(0, columns.size())),
                   row.subList(columns.size(), row.size())));
-          List<GivenRow> rows = new ArrayList<>();
-          for (GivenRow row : given) {
-            List<Constant> own = values.get(rows.size());
-            List<Constant> taken =
-                own.stream().allMatch(Constant::hasValue)
-                    ? keys.putIfAbsent(identityOf(own), key.stream().map(row::value).toList())
-                    : null;
-            GivenRow keyed = row;
-            for (int i = 0; taken != null && i < key.size(); i++) {
-              keyed = keyed.with(key.get(i), taken.get(i));
-            }
-            rows.add(keyed);
-          }
-          return rows;
+          return keys;
         });
   }
 

@@ -131,6 +131,10 @@ final class Upserts {
     Edits.requireListable((long) given.size() * targets.columns().size());
     given.forEach(row -> targets.check(position -> !row.values().apply(position).hasValue()));
     List<GivenRow> completed = completion.complete(given);
+    if (mergesByKey && doesNothing() && !bound.arbiters().isEmpty()) {
+      return Constraints.withoutConflicts(session, table, bound.arbiters(), completed)
+          .thenCompose(this::effectOfCompleted);
+    }
     CompletableFuture<List<GivenRow>> rows = completedFuture(completed);
     for (TableDeclaration.Index index : bound.arbiters()) {
       rows = rows.thenCompose(all -> Constraints.withKeysOfConflicts(session, table, index, all));

@@ -42,3 +42,38 @@ At 14d41bf9 the [simulator](../docs/simulation.md) passed all of seeds 11,000,00
 
 The check has caught each of eighteen faults planted in the server: three in [a copy's backups](bugs/a-copys-backups-among-the-checks.md), two each in pending limits and in regions that cannot open, trusting a restarted owner's refusal, a truncated region that learns a later schema, a copy that calls the original's nodes, a fence that any disk node may answer, no fence, sending an unanswered write to the next owner, acknowledging after one copy, no check before reads, no mark before a commit, a step without its checkpoint, and trimming the log early.
 Some take several seeds. [The journal](bugs/what-the-checker-found.md) has these, and every failure found so far.
+
+## The reference load in 0.3.0
+
+80 storage nodes, 8 disk nodes, 8 gateways, 6,000 regions, 14 million series, 2 million samples/s, 1,000 queries/s and 300 schema changes a minute. Nodes and generator share the 32 cores.
+
+```sh
+tallow bench fleet --build LAUNCHER --seed N --stored 180 --warm-up 45 --duration 25 --changes-at-fault 40 \
+    --fault kill:host,stall:host,kill:leader-host --stall 4 --fault-gap 5
+```
+
+This is commit `8a45707b`, with **three minutes stored, where the targets are for an hour**. The machine's host was busy. It took so much from one run of 0.2.0 that this
+gave no figures, so the tables list the other two. No gain in cores or tails is shown.
+
+| | Must | Goal | 0.3.0 | 0.2.0 | |
+|---|---|---|---|---|---|
+| Write acknowledgement, p99 in ms | 20 | 10 | 54 (44-55) | 45, 86 | **Missed** |
+| Last hour of a turbine | 10 | 5 | 24 (19-25) | 20, 52 | **Missed** |
+| Last hour of a farm | 10 | 5 | 24 (19-25) | 19, 54 | **Missed** |
+| Last hour of the largest tenant | 60 | 25 | 58 (54-59) | 56, 155 | Met at this size |
+| Schema change | 60 | 30 | 75 (54-97) | 63, 171 | **Missed** |
+| Busy cores | 7 | 5 | 10.9 (10.2-11.4) | 9.6, 12.2 | **Missed** |
+| Memory, GB | 36 | 24 | 29.8 (29.7-30.0) | 31.3, 31.0 | Not shown for an hour |
+| Disk, GB | 35 | 25 | 17.3 (17.0-17.4) | 16.5, 16.4 | Not shown for an hour |
+
+The cores of an idle cluster, and the highest load that 16 cores hold, have not been measured.
+
+### Blind time
+
+The targets are for the worst of 20 faults, and these are one of each kind a run. Each met 40 unfinished schema changes. No node was failed over that had not been struck.
+
+| In seconds | Must | Goal | 0.3.0 | 0.2.0 | | p99 of all requests meanwhile: 0.3.0; 0.2.0 |
+|---|---|---|---|---|---|---|
+| A host is killed | 1 | 0.5 | 1.31 (1.24-1.35) | 1.32, 1.69 | **Missed** | 0.9 to 5.0; 1.5 to 1.8 |
+| The leader's host is killed | 1 | 0.5 | 1.24 (1.18-1.53) | 1.52, 1.94 | **Missed** | 1.2 to 3.2; 1.7 |
+| A host stalls for 4 s | 1.5 | 0.75 | 0.97 (0.92-1.04) | 1.17, 1.50 | Met | 2.3 to 3.2; 3.0 to 3.3 |

@@ -44,7 +44,7 @@ in 4 GB. Both releases ran at the same time, once. The first three rows had thre
 The lane was better at one thing. It slowed a backlog down until others' writes were quick, wherever the shortage was. A queue is fair only about its own
 resource, and the likely cause here is that eight processes on three cores compete in the kernel, where there are no tenants.
 
-At three times its capacity, 0.1.0 stored 1.0 of 1.7 million samples/s (2df04ac). The scenario now requires 90%; [Guarantees](../docs/guarantees.md#figures) has the figure.
+At three times its capacity, 0.1.0 stored 1.0 of 1.7 million samples/s (2df04ac). The scenario now requires 90%; [Guarantees](figures-of-the-fourth-release.md#fault-checks) has the figure.
 
 ## Choices
 

@@ -160,6 +160,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [The slowest features](slowest-features.md)
 - [Figures of the first release](figures-of-the-first-release.md)
 - [Figures of the second release](figures-of-the-second-release.md)
+- [Figures of the third release](figures-of-the-third-release.md)
 - [Features and peers, for the third release](features-and-peers.md)
 - [Testing modules side by side](testing-side-by-side.md)
 - [Figures of the fourth release](figures-of-the-fourth-release.md)

@@ -32,7 +32,7 @@ their rows were still in memtables, where each is a cache miss on its series' ch
 
 ## TSBS
 
-With the command in [performance](../docs/performance.md#tsbs). The lead is that of one process, and then of three copies.
+With the command in [performance](figures-of-the-third-release.md#tsbs). The lead is that of one process, and then of three copies.
 
 | Median (range) | Tallow, one process | Tallow, three copies | QuestDB | Tallow's lead |
 |---|---|---|---|---|

@@ -50,7 +50,7 @@ are all silent hold up that node's other replays for 3 s at a time.
 | After (791a3f37) | 0 | Blind for 50 s, caught up after 59 s, calm after 68 s |
 | After, with another seed and much more outside work | 0 | Blind for 99 s. From 90 s on, 200 to 400 collectors stayed behind while the nodes used 10 to 13 of their 16 cores. Not calm in 150 s. |
 
-With two minutes stored, [two earlier runs](../docs/performance.md#a-blackout) had come back without the limit, after 86 and 96 s. So it ends one collapse, and its gain in time is not established.
+With two minutes stored, [two earlier runs](figures-of-the-third-release.md#a-blackout) had come back without the limit, after 86 and 96 s. So it ends one collapse, and its gain in time is not established.
 
 The first 20 s go to starting 99 JVMs and their drills. The live lane then stayed at its floor, and the last collectors caught up slowly or not at all. [Three more changes](recovering-on-full-cores.md) ended that. A disk node still does not drop a read whose
 caller has gone, or bound the replies that it has yet to send.

@@ -27,7 +27,7 @@ a few values of it and many of another. Hosts that each send their own rows stil
 
 ## What the profiles showed
 
-One process, 4,000 hosts or 1,000 trucks, single runs on a busy machine. [Performance](../docs/performance.md#tsbs) has the figures that count.
+One process, 4,000 hosts or 1,000 trucks, single runs on a busy machine. [Performance](figures-of-the-third-release.md#tsbs) has the figures that count.
 
 | Query | Before, ms | After | Cause |
 |---|---|---|---|

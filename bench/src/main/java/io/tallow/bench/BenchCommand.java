@@ -7,6 +7,7 @@ import io.tallow.bench.features.FeaturesCommand;
 import io.tallow.bench.fleet.FleetCommand;
 import io.tallow.bench.fleet.ReportCommand;
 import io.tallow.bench.peers.PeersCommand;
+import io.tallow.bench.tenant.TenantCommand;
 import picocli.CommandLine.Command;
 
 /** The benchmarks. */
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       ReportCommand.class,
       DevicesCommand.class,
+      TenantCommand.class,
       PeersCommand.class,
       FeaturesCommand.class,
       CoordinatorBenchCommand.class,

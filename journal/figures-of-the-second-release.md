@@ -109,7 +109,7 @@ Probes ran once a second there (twice in the third column), so less than that ca
 - **Needless failovers:** none in 30 pauses of 250 ms at the reference load on 16 cores (`7afcc40`), and none in 12 under overload (`e49d6f0`, `--scale 0.2
   --queries 4000` on three shared cores, with 158,000 refusals). On the nine hosts, one sound node lost its lease after a split, for a cause since removed.
 - **Restarting all hosts 12 s apart** is too fast under load. In two tries service was out for over 80 s: once from overload, and once because hosts without
-  `tallow optimize` took 20 s to start, so that all three coordinators were down together. Use [`roll`](../docs/operations.md#restart-without-an-outage).
+  `tallow optimize` took 20 s to start, so that all three coordinators were down together. Use [`roll`](../docs/maintenance.md#restart-without-an-outage).
 
 ### A backlog, and a cold start
 

@@ -19,7 +19,13 @@ class DocumentedSqlTest {
   private static final Pattern EXAMPLE = Pattern.compile("```sql\n(.*?)```", Pattern.DOTALL);
 
   @ParameterizedTest
-  @CsvSource({"sql.md, 20", "schema-design.md, 5", "grafana.md, 5", "from-influxdb.md, 2"})
+  @CsvSource({
+    "sql.md, 20",
+    "queries.md, 15",
+    "schema-design.md, 5",
+    "grafana.md, 5",
+    "from-influxdb.md, 2"
+  })
   void everyExampleRunsAndEveryQueryFindsRows(String name, int moreThan, SqlCluster cluster)
       throws IOException {
     String page = withoutMacros(Files.readString(Tools.repository().resolve("docs", name)));

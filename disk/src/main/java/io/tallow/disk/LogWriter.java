@@ -1,6 +1,7 @@
 package io.tallow.disk;
 
 import io.tallow.wire.Done;
+import io.tallow.wire.LogPressure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +25,9 @@ public interface LogWriter {
    * in the log is stored in the disks' reserve after a few seconds, so that reads can go on (S9).
    */
   boolean lacksRoom();
+
+  /** Returns what the disks need of the caller, so that their journals stay within their room. */
+  LogPressure pressure();
 
   /** Returns false while too few disk nodes have answered for about a second. */
   boolean reachesDisks();

@@ -25,7 +25,9 @@ final class LogCopies implements Links.Observer {
   @Override
   public void answered(Address node, Request<?> request, Object reply, Throwable failure) {
     if (request instanceof AppendEntries append
-        && (reply == AppendStatus.ACCEPTED || reply == AppendStatus.ACCEPTED_LEAVING)) {
+        && (reply == AppendStatus.ACCEPTED
+            || reply == AppendStatus.ACCEPTED_LEAVING
+            || reply == AppendStatus.ACCEPTED_PRESSING)) {
       long number = append.firstEntry();
       for (byte[] bytes : append.entries()) {
         Entry entry = new Entry(append.lease(), number++, new String(bytes, ISO_8859_1));

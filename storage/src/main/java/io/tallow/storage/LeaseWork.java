@@ -44,7 +44,7 @@ final class LeaseWork {
     logTimer = new LogTimer(services.loop(), log);
     inheritances = services.inheritances();
     regions = new Regions(services);
-    housekeeper = new Housekeeper(services, lease.id(), regions);
+    housekeeper = new Housekeeper(services, lease.id(), regions, log::pressure);
     briefer = new Briefer(services, regions);
     handovers = new Handovers(services, regions, housekeeper);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);

@@ -24,6 +24,7 @@ import io.tallow.wire.Caller;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
@@ -69,6 +70,7 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   long lease;
   long ttlNanos;
   boolean vouched;
+  LogPressure pressure = LogPressure.NONE;
   List<LogSpan> replay = List.of();
 
   final CoordinatorClient coordinator;
@@ -258,6 +260,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   @Override
   public boolean lacksRoom() {
     return false;
+  }
+
+  @Override
+  public LogPressure pressure() {
+    return pressure;
   }
 
   @Override

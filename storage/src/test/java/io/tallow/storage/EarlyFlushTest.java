@@ -7,6 +7,8 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.CoordinatorRequest.TrimLog;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
@@ -24,8 +26,19 @@ final class EarlyFlushTest {
   void aBurstLeavesAQuietRegionAloneForAQuarterOfItsAge() {
     write(1, 1);
     write(2, 200);
+    bench.pressure = new LogPressure(1, 0, false);
     assertThat(flushedWithinSeconds(22)).containsExactly(2L);
     assertThat(flushedWithinSeconds(40)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void disksThatAreShortOfRoomGetTheFlushesThatTheyNeedAtOnceAndNoOthers() {
+    write(1, 1);
+    write(2, 3);
+    bench.pressure = new LogPressure(2, 1, false);
+
+    assertThat(flushedWithinSeconds(2)).containsExactly(1L);
+    assertThat(bench.asked(TrimLog.class)).contains(new TrimLog(bench.lease, 1));
   }
 
   @Test

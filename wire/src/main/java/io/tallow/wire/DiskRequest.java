@@ -11,6 +11,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
+        || this instanceof MeasurePressure
         || this instanceof FenceLog
         || this instanceof WitnessPact);
   }
@@ -70,8 +71,15 @@ public sealed interface DiskRequest<R> extends Request<R> {
     /** Final for this boot id. */
     RESTARTED,
     /** Final for this lease. */
-    FENCED
+    FENCED,
+    /** Accepted, but the log keeps old files, so the writer should {@link MeasurePressure}. */
+    @Since(LogPressure.SINCE)
+    ACCEPTED_PRESSING
   }
+
+  /** Asks which of a log's entries keep the node's journal long. */
+  @Since(LogPressure.SINCE)
+  record MeasurePressure(long lease) implements DiskRequest<LogPressure> {}
 
   /** Stops a lease's appends until this node restarts, and measures its log from an entry (S12). */
   record FenceLog(long lease, long firstEntry) implements DiskRequest<Tail> {}

@@ -6,6 +6,7 @@ import io.tallow.disk.log.EntryFormat;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -37,11 +38,13 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   private record Round(long number, long since, CompletableFuture<Done> result) {}
 
   private final Loop loop;
+  private final CoordinatorClient coordinator;
   private final long lease;
   private final long mostLagBytes;
   private final Backlog backlog = new Backlog();
   private final SegmentRoller segments;
   private final RestingReplica spare;
+  private final ReplicaPressures pressures;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Round> rounds = new ArrayDeque<>();
@@ -63,6 +66,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
       Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
     this.mostLagBytes = mostLagBytes;
     this.loop = loop;
+    this.coordinator = coordinator;
     this.lease = lease;
     this.segments =
         new SegmentRoller(
@@ -74,6 +78,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
             () -> acknowledgedEnd,
             (segment, disk) -> new ReplicaStream(loop, network, this, backlog, segment, disk));
     this.spare = new RestingReplica(loop, backlog, segments.streams());
+    this.pressures = new ReplicaPressures(network, lease, segments);
   }
 
   private static UsualDelay waitOfAtLeast(Duration least) {
@@ -83,6 +88,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   void start() {
     if (!ended.isDone()) {
       checkReplicas();
+      if (coordinator.isVersionOn(LogPressure.SINCE)) {
+        pressures.refresh();
+      }
       segments.rollIfNeeded();
       loop.scheduleOnTick(IDLE_CHECK_PERIOD, this::start);
     }
@@ -245,6 +253,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
   @Override
   public boolean lacksRoom() {
     return segments.lacksRoom();
+  }
+
+  @Override
+  public LogPressure pressure() {
+    return pressures.total();
   }
 
   @Override

@@ -99,7 +99,7 @@ final class ReplicaStream {
   private boolean outOfUse;
 
   private boolean pausing;
-  private boolean leaving;
+  private AppendStatus acceptance = AppendStatus.ACCEPTED;
   private boolean abandoned;
 
   ReplicaStream(
@@ -167,7 +167,12 @@ final class ReplicaStream {
   }
 
   boolean isLeaving() {
-    return leaving;
+    return acceptance == AppendStatus.ACCEPTED_LEAVING;
+  }
+
+  /** Whether its journal may be long. A replica that is leaving has no way to say so. */
+  boolean mayPress() {
+    return !abandoned && acceptance != AppendStatus.ACCEPTED;
   }
 
   boolean isAbandoned() {
@@ -305,7 +310,7 @@ final class ReplicaStream {
 
   private void take(AppendStatus verdict, Call call, boolean current) {
     switch (verdict) {
-      case ACCEPTED, ACCEPTED_LEAVING -> {
+      case ACCEPTED, ACCEPTED_LEAVING, ACCEPTED_PRESSING -> {
         outOfUse &= call.kind != Kind.APPEND;
         // A node whose disk hangs still confirms, so only progress clears it of suspicion.
         if (!outOfUse && (call.endEntry > syncedEnd || syncedEnd == backlog.endEntry())) {
@@ -315,7 +320,7 @@ final class ReplicaStream {
           timeouts = 0;
           refusals = 0;
         }
-        leaving = verdict == AppendStatus.ACCEPTED_LEAVING;
+        acceptance = verdict;
         syncedEnd = Math.max(syncedEnd, call.endEntry);
         sentEnd = Math.max(sentEnd, syncedEnd);
         // An append counts as a round too (S13).

@@ -220,6 +220,11 @@ public final class DiskCondition {
     return loop.nanoTime() - syncStartedAt > SLOW_MEMORY.toNanos();
   }
 
+  /** Returns the bytes that log entries can take before the disk is full. */
+  public synchronized long roomForLogs() {
+    return Math.max(0, freeBytes - reserveBytes);
+  }
+
   public synchronized long freeBytes() {
     return freeBytes;
   }

@@ -72,6 +72,7 @@ final class Journal {
   private final byte[] zeros;
 
   private final Queue<Synced> synced = new ConcurrentLinkedQueue<>();
+  private volatile JournalBudget budget = JournalBudget.AMPLE;
   private Group queued = new Group();
   private long queuedBytes;
   private boolean committing;
@@ -131,6 +132,11 @@ final class Journal {
     return synced.poll();
   }
 
+  /** Gives the budget as of the last tick. Any thread may ask. */
+  JournalBudget budget() {
+    return budget;
+  }
+
   private static Entry verify(byte[] bytes, long lease, long entry) {
     try {
       Directory directory = EntryFormat.verify(bytes);
@@ -171,6 +177,7 @@ final class Journal {
     }
     files.collect(active, busy && !isOld());
     files.check();
+    budget = files.budget();
     if (endsWithEntries || (!committing && condition.isFailing())) {
       mark();
     }

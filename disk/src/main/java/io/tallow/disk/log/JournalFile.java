@@ -98,6 +98,11 @@ final class JournalFile {
     return number;
   }
 
+  /** Returns about the space that the file takes. */
+  long bytes() {
+    return Math.max(length, syncedBytes);
+  }
+
   String path() {
     return path;
   }

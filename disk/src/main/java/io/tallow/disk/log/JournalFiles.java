@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class JournalFiles {
   private static final int MOST_SPARES = 16;
 
+  /** Spares last for about this many ticks, at the rate at which files have lately been begun. */
+  private static final double TICKS_OF_SPARES = 10;
+
   private final Loop loop;
   private final Volume volume;
   private final DiskCondition condition;
@@ -29,6 +32,7 @@ final class JournalFiles {
   private final List<JournalFile> used;
   private final Deque<JournalFile> spares = new ArrayDeque<>();
   private long nextNumber;
+  private double begunLately;
   private boolean checking;
 
   JournalFiles(
@@ -65,6 +69,7 @@ final class JournalFiles {
   JournalFile next() {
     JournalFile file = new JournalFile(nextNumber++, loop.random().nextLong(), spares.poll());
     used.add(file);
+    begunLately++;
     return file;
   }
 
@@ -76,9 +81,17 @@ final class JournalFiles {
     file.requireInPlace(volume);
   }
 
+  JournalBudget budget() {
+    return JournalBudget.of(needed(), fileBytes, condition.roomForLogs());
+  }
+
+  private List<JournalFile> needed() {
+    return used.stream().filter(JournalFile::isNeeded).toList();
+  }
+
   /** Looks whether the files that hold entries are still there. */
   void check() {
-    List<JournalFile> needed = used.stream().filter(JournalFile::isNeeded).toList();
+    List<JournalFile> needed = needed();
     if (checking || needed.isEmpty()) {
       return;
     }
@@ -118,9 +131,16 @@ final class JournalFiles {
         delete(file);
       }
     }
-    while (spares.size() > (fillingQuickly && condition.isHealthy() ? MOST_SPARES : 0)) {
+    while (spares.size() > (fillingQuickly && condition.isHealthy() ? sparesWanted() : 0)) {
       delete(spares.remove());
     }
+    begunLately -= begunLately / TICKS_OF_SPARES;
+  }
+
+  /** They take at most a sixteenth of the room, since other nodes may share the file system. */
+  private long sparesWanted() {
+    long affordable = Math.min(MOST_SPARES, condition.roomForLogs() / 16 / fileBytes);
+    return Math.min(affordable, (long) Math.ceil(begunLately));
   }
 
   private void delete(JournalFile file) {

@@ -2,6 +2,8 @@ package io.tallow.disk.log;
 
 import io.tallow.disk.log.EntryFormat.Directory;
 import io.tallow.disk.log.EntryFormat.Slot;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,6 +23,7 @@ final class LogCopy {
   private final Ranges present = new Ranges();
   private final NavigableSet<Long> damaged = new TreeSet<>();
   private final Long2ObjectMap<LongArrayList> entriesByRegion = new Long2ObjectOpenHashMap<>();
+  private final Long2LongMap endsByFile = new Long2LongOpenHashMap();
   private long endEntry;
   private long trimmedBefore;
 
@@ -33,6 +36,7 @@ final class LogCopy {
     }
     location.file().retain();
     release(locations.put(entry, location));
+    endsByFile.mergeLong(location.file().number(), entry + 1, Math::max);
     present.add(entry);
     damaged.remove(entry);
     for (Slot slot : directory.slots()) {
@@ -62,6 +66,7 @@ final class LogCopy {
     for (long entry = nextPresent(0); entry < beforeEntry; entry = nextPresent(entry + 1)) {
       release(locations.remove(entry));
     }
+    endsByFile.values().removeIf((long end) -> end <= beforeEntry);
     present.removeBefore(beforeEntry);
     damaged.headSet(beforeEntry).clear();
     entriesByRegion
@@ -80,6 +85,15 @@ final class LogCopy {
     return entries == null
         ? LongList.of()
         : entries.subList(indexOf(entries, from), indexOf(entries, end));
+  }
+
+  /** Returns one past the last entry that keeps a file with a lower number, or 0. */
+  long endInFilesBefore(long fileNumber) {
+    return endsByFile.long2LongEntrySet().stream()
+        .filter(file -> file.getLongKey() < fileNumber)
+        .mapToLong(Long2LongMap.Entry::getLongValue)
+        .max()
+        .orElse(0);
   }
 
   long nextPresent(long from) {

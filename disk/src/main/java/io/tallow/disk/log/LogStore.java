@@ -13,6 +13,7 @@ import io.tallow.wire.DiskRequest.Page;
 import io.tallow.wire.DiskRequest.ReadEntries;
 import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Volume;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -296,6 +297,12 @@ public final class LogStore {
   public long endEntry(long lease) {
     indexSynced();
     return copy(lease).endEntry();
+  }
+
+  public LogPressure pressureOn(long lease) {
+    indexSynced();
+    LogCopy copy = copies.get(lease);
+    return copy == null ? LogPressure.NONE : journal.budget().pressureOn(copy);
   }
 
   public void trim(long lease, long beforeEntry) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Decides which writers this node still serves (S10, S12, S13).
@@ -37,6 +38,7 @@ public final class WriterGate {
   private final Set<Long> fenced = ConcurrentHashMap.newKeySet();
   private final Map<Long, Progress> writers = new HashMap<>();
   private volatile Set<Long> misplaced = Set.of();
+  private volatile Set<Long> pressed = Set.of();
   private volatile boolean draining;
   private volatile boolean standingAside;
 
@@ -116,6 +118,14 @@ public final class WriterGate {
     misplaced = leases;
   }
 
+  /** Finds the writers whose logs keep old files, and tells them so with each reply. */
+  public void pressWriters() {
+    pressed =
+        store.leases().stream()
+            .filter(lease -> store.pressureOn(lease).oldBefore() > 0)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
   /** The leader finds this node slow or cut off, so its writers should look for another. */
   public void setStandingAside(boolean on) {
     standingAside = on;
@@ -132,8 +142,12 @@ public final class WriterGate {
     if (fenced.contains(lease)) {
       return AppendStatus.FENCED;
     }
-    boolean leaving = draining || standingAside || misplaced.contains(lease);
-    AppendStatus acceptance = leaving ? AppendStatus.ACCEPTED_LEAVING : AppendStatus.ACCEPTED;
-    return expectedBootId == bootId ? acceptance : AppendStatus.RESTARTED;
+    if (expectedBootId != bootId) {
+      return AppendStatus.RESTARTED;
+    }
+    if (draining || standingAside || misplaced.contains(lease)) {
+      return AppendStatus.ACCEPTED_LEAVING;
+    }
+    return pressed.contains(lease) ? AppendStatus.ACCEPTED_PRESSING : AppendStatus.ACCEPTED;
   }
 }

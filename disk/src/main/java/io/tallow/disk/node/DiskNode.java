@@ -27,6 +27,7 @@ import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.DiskRequest.RestoreRegions;
 import io.tallow.wire.DiskRequest.RetainObjects;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -169,6 +170,9 @@ public final class DiskNode {
     void tick() {
       condition.measureFreeSpace();
       logs.tick();
+      if (coordinator.isVersionOn(LogPressure.SINCE)) {
+        gate.pressWriters();
+      }
       objects.checkSomeFolders();
       environment.loop().scheduleOnTick(TICK, this::tick);
     }
@@ -239,6 +243,8 @@ public final class DiskNode {
                 ? append(append)
                 : logs.onJournalLoop(() -> append(append));
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
+        case DiskRequest.MeasurePressure(long lease) ->
+            CompletableFuture.completedFuture(logs.pressureOn(lease));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);
         case DiskRequest.ReadRecordsTogether(var reads) ->

@@ -7,19 +7,20 @@ import io.tallow.storage.region.LogTail;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.LogPressure;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.Supplier;
 
 /** Weighs large blocks, which need late flushes, against memory, log space and replay time. */
 final class FlushPolicy {
   /** A failover replays the regions' tails. Past this sum, the longest ones flush early. */
   private static final long MOST_TAIL_BYTES = 48 << 20;
 
-  /** A region that keeps this much of the log from being trimmed flushes early too. */
-  private static final long MOST_PINNED_BYTES = 72 << 20;
-
-  /** That is true of most regions at once in a burst, and costs only disk space, so they wait. */
+  /**
+   * In a burst, most regions keep old journal files. While disks have room, they wait this long.
+   */
   private static final double PINNING_SHARE_OF_AGE = 1 / 4.0;
 
   /** Several narrow rows. With fewer, a flush writes little but the series' tags. */
@@ -36,13 +37,15 @@ final class FlushPolicy {
   private final StorageConfig config;
   private final Regions regions;
   private final Engine engine;
+  private final Supplier<LogPressure> pressure;
   private final Long2LongOpenHashMap bytesByDatabase = new Long2LongOpenHashMap();
   private long longTailBytes = Long.MAX_VALUE;
 
-  FlushPolicy(Services services, Regions regions) {
+  FlushPolicy(Services services, Regions regions, Supplier<LogPressure> pressure) {
     this.config = services.config();
     this.engine = services.engine();
     this.regions = regions;
+    this.pressure = pressure;
   }
 
   /** Takes all regions that have unflushed rows. */
@@ -91,22 +94,46 @@ final class FlushPolicy {
     }
   }
 
-  /** Returns true if memory is short, or the region's tail is long or pins a long log. */
+  /**
+   * Returns true if memory or disk space is short, or the region's tail is long or pins a long log.
+   */
   boolean isUrgent(Region region) {
     LogTail tail = region.tail();
     long budget = config.unflushedLimit() / 2;
     return engine.unflushedBytes() > budget
         || (tail.bytes() > config.flushBytes()
             && tail.bytes() > region.store().activeSeries() * LOG_BYTES_PER_SERIES)
-        || pinnedBytes(region) > budget;
+        || pinsTooMuch(region);
+  }
+
+  private boolean pinsTooMuch(Region region) {
+    return needsEntryBefore(region, pressure.get().urgentBefore())
+        || pinnedBytes(region) > config.unflushedLimit() / 2;
+  }
+
+  /**
+   * Whether the log's trimming waits for this flush. Such a flush goes first, or a small region
+   * would never get its turn while memory is short.
+   */
+  boolean holdsUpTrimming(Region region, long dirtyNanos) {
+    return needsEntryBefore(region, pressure.get().urgentBefore()) || isLate(region, dirtyNanos);
   }
 
   /** Only the regions that make the log costly flush early. The others keep their usual age. */
-  private double shareOfAge(Region region, double patience) {
+  private double shareOfAge(Region region) {
     if (region.tail().bytes() >= longTailBytes) {
       return LEAST_SHARE_OF_AGE;
     }
-    return pinnedBytes(region) > MOST_PINNED_BYTES * patience ? PINNING_SHARE_OF_AGE : 1;
+    return shareOfAgeForDisks(region);
+  }
+
+  private double shareOfAgeForDisks(Region region) {
+    return needsEntryBefore(region, pressure.get().oldBefore()) ? PINNING_SHARE_OF_AGE : 1;
+  }
+
+  private static boolean needsEntryBefore(Region region, long entry) {
+    LogPosition first = region.tail().firstNeeded();
+    return first != null && first.entry() < entry;
   }
 
   private long pinnedBytes(Region region) {
@@ -117,18 +144,19 @@ final class FlushPolicy {
   /** The time between flushes that lets a node do half as many again as age calls for. */
   long gapNanos(Region flushed, int dirtyRegions) {
     double flushes = Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions);
-    return (long) (config.flushAge().toNanos() * shareOfAge(flushed, 1) / flushes);
+    return (long) (config.flushAge().toNanos() * shareOfAge(flushed) / flushes);
   }
 
   /** Past the most that any region waits by choice. A disk frees no journal file that it needs. */
-  boolean isLate(long dirtyNanos) {
-    return dirtyNanos > config.flushAge().toNanos() * Housekeeper.MOST_JITTER;
+  boolean isLate(Region region, long dirtyNanos) {
+    double share = shareOfAgeForDisks(region) * Housekeeper.MOST_JITTER;
+    return dirtyNanos > config.flushAge().toNanos() * share;
   }
 
   /** {@code patience} is about 1, and keeps regions from falling due together. */
   boolean isDue(Region region, long dirtyNanos, double patience) {
     double usual = region.tail().isInherited() ? INHERITED_SHARE_OF_AGE : 1;
-    double share = patience * Math.min(usual, shareOfAge(region, patience));
+    double share = patience * Math.min(usual, shareOfAge(region));
     return isUrgent(region) || dirtyNanos > config.flushAge().toNanos() * share;
   }
 }

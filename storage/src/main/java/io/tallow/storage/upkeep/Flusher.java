@@ -53,10 +53,13 @@ final class Flusher {
     }
 
     /**
-     * Urgent flushes free memory, so the longest tail goes first. The others go by how long they
-     * have waited, since the smallest region can keep the whole log from being trimmed.
+     * The smallest region can keep the whole log from being trimmed, and then goes first. Other
+     * urgent flushes free memory, so the longest tail is next. Equals go by how long they waited.
      */
-    long rank() {
+    long rank(long now) {
+      if (policy.holdsUpTrimming(region, now - since)) {
+        return Long.MIN_VALUE;
+      }
       return policy.isUrgent(region) ? -1 - region.tail().bytes() : 0;
     }
 
@@ -130,7 +133,7 @@ final class Flusher {
     watched.values().stream()
         .filter(each -> each.isDue(now))
         .sorted(
-            Comparator.comparingLong(Unflushed::rank)
+            Comparator.comparingLong((Unflushed each) -> each.rank(now))
                 .thenComparingLong(each -> Math.max(each.since, each.restUntil)))
         .forEach(due::add);
     startDue();
@@ -156,7 +159,8 @@ final class Flusher {
       if (next.isDue(now)
           && (policy.isUrgent(next.region)
               || pace.takeTurn(
-                  policy.gapNanos(next.region, watched.size()), policy.isLate(now - next.since)))) {
+                  policy.gapNanos(next.region, watched.size()),
+                  policy.isLate(next.region, now - next.since)))) {
         running++;
         rewriters
             .apply(next.region)

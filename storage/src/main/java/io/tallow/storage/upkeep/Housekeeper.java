@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.wire.LogPressure;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.RegionState;
@@ -31,15 +32,21 @@ public final class Housekeeper {
   private final Warmer warmer;
   private Loop.Timer nextRound;
 
-  public Housekeeper(Services services, long lease, Regions regions) {
+  public Housekeeper(
+      Services services, long lease, Regions regions, Supplier<LogPressure> pressure) {
     this.services = services;
     this.lease = lease;
     this.regions = regions;
-    policy = new FlushPolicy(services, regions);
+    policy = new FlushPolicy(services, regions, pressure);
     pace = new Pace(services.loop());
     flusher =
         new Flusher(
-            services, policy, pace, new LogTrimmer(services, lease), regions, this::rewriterOf);
+            services,
+            policy,
+            pace,
+            new LogTrimmer(services, lease, pressure),
+            regions,
+            this::rewriterOf);
     compactor =
         new Compactor(
             services,

@@ -3,6 +3,8 @@ package io.tallow.storage.upkeep;
 import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
+import io.tallow.wire.LogPressure;
+import java.util.function.Supplier;
 
 /** Tells the coordinator how much of the lease's log no region needs any more (S14). */
 final class LogTrimmer {
@@ -14,19 +16,24 @@ final class LogTrimmer {
 
   private final Services services;
   private final long lease;
+  private final Supplier<LogPressure> pressure;
   private LogPosition trimmedBefore = LogPosition.START;
   private boolean isRunning;
   private long due;
 
-  LogTrimmer(Services services, long lease) {
+  LogTrimmer(Services services, long lease, Supplier<LogPressure> pressure) {
     this.services = services;
     this.lease = lease;
+    this.pressure = pressure;
     due = services.loop().nanoTime();
   }
 
   void trimBefore(LogPosition needed) {
     long now = services.loop().nanoTime();
-    boolean isDue = now >= due || needed.offset() - trimmedBefore.offset() > TRIM_BYTES;
+    boolean isDue =
+        now >= due
+            || needed.offset() - trimmedBefore.offset() > TRIM_BYTES
+            || trimmedBefore.entry() < pressure.get().urgentBefore();
     if (isRunning || !isDue || needed.entry() <= trimmedBefore.entry()) {
       return;
     }

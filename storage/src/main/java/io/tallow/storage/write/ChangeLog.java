@@ -34,7 +34,7 @@ public final class ChangeLog {
   }
 
   boolean lacksRoom() {
-    return log.lacksRoom();
+    return log.lacksRoom() || log.pressure().overLimit();
   }
 
   /**

@@ -19,6 +19,7 @@ public final class SimulatedVolume implements Volume {
   private final NavigableMap<String, SimulatedFile> durableNames = new TreeMap<>();
   private Hook beforeSync = () -> {};
   private long freeBytes = 1L << 40;
+  private long capacity = Long.MAX_VALUE;
 
   /** Runs inside a sync. It can throw to fail the sync, or cut the machine's power. */
   public interface Hook {
@@ -32,6 +33,11 @@ public final class SimulatedVolume implements Volume {
   /** At 0, writes fail too. */
   public void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
+  }
+
+  /** From now on, the files' sizes count against the free bytes. */
+  public void setCapacity(long bytes) {
+    capacity = bytes;
   }
 
   public List<String> paths() {
@@ -184,6 +190,10 @@ public final class SimulatedVolume implements Volume {
 
   @Override
   public long freeBytes() {
-    return freeBytes;
+    if (capacity == Long.MAX_VALUE) {
+      return freeBytes;
+    }
+    long used = files.values().stream().mapToLong(SimulatedFile::size).sum();
+    return Math.clamp(capacity - used, 0, freeBytes);
   }
 }

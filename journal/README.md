@@ -23,6 +23,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A version says what it changed](what-a-version-changed.md)
 - [Tickets keep a late schema change from following its retry](tickets-for-schema-changes.md)
 - [A block of changes is one procedure](blocks-of-schema-changes.md)
+- [Bugs of other systems, as tests](bugs-of-other-systems.md)
 - [Transaction blocks that undo nothing, and still tell the truth](transactions-that-undo-nothing.md)
 - [A view has no region to refuse a stale plan](views-without-regions.md)
 - [A dropped table is parked](undrop.md)

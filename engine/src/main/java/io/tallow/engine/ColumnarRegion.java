@@ -143,6 +143,16 @@ final class ColumnarRegion implements RegionStore {
     return new Pin(version, readers.open(memtables), viewWith(memtables));
   }
 
+  @Override
+  public boolean mayHaveNanosecondsAfter(long time) {
+    long latest =
+        Math.max(versions.current().manifest.maxTime(), active.latestTimeWithNanoseconds());
+    for (Memtable memtable : frozen) {
+      latest = Math.max(latest, memtable.latestTimeWithNanoseconds());
+    }
+    return latest > time;
+  }
+
   private List<Memtable> unflushed() {
     List<Memtable> memtables = new ArrayList<>(frozen);
     if (!active.isEmpty()) {

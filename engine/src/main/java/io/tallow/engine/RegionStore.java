@@ -105,6 +105,9 @@ public interface RegionStore {
 
   Snapshot pin();
 
+  /** Returns false if it is plain that every row after a time lies on a whole microsecond. */
+  boolean mayHaveNanosecondsAfter(long time);
+
   /** Returns a section of the installed manifest, which is empty if it has none. */
   byte[] section(Section section);
 

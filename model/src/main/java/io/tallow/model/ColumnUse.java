@@ -1,5 +1,6 @@
 package io.tallow.model;
 
+import io.tallow.model.version.Since;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -10,9 +11,19 @@ import java.util.Collection;
  *
  * @param names hashes of every name in a query, ascending. A column that is added could take one.
  * @param ids a bit for each column that a write has found by its exact name
+ * @param inMicroseconds whether a write's client cannot see nanoseconds. An owner refuses the write
+ *     if one of its rows could mean a stored row later in the same microsecond.
  */
-public record ColumnUse(int[] names, long[] ids) {
+public record ColumnUse(int[] names, long[] ids, @Since(5) boolean inMicroseconds) {
   private static final int ID_BITS = 4096;
+
+  public ColumnUse(int[] names, long[] ids) {
+    this(names, ids, false);
+  }
+
+  public ColumnUse withMicroseconds() {
+    return new ColumnUse(names, ids, true);
+  }
 
   public static ColumnUse ofNames(Collection<String> names) {
     int[] hashes = new int[names.size()];
@@ -33,7 +44,7 @@ public record ColumnUse(int[] names, long[] ids) {
     int[] hashes = Arrays.copyOf(names, names.length + other.names.length);
     System.arraycopy(other.names, 0, hashes, names.length, other.names.length);
     Arrays.sort(hashes);
-    return new ColumnUse(hashes, ids);
+    return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds);
   }
 
   public static int bitOf(int columnId) {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Defaults, NOT NULL, serial columns, UNIQUE and tables without a key. */
@@ -236,7 +235,6 @@ class OrdinarySchemasTest extends InDatabase {
   }
 
   @Test
-  @ExpectedToFail("the write found the row before the delete took it")
   void aCorrectionThatCrossesItsRowsDeletionLeavesNoNull() throws Exception {
     run(TELEMETRY);
     run("INSERT INTO m (time, power) VALUES (to_timestamp(1), 5)");

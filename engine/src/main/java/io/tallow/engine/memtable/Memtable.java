@@ -3,6 +3,7 @@ package io.tallow.engine.memtable;
 import io.tallow.engine.series.Extent;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.bytes.ByteInterner;
+import io.tallow.model.expression.Timestamps;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -33,6 +34,7 @@ public final class Memtable {
   private long rowCount;
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
+  private long latestTimeWithNanoseconds = Long.MIN_VALUE;
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed, PagePool pool) {
@@ -100,6 +102,10 @@ public final class Memtable {
     lastAddress =
         arena.append(previous, shape, isLatest, time, batch, row.cellsOffset(), row.cellsLength());
     HEADS.setRelease(heads, series, lastAddress);
+    // Most rows share the latest time, and so need no division.
+    if (time != maxTime && time > latestTimeWithNanoseconds && time % Timestamps.MICROSECOND != 0) {
+      latestTimeWithNanoseconds = time;
+    }
     minTime = Math.min(minTime, time);
     maxTime = Math.max(maxTime, time);
     seriesCount += previous == RowArena.NONE ? 1 : 0;
@@ -120,6 +126,11 @@ public final class Memtable {
    */
   public long position() {
     return (long) generation << Integer.SIZE | lastAddress;
+  }
+
+  /** Returns the latest time that is no whole microsecond, or {@code Long.MIN_VALUE}. */
+  public long latestTimeWithNanoseconds() {
+    return latestTimeWithNanoseconds;
   }
 
   public boolean isEmpty() {

@@ -67,6 +67,11 @@ final class ChangedTables {
       withdrawn.add(id);
       return List.of();
     }
+    if (table != null && table.schema().version() == batch.version() && hasItsRegion(batch)) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE,
+          "rows of table '" + planned.name() + "' were deleted while the write corrected them");
+    }
     if (table != null && table.schema().holds(planned.version(), Reliance.WRITE, null)) {
       return addressedTo(table, batch);
     }

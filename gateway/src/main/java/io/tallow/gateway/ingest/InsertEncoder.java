@@ -34,6 +34,16 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRe
   }
 
   @Override
+  public boolean isInMicroseconds() {
+    return rows.hasUnmatchedTimes();
+  }
+
+  @Override
+  public void forgetStoredRows() {
+    throw new StaleSchemaException();
+  }
+
+  @Override
   public boolean mayOutliveTruncation() {
     return !rows.areFromTables();
   }

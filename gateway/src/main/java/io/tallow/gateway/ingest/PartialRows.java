@@ -12,20 +12,10 @@ import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
-import io.tallow.model.scan.Correction;
-import io.tallow.model.scan.Resume;
+import io.tallow.model.scan.RowLookup;
 import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.scan.ScanResult;
-import io.tallow.model.scan.ScanResults;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,8 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,17 +33,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartialRows {
   private static final int BYTES_PER_ROW = 256;
-  private static final int ROWS_IN_A_PAGE = 20_000;
-
-  private record Key(List<Constant> tags, long time) {}
 
   private static final class OfTable {
     final TableView table;
-    final Set<Key> unknown = new LinkedHashSet<>();
-    final Map<Key, Boolean> isStored = new HashMap<>();
+    final Set<RowLookup.Key> unknown = new LinkedHashSet<>();
+    final Map<RowLookup.Key, Boolean> isStored = new HashMap<>();
 
     /** Those among the looked-up rows that the present attempt has already made. */
-    final Set<Key> made = new HashSet<>();
+    final Set<RowLookup.Key> made = new HashSet<>();
 
     OfTable(TableView table) {
       this.table = table;
@@ -90,7 +75,7 @@ final class PartialRows {
       known = new OfTable(table);
       byTable.put(schema.id(), known);
     }
-    var key = new Key(rules.tagsOf(row), time);
+    var key = new RowLookup.Key(rules.tagsOf(row), time);
     Boolean isStored = known.isStored.get(key);
     if (isStored == null) {
       if (isPartial && known.unknown.add(key) && memory != null) {
@@ -121,21 +106,13 @@ final class PartialRows {
   CompletableFuture<?> lookUp(Router router, String tenant, Deadline deadline) {
     List<CompletableFuture<?>> lookups = new ArrayList<>();
     byTable.forEach((id, known) -> {
-      Set<Key> keys = new LinkedHashSet<>(known.unknown);
+      Set<RowLookup.Key> keys = new LinkedHashSet<>(known.unknown);
       known.unknown.clear();
       TableView table = router.mirror().table(id);
       if (table != null && !keys.isEmpty()) {
-        var lookup =
-            new Lookup(
-                router,
-                table,
-                planFor(table.schema(), keys),
-                ReadContext.of(router.loop(), tenant, deadline.remaining()),
-                keys,
-                new HashSet<>());
+        RowLookup lookup = RowLookup.of(table.schema(), keys);
         lookups.add(
-            lookup
-                .run(new ArrayDeque<>())
+            run(lookup, router, table, ReadContext.of(router.loop(), tenant, deadline.remaining()))
                 .thenCompose(isCurrent -> {
                   if (isCurrent) {
                     keys.forEach(key -> known.isStored.put(key, lookup.found().contains(key)));
@@ -149,63 +126,18 @@ final class PartialRows {
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new));
   }
 
-  private static ScanPlan planFor(TableSchema table, Set<Key> keys) {
-    List<Integer> tagIds = ScanPlan.Table.of(table).tagIds();
-    var time = new Expression.Column(table.timeColumn().id(), ValueType.TIMESTAMP);
-    List<Expression.Column> columns =
-        Stream.concat(
-                tagIds.stream().map(id -> new Expression.Column(id, ValueType.TEXT)),
-                Stream.of(time))
-            .toList();
-    List<Correction.Edit> rows =
-        keys.stream().map(key -> new Correction.Edit(key.tags(), key.time(), null, null)).toList();
-    Correction.Where around = new Correction.Listed(tagIds, List.of(), List.of(), rows).where();
-    Stream<Expression> times =
-        keys.stream().map(Key::time).distinct().map(each -> Constant.of(ValueType.TIMESTAMP, each));
-    return ScanPlan.of(
-        table,
-        around.minTime(),
-        around.maxTime(),
-        around.tagFilters(),
-        null,
-        new Expression.Call(
-            Operation.IN, Stream.concat(Stream.of(time), times).toList(), ValueType.BOOLEAN),
-        new ScanPlan.RawRows(columns, List.of(), ScanPlan.RawRows.NO_LIMIT, ROWS_IN_A_PAGE));
-  }
-
-  private record Lookup(
-      Router router,
-      TableView table,
-      ScanPlan plan,
-      ReadContext context,
-      Set<Key> wanted,
-      Set<Key> found) {
-    /** Reads page after page. Gives false if the table has changed. */
-    CompletableFuture<Boolean> run(Deque<Resume> unfinished) {
-      ScanPlan next = unfinished.isEmpty() ? plan : plan.resuming(unfinished.pop());
-      return router
-          .scan(table.schema(), table.routesOf(next.keyRanges(KeyRange.ALL)), next, context)
-          .thenCompose(results -> {
-            if (results.isEmpty()) {
-              return completedFuture(false);
-            }
-            ScanResult.Page page = ScanResults.finish(plan, results.get());
-            page.unfinished().reversed().forEach(unfinished::push);
-            IntStream.range(0, page.size())
-                .mapToObj(row -> keyAt(page.columns(), row))
-                .filter(wanted::contains)
-                .forEach(found::add);
-            return unfinished.isEmpty() ? completedFuture(true) : run(unfinished);
-          });
-    }
-
-    private static Key keyAt(List<Vector> columns, int row) {
-      return new Key(
-          columns.stream()
-              .limit(columns.size() - 1L)
-              .map(tag -> Constant.at(ValueType.TEXT, tag, row))
-              .toList(),
-          Constant.at(ValueType.TIMESTAMP, columns.getLast(), row).asLong());
-    }
+  /** Reads page after page. Gives false if the table has changed. */
+  private static CompletableFuture<Boolean> run(
+      RowLookup lookup, Router router, TableView table, ReadContext context) {
+    ScanPlan next = lookup.nextScan();
+    return router
+        .scan(table.schema(), table.routesOf(next.keyRanges(KeyRange.ALL)), next, context)
+        .thenCompose(results -> {
+          if (results.isEmpty()) {
+            return completedFuture(false);
+          }
+          lookup.take(results.get());
+          return lookup.isComplete() ? completedFuture(true) : run(lookup, router, table, context);
+        });
   }
 }

@@ -105,7 +105,9 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
       return;
     }
     WritePlan plan = new WritePlan(catalog.database(database), nowNanos, unalterable);
-    plan.keepPartialRowsOf(latest);
+    if (changed == null || !changed.plan().equals(latest)) {
+      plan.keepPartialRowsOf(latest);
+    }
     releasePlan();
     latest = plan;
     plan.chargeTo(job.memory());
@@ -190,6 +192,10 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   }
 
   private void store(WritePlan plan) {
+    // One region must not take its rows while another refuses them.
+    if (rows.isInMicroseconds() && plan.batches().size() > 1) {
+      rows.forgetStoredRows();
+    }
     charge(plan);
     storedEarlier = stored.size();
     deliver(plan.batches());
@@ -202,6 +208,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
       fail(partlyStored(lastChance));
     } else if (changed != null && changed.plan().equals(plan) && !changed.withdrawn().isEmpty()) {
       confirmed = true;
+      rows.forgetStoredRows();
       plan();
     } else {
       outcome = new WriteOutcome(stored, plan.samples(), plan.refusals());

@@ -10,6 +10,17 @@ public interface RowSource {
     return false;
   }
 
+  /** See {@link io.tallow.model.ColumnUse#inMicroseconds}. */
+  default boolean isInMicroseconds() {
+    return false;
+  }
+
+  /**
+   * Tells it that a region's rows may not be as they were looked up. It throws if it cannot be
+   * encoded otherwise.
+   */
+  default void forgetStoredRows() {}
+
   /** Whether those that miss the old regions of a truncated table may go to its new ones. */
   default boolean mayOutliveTruncation() {
     return true;

@@ -265,7 +265,7 @@ public final class WritePlan {
     long ahead = Math.max(latestRow, nowNanos) - nowNanos;
     ColumnUse ofLimits = new LimitUse(refusedByOption, ahead, rows).asNames();
     for (TablePlan table : tables.values()) {
-      table.drainTo(batches, ofLimits);
+      table.drainTo(batches, source.isInMicroseconds() ? ofLimits.withMicroseconds() : ofLimits);
       samples += table.samples();
       tableNeedsConfirmation |= table.needsConfirmation();
       if (table.isIncomplete()) {

@@ -32,14 +32,16 @@ import org.jspecify.annotations.Nullable;
 public final class RowRules {
   private final int[] ids;
   private final List<Column> declared;
-  private final List<Column> tags;
+  private final List<Integer> tagIds;
   private final List<Column> declaredTags;
   private final List<FieldDefault> ofNewRows;
 
   private RowRules(TableSchema table, List<Column> declared) {
     this.declared = declared;
     ids = declared.stream().mapToInt(Column::id).toArray();
-    tags = table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
+    List<Column> tags =
+        table.columns().stream().filter(column -> column.role() == ColumnRole.TAG).toList();
+    tagIds = tags.stream().map(Column::id).toList();
     declaredTags = tags.stream().filter(declared::contains).toList();
     ofNewRows =
         FieldDefault.of(table).stream()
@@ -67,7 +69,7 @@ public final class RowRules {
       }
     }
     for (Column tag : declaredTags) {
-      String value = valueOf(tag, row);
+      String value = valueOf(tag.id(), row);
       Declaration.Default byDefault = tag.declaration().byDefault();
       if (value != null && !fits(tag, value)) {
         return misfit(tag);
@@ -90,6 +92,22 @@ public final class RowRules {
       }
     }
     return false;
+  }
+
+  /** Whether some rows are right only if they correct a stored one. */
+  public boolean tellsNewRowsApart() {
+    return !ofNewRows.isEmpty();
+  }
+
+  /** Whether a row that a gateway has completed is right even if it is new. */
+  public boolean isWhole(RowBuilder row) {
+    for (FieldDefault each : ofNewRows) {
+      if (lacks(row, each.field())
+          && (each.isRequired() || lacks(row, requireNonNull(each.defaults())))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Gives a new row the defaults of the fields that it leaves out, or says why it cannot. */
@@ -120,12 +138,16 @@ public final class RowRules {
 
   /** The row's value for each of the table's tags. */
   public List<Constant> tagsOf(RowBuilder row) {
-    return tags.stream().map(tag -> new Constant(ValueType.TEXT, null, valueOf(tag, row))).toList();
+    return tagsOf(row, tagIds);
   }
 
-  private static @Nullable String valueOf(Column tag, RowBuilder row) {
+  public static List<Constant> tagsOf(RowBuilder row, List<Integer> tagIds) {
+    return tagIds.stream().map(id -> new Constant(ValueType.TEXT, null, valueOf(id, row))).toList();
+  }
+
+  private static @Nullable String valueOf(int tagId, RowBuilder row) {
     var tagSet = new ByteSource(row.tags.array(), 0);
-    int length = SeriesKey.findTag(tagSet, row.tags.size(), tag.id());
+    int length = SeriesKey.findTag(tagSet, row.tags.size(), tagId);
     return length < 0 ? null : new String(tagSet.array(), tagSet.position(), length, UTF_8);
   }
 

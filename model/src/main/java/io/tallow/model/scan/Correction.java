@@ -19,6 +19,13 @@ public sealed interface Correction {
   /** No other row is changed. */
   Where where();
 
+  default boolean deletesRows() {
+    return switch (this) {
+      case ByRule rule -> rule.assignments().isEmpty();
+      case Listed listed -> listed.edits().stream().anyMatch(edit -> edit.after() == null);
+    };
+  }
+
   /** The conditions of a {@link ScanPlan}. */
   record Where(
       long minTime,

@@ -25,6 +25,14 @@ public interface InsertedRows {
     return false;
   }
 
+  /**
+   * Whether their times have not been matched with the stored ones. The write then fails as stale,
+   * and stores nothing, unless one region takes them all and finds no time to match.
+   */
+  default boolean hasUnmatchedTimes() {
+    return false;
+  }
+
   /** Clears the builder, fills it with one row's tags and fields, and returns that row's time. */
   default long fill(int row, RowBuilder builder) {
     return CarriedRows.fill(columnsOf(row), valuesOf(row), builder);

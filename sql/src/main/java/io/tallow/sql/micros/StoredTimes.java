@@ -15,6 +15,7 @@ import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * client reads .123456389 as .123456, so a row that it sends with .123456 corrects the row of that
  * series within that microsecond. If there are several such rows, the statement is refused.
  *
- * <p>The price is one scan of the time column before each write, and a second if the first finds
- * nanoseconds. The scans and the write need not be atomic, since a row that the client has read was
- * stored before the statement began.
+ * <p>A few rows of one region are simply sent, and their owner refuses them if it has such times.
+ * Others cost one scan of the time column, and a second if the first finds nanoseconds. The scans
+ * and the write need not be atomic, since a row that the client has read was stored before the
+ * statement began.
  */
 public final class StoredTimes {
   private static final int ROWS_WORTH_A_THREAD = 1000;
@@ -43,6 +45,22 @@ public final class StoredTimes {
 
   public StoredTimes(Session session) {
     this.session = session;
+  }
+
+  /** Returns the rows for their owner to check, or null if they may have several owners. */
+  public @Nullable InsertedRows unmatched(TableSchema table, InsertedRows rows) {
+    if (!session.readsMicroseconds()
+        || !table.hasTime()
+        || rows.size() >= ROWS_WORTH_A_THREAD
+        || !session.backend().isVersionOn(5)) {
+      return null;
+    }
+    IntFunction<RowKey> keys = row -> RowKey.of(rows.columnsOf(row), rows.valuesOf(row));
+    Set<@Nullable String> firstTags = new HashSet<>();
+    for (int row = 0; row < rows.size() && firstTags.size() <= 1; row++) {
+      firstTags.add(keys.apply(row).tags().get(table.firstTagId()));
+    }
+    return firstTags.size() == 1 ? new Matched(rows, keys, Map.of(), true) : null;
   }
 
   /** Gives the rows with their stored times. */
@@ -72,7 +90,7 @@ public final class StoredTimes {
                   .filter(key -> key.time() % MICROSECOND == 0)
                   .toList();
           return area.forEachNamedRow(session.backend(), whole, stored -> note(stored, times))
-              .thenApply(_ -> new Matched(rows, keys, times));
+              .thenApply(_ -> new Matched(rows, keys, times, false));
         });
   }
 
@@ -93,7 +111,11 @@ public final class StoredTimes {
         : session.backend().compute(task);
   }
 
-  private record Matched(InsertedRows rows, IntFunction<RowKey> keys, Map<RowKey, Long> times)
+  private record Matched(
+      InsertedRows rows,
+      IntFunction<RowKey> keys,
+      Map<RowKey, Long> times,
+      boolean hasUnmatchedTimes)
       implements InsertedRows {
     @Override
     public int size() {
@@ -122,7 +144,7 @@ public final class StoredTimes {
 
     @Override
     public IntFunction<Expression.Constant> valuesOf(int row) {
-      Long time = times.get(keys.apply(row));
+      Long time = times.isEmpty() ? null : times.get(keys.apply(row));
       IntFunction<Expression.Constant> given = rows.valuesOf(row);
       return position ->
           time != null && columnsOf(row).get(position).role() == ColumnRole.TIME

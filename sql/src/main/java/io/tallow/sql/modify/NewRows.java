@@ -103,7 +103,7 @@ final class NewRows {
         throw DeclaredValues.nullIn(field);
       } else if (given.targets().isClearedByNull(given.columns().get(position))) {
         values[position] = mark;
-      } else if (each.unwritten() != null && each.defaults() != null) {
+      } else if ((each.unwritten() != null || each.isStored()) && each.defaults() != null) {
         values[row.positionOf(each.defaults())] = mark;
       }
     }

@@ -1,11 +1,14 @@
 package io.tallow.sql.modify;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.sql.api.Block;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.api.WaitingRows;
 import io.tallow.sql.bind.GivenRow;
 import io.tallow.sql.bind.RowKey;
@@ -20,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a plain INSERT or a COPY, once they follow all that their table declares. */
 public final class PreparedRows {
@@ -27,10 +31,19 @@ public final class PreparedRows {
   private final TableSchema table;
   private final NewRows completion;
   private final IntFunction<Targets> targets;
+  private final StoredTimes times;
   private InsertedRows rows;
 
+  /** What to try first, if the times of the rows have not been matched. */
+  private @Nullable InsertedRows unmatched;
+
   private PreparedRows(
-      Session session, TableSchema table, InsertedRows rows, IntFunction<Targets> targets) {
+      Session session,
+      StoredTimes times,
+      TableSchema table,
+      InsertedRows rows,
+      IntFunction<Targets> targets) {
+    this.times = times;
     this.session = session;
     this.table = table;
     this.rows = rows;
@@ -47,7 +60,7 @@ public final class PreparedRows {
       IntFunction<Targets> targets) {
     return knowVersion(session, table, given)
         .thenCompose(_ -> WriteTurns.await(session, table))
-        .thenCompose(_ -> new PreparedRows(session, table, given, targets).prepare(times));
+        .thenCompose(_ -> new PreparedRows(session, times, table, given, targets).prepare());
   }
 
   /**
@@ -70,18 +83,28 @@ public final class PreparedRows {
     return isInDoubt ? session.backend().refreshCatalog() : completedFuture(table);
   }
 
-  private CompletableFuture<PreparedRows> prepare(StoredTimes times) {
+  private CompletableFuture<PreparedRows> prepare() {
+    boolean isOneWrite =
+        completion.isNeedless()
+            && !session.defers(table)
+            && IntStream.range(0, rows.size()).noneMatch(row -> targets.apply(row).mayClear());
+    unmatched = isOneWrite ? times.unmatched(table, rows) : null;
+    if (unmatched != null) {
+      return completedFuture(this);
+    }
     if (!completion.isNeedless()) {
       rows = GivenRows.replacing(rows, completion.complete(GivenRows.listOf(rows, targets)));
     }
-    return times
-        .match(table, rows)
-        .thenCompose(matched -> {
-          rows = matched;
-          return completion.isNeedless()
-              ? completedFuture(this)
-              : spareExistingRows().thenApply(_ -> this);
-        });
+    return matchTimes()
+        .thenCompose(_ ->
+            completion.isNeedless()
+                ? completedFuture(this)
+                : spareExistingRows().thenApply(_ -> this));
+  }
+
+  private CompletableFuture<?> matchTimes() {
+    unmatched = null;
+    return times.match(table, rows).thenAccept(matched -> rows = matched);
   }
 
   /** A row that exists gets no defaults, and may leave out a NOT NULL field. */
@@ -118,6 +141,9 @@ public final class PreparedRows {
    * Fails as {@link #write} would, and stores nothing. The later queries of a trial see the rows.
    */
   public CompletableFuture<?> rehearse() {
+    if (unmatched != null) {
+      return matchTimes().thenCompose(_ -> rehearse());
+    }
     WaitingRows waiting = session.waitingRows();
     for (int row = 0; waiting != null && row < rows.size(); row++) {
       waiting.add(table, rows.columnsOf(row), rows.valuesOf(row));
@@ -127,6 +153,16 @@ public final class PreparedRows {
 
   /** The caller must check {@link Constraints#requireUnique} once its statement has written all. */
   public CompletableFuture<?> write() {
+    if (unmatched != null) {
+      return session
+          .backend()
+          .write(table, unmatched)
+          .thenApply(_ -> true)
+          .exceptionallyCompose(failure ->
+              TallowException.unwrap(failure) instanceof StaleSchemaException
+                  ? matchTimes().thenCompose(_ -> write()).thenApply(_ -> true)
+                  : failedFuture(failure));
+    }
     CompletableFuture<?> written =
         !completion.isNeedless() && completion.areAllNew()
             ? session.backend().write(table, rows)

@@ -2,6 +2,7 @@ package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
+import io.tallow.model.batch.RowRules;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
@@ -23,6 +24,7 @@ public final class Region {
   private final Deque<Change> writesInLog = new ArrayDeque<>(0);
   private final RecentBatches recentBatches;
   private final SealedTimes sealedTimes = new SealedTimes(this);
+  private final Deletions deletions = new Deletions(this);
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -31,6 +33,8 @@ public final class Region {
   private long writesApplied;
   private long writtenBytes;
   private long scans;
+  private @Nullable RowRules rulesOfNewRows;
+  private long versionOfRules = -1;
 
   private record Waiter(long writes, CompletableFuture<Done> applied) {}
 
@@ -73,6 +77,19 @@ public final class Region {
 
   public SealedTimes sealedTimes() {
     return sealedTimes;
+  }
+
+  public Deletions deletions() {
+    return deletions;
+  }
+
+  /** Returns null for the usual table, to which it does not matter whether a row is new. */
+  public @Nullable RowRules rulesOfNewRows() {
+    if (versionOfRules != schema.version()) {
+      versionOfRules = schema.version();
+      rulesOfNewRows = RowRules.of(schema).filter(RowRules::tellsNewRowsApart).orElse(null);
+    }
+    return rulesOfNewRows;
   }
 
   public RegionStore store() {

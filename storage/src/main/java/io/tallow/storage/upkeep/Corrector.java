@@ -179,6 +179,8 @@ public final class Corrector {
       if (prepared == null
           || (prepared.isCompletedExceptionally()
               && isWorthRepeating(TallowException.of(prepared.exceptionNow())))) {
+        Correction correction = Codec.decode(request.correction(), Correction.class);
+        region.deletions().preparationBegan(id, correction);
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
         housekeeper.rewriterOf(region).hurry();
@@ -187,10 +189,11 @@ public final class Corrector {
             idle.thenCompose(_ -> services.loop().adopt(region.writesApplied()))
                 .thenCompose(
                     _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
-                .thenCompose(_ -> rewrite(region, () -> open(request, job)))
+                .thenCompose(_ -> rewrite(region, () -> open(request, correction, job)))
                 .thenCompose(_ -> stageAll(requireNonNull(preparation)))
                 .whenComplete((_, _) -> {
                   job.close();
+                  region.deletions().preparationEnded(id);
                   if (preparation != null) {
                     preparation.close();
                     preparation = null;
@@ -202,14 +205,15 @@ public final class Corrector {
     }
 
     /** Takes a rewrite's turn only so that no compaction is under way, and starts none. */
-    private RegionStore.@Nullable Rewrite open(RegionRequest.PrepareCorrection request, Job job) {
+    private RegionStore.@Nullable Rewrite open(
+        RegionRequest.PrepareCorrection request, Correction correction, Job job) {
       preparation =
           region
               .store()
               .prepare(
                   new RegionStore.Request(
                       id,
-                      Codec.decode(request.correction(), Correction.class),
+                      correction,
                       region.schema(),
                       services.clock().wallNanos(),
                       services.workers().of(job),

@@ -1,5 +1,7 @@
 package io.tallow.storage.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.engine.Engine;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -42,6 +44,7 @@ public final class Writes {
   /** A larger write counts as this much, so that several can be worked on at once. */
   private static final long MOST_BYTES = WINDOW_BYTES / 16;
 
+  private final Services services;
   private final ChangeLog log;
   private final Regions regions;
   private final VersionCheck versions;
@@ -59,6 +62,7 @@ public final class Writes {
       Regions regions,
       VersionCheck versions,
       Housekeeper housekeeper) {
+    this.services = services;
     this.loop = services.loop();
     this.engine = services.engine();
     this.window = new Window(loop, WINDOW_BYTES, "the log is behind");
@@ -93,6 +97,9 @@ public final class Writes {
     private long bytes;
     private long displaced;
     private Window.@Nullable Place place;
+
+    /** By batch. The array is null for the usual write, none of whose batches has any. */
+    private @Nullable RowConditions @Nullable [] conditions;
 
     PendingWrite(Write request) {
       this.request = request;
@@ -185,6 +192,9 @@ public final class Writes {
         refuse(Outcome.NOT_SERVING);
         return;
       }
+      if (startsToCheckRows()) {
+        return;
+      }
       List<ChangeLog.Item> admitted = new ArrayList<>(outcomes.length);
       for (int i = 0; i < outcomes.length; i++) {
         outcomes[i] = admit(batches.get(i), outcomes[i], now, admitted);
@@ -194,6 +204,35 @@ public final class Writes {
       } else {
         after(log.append(admitted), this::logged);
       }
+    }
+
+    /**
+     * Refuses the batches whose conditions have failed. If some are yet to be checked, it does that
+     * first. The table can change meanwhile, so the versions are then checked again.
+     */
+    private boolean startsToCheckRows() {
+      CompletableFuture<?> checked = null;
+      for (int i = 0; i < outcomes.length; i++) {
+        Region region =
+            outcomes[i] == Outcome.DONE ? regions.serving(batches.get(i).target()) : null;
+        if (region == null) {
+          continue;
+        }
+        RowConditions known = conditions == null ? null : conditions[i];
+        RowConditions found = known == null ? RowConditions.of(region, batches.get(i)) : null;
+        if (known != null) {
+          outcomes[i] = known.outcome();
+        } else if (found != null) {
+          conditions = conditions == null ? new RowConditions[outcomes.length] : conditions;
+          conditions[i] = found;
+          CompletableFuture<?> check = found.check(services, job);
+          checked = checked == null ? check : CompletableFuture.allOf(checked, check);
+        }
+      }
+      if (checked != null) {
+        after(checked, _ -> checkVersions(requireNonNull(place)));
+      }
+      return checked != null;
     }
 
     /** Its client may by now have written the same rows again, or corrected them (S9). */

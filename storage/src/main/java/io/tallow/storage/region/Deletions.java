@@ -1,0 +1,50 @@
+package io.tallow.storage.region;
+
+import io.tallow.model.scan.Correction;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which of a region's times a correction may be about to delete. Until that is settled, a row
+ * that is stored there may be gone for any write that comes now (S23).
+ */
+public final class Deletions {
+  private final Region region;
+  private long latestId;
+  private boolean isPreparing;
+  private Correction.@Nullable Where deleted;
+  private long begun;
+
+  Deletions(Region region) {
+    this.region = region;
+  }
+
+  /** Call it before the correction's place among the writes is fixed. */
+  public void preparationBegan(long id, Correction correction) {
+    latestId = id;
+    isPreparing = true;
+    deleted = correction.deletesRows() ? correction.where() : null;
+    begun += deleted == null ? 0 : 1;
+  }
+
+  public void preparationEnded(long id) {
+    isPreparing &= id != latestId;
+  }
+
+  /** Returns how many have begun on this owner. */
+  public long begun() {
+    return begun;
+  }
+
+  /** What an earlier owner has staged may reach any time. */
+  public boolean mayReach(long minTime, long maxTime) {
+    OptionalLong staged = region.store().stagedCorrection();
+    if (staged.isPresent() && staged.getAsLong() != latestId) {
+      return true;
+    }
+    return (isPreparing || staged.isPresent())
+        && deleted != null
+        && deleted.minTime() <= maxTime
+        && minTime <= deleted.maxTime();
+  }
+}

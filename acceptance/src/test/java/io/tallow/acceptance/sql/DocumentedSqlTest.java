@@ -1,42 +1,38 @@
 package io.tallow.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tallow.client.Rows;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SqlCluster.Provider.class)
 class DocumentedSqlTest {
-  private static final Pattern EXAMPLE = Pattern.compile("```sql\n(.*?)```", Pattern.DOTALL);
-
   @ParameterizedTest
   @CsvSource({
     "sql.md, 20",
     "queries.md, 15",
     "schema-design.md, 5",
     "grafana.md, 5",
-    "from-influxdb.md, 2"
+    "from-influxdb.md, 2",
+    "corrections.md, 8",
+    "rollups.md, 4",
+    "constraints.md, 2"
   })
   void everyExampleRunsAndEveryQueryFindsRows(String name, int moreThan, SqlCluster cluster)
       throws IOException {
-    String page = withoutMacros(Files.readString(Tools.repository().resolve("docs", name)));
-    List<String> statements =
-        EXAMPLE
-            .matcher(page)
-            .results()
-            .flatMap(example -> Stream.of(example.group(1).split(";", -1)))
-            .map(String::strip)
-            .filter(statement -> !statement.isEmpty())
-            .toList();
+    List<String> statements = statementsOf(name);
     assertThat(statements).hasSizeGreaterThan(moreThan);
     String database = cluster.newDatabase();
     for (String statement : statements) {
@@ -47,10 +43,50 @@ class DocumentedSqlTest {
     }
   }
 
+  /** These need a session, read tables that collectors have made, or list nothing in calm. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "migrations.md",
+        "locks.md",
+        "clients.md",
+        "collectors.md",
+        "limits.md",
+        "operations.md",
+        "system-tables.md",
+        "health.md",
+        "procedures.md"
+      })
+  void everyExampleRunsInOneSession(String name, SqlCluster cluster)
+      throws IOException, SQLException {
+    List<String> statements = statementsOf(name);
+    assertThat(statements).isNotEmpty();
+    String database = cluster.newDatabase();
+    cluster.http().store(database, "turbines,farm=marge power=817.6\nup,instance=a value=1\n");
+
+    try (Connection connection = cluster.connect(database);
+        Statement session = connection.createStatement()) {
+      for (String statement : statements) {
+        assertThatCode(() -> session.execute(statement.replace("north", database)))
+            .as(statement)
+            .doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private static List<String> statementsOf(String page) throws IOException {
+    return Manual.examples(page, "sql").stream()
+        .flatMap(example -> Stream.of(withoutMacros(example).split(";", -1)))
+        .map(String::strip)
+        .filter(statement -> !statement.isEmpty())
+        .toList();
+  }
+
   /** Expands them as Grafana's PostgreSQL data source does. */
-  private static String withoutMacros(String page) {
+  private static String withoutMacros(String example) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    return page.replace(
+    return example
+        .replace(
             "$__timeFilter(time)",
             "time BETWEEN '%s' AND '%s'".formatted(now.minusSeconds(3600), now))
         .replace(

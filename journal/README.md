@@ -150,6 +150,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A console that does not lie](a-console-that-does-not-lie.md)
 - [A key that only reads metrics](a-key-for-metrics.md)
 - [Following the manual on three hosts](first-deployment.md)
+- [Thresholds that the manual leaves out](thresholds-and-the-manual.md)
 
 ## Testing and measuring
 

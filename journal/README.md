@@ -14,7 +14,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A fourth voter](the-arbiter.md)
 - [Two releases in one cluster](two-releases-in-one-cluster.md)
 - [Elections with four voters](elections-with-four-voters.md)
-- [A move that the coordinators abandon](moves-without-a-leader.md)
+- [A move or a split that the coordinators abandon](moves-without-a-leader.md)
 
 ## Schema changes
 

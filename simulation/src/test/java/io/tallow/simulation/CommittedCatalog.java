@@ -79,7 +79,9 @@ final class CommittedCatalog {
 
   /** Returns when this epoch of a region was over, or {@code Long.MAX_VALUE}. */
   long endOfEpoch(long regionId, long epoch) {
-    Map.Entry<Long, Long> next = epochStarts.get(regionId).higherEntry(epoch);
+    // The child of an abandoned split serves before the catalog shows it.
+    Map.Entry<Long, Long> next =
+        epochStarts.getOrDefault(regionId, new TreeMap<>()).higherEntry(epoch);
     return next == null ? Long.MAX_VALUE : next.getValue();
   }
 

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
@@ -16,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Regions that wait for longer than the promises allow. The README lists each. */
 final class KnownWaitsTest {
-  private final Stage stage = new Stage(1);
+  private Stage stage = new Stage(1);
   private final Region region = stage.region();
 
   @Test
@@ -27,12 +28,25 @@ final class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a leader can name the children's owners",
-      withExceptions = AssertionError.class)
   void aRegionThatIsBeingSplitServesWhileTheCoordinatorsAreAway() {
     loseCoordinatorsAtTheRelease(new Operation.SplitRegion(region.id()));
 
+    assertThat(answersWithinTheLimit()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the order to release can name no successor",
+      withExceptions = AssertionError.class)
+  void beforeVersionFiveARegionThatIsBeingSplitServesToo() {
+    stage =
+        new Stage(
+            1,
+            null,
+            cluster ->
+                cluster.install(
+                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4)));
+    loseCoordinatorsAtTheRelease(new Operation.SplitRegion(stage.region().id()));
     assertThat(answersWithinTheLimit()).isTrue();
   }
 

@@ -135,13 +135,27 @@ final class RebootedCoordinatorsTest {
     assertThat(stage.run(restoreOf(2)).failure().message()).contains("no backup number 2");
   }
 
-  @Test
-  void aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes() {
-    var stage = new Stage(1);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes(int version) {
+    var stage =
+        new Stage(
+            1,
+            null,
+            cluster ->
+                cluster.install(
+                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, version)));
     Region region = stage.region();
     List<Machine> originals = stage.cluster.machines(Role.COORDINATOR);
+    if (version == 5) {
+      // With rows to flush, the owner would wait for its own coordinators and not answer.
+      stage.stopLoad();
+    }
+    // The next thing that a leader does is to ask the owner for its objects.
     stage.atCommit(
-        () -> stage.now(region).tenure().releasedAt() != null,
+        () ->
+            stage.isAt("split_region", "hand_down")
+                && (version == 5 || stage.now(region).tenure().releasedAt() != null),
         () -> originals.forEach(Machine::kill));
     stage.start(new Operation.SplitRegion(region.id()));
     stage.until("its middle", () -> originals.stream().noneMatch(Machine::isRunning));

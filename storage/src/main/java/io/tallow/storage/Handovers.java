@@ -4,9 +4,11 @@ import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
-import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.LogSpan;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.RegionSpec.Succession;
+import io.tallow.wire.RegionSpec.Successor;
 import io.tallow.wire.Route;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
@@ -19,28 +21,26 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Finishes the moves that the coordinators have left half done (S8).
+ * Finishes the moves and splits that the coordinators have left half done (S8).
  *
- * <p>The order to release a region names its successor, and nothing can change that afterwards.
- * Usually the leader then gives the successor its orders. If it has not within a second, this node
- * does, and it tells gateways where the region has gone.
+ * <p>The order to release a region names its successors and its last manifest, and nothing can
+ * change those afterwards. Usually the leader then gives each successor its orders. If it has not
+ * within a second, this node does, and it tells gateways where the rows have gone.
  */
 final class Handovers {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Services services;
   private final Regions regions;
-  private final Housekeeper housekeeper;
 
   /** By region. They outlive its closure, which a gateway may not have heard of. */
-  private final Map<Long, Route> nextRoutes = new HashMap<>();
+  private final Map<Long, List<Route>> nextRoutes = new HashMap<>();
 
   private List<Segment> ownLog = List.of();
 
-  Handovers(Services services, Regions regions, Housekeeper housekeeper) {
+  Handovers(Services services, Regions regions) {
     this.services = services;
     this.regions = regions;
-    this.housekeeper = housekeeper;
     regions.tell(this::changed);
   }
 
@@ -48,40 +48,39 @@ final class Handovers {
     ownLog = segments;
   }
 
-  StorageRequest.NextRoute find(StorageRequest.FindSuccessor request) {
-    return new StorageRequest.NextRoute(nextRoutes.get(request.regionId()));
+  StorageRequest.NextRoutes find(StorageRequest.FindSuccessor request) {
+    return new StorageRequest.NextRoutes(nextRoutes.getOrDefault(request.regionId(), List.of()));
   }
 
   private void changed(Region region) {
-    RegionSpec.Successor next = region.spec().successor();
-    if (next != null) {
-      Route earlier = nextRoutes.put(region.spec().regionId(), next.route());
-      if (earlier == null || earlier.epoch() != next.route().epoch()) {
-        handOverLater(region, next);
+    Succession succession = region.spec().succession();
+    if (succession != null) {
+      List<Route> routes = succession.successors().stream().map(Successor::route).toList();
+      List<Route> earlier = nextRoutes.put(region.spec().regionId(), routes);
+      if (earlier == null || earlier.getFirst().epoch() != routes.getFirst().epoch()) {
+        succession.successors().forEach(next -> handOverLater(region, next));
       }
     }
   }
 
-  private void handOverLater(Region region, RegionSpec.Successor next) {
-    if (region.state() != RegionState.CLOSED) {
-      services.loop().schedule(PATIENCE, () -> handOver(region, next));
+  private void handOverLater(Region region, Successor next) {
+    NodeIdentity node = next.route().owner();
+    if (region.state() != RegionState.CLOSED && node != null) {
+      services.loop().schedule(PATIENCE, () -> handOver(region, next, node));
     }
   }
 
-  private void handOver(Region region, RegionSpec.Successor next) {
-    // The successor deletes what its manifest does not list, so that must be the last one for sure.
-    if (region.state() != RegionState.RELEASED
-        || !region.hasOpened()
-        || region.spec().mark() != RegionSpec.Mark.NONE
-        || region.folder().isManifestInDoubt()
-        || !housekeeper.rewriterOf(region).stopIfIdle()) {
+  private void handOver(Region region, Successor next, NodeIdentity node) {
+    if (region.state() != RegionState.RELEASED || mayLoseItsTable(region.spec())) {
       handOverLater(region, next);
       return;
     }
-    var orders = new StorageRequest.TakeOver(next.lease(), ordersFor(region, next));
+    var orders =
+        new StorageRequest.TakeOver(
+            next.lease(), region.spec().forSuccessor(next, unflushed(region)));
     services
         .network()
-        .call(Objects.requireNonNull(next.route().owner()).address(), orders, PATIENCE)
+        .call(node.address(), orders, PATIENCE)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             handOverLater(region, next);
@@ -89,18 +88,32 @@ final class Handovers {
         });
   }
 
-  private RegionSpec ordersFor(Region region, RegionSpec.Successor next) {
+  /**
+   * A drop or a truncation calls a split off. Under such a mark every write needs the coordinators
+   * anyway (S6).
+   */
+  private static boolean mayLoseItsTable(RegionSpec spec) {
+    return spec.mark() == RegionSpec.Mark.HELD
+        || (spec.mark() == RegionSpec.Mark.FULL && spec.pending() == null);
+  }
+
+  /** Goes by the orders, since this node may not have heard the fate of its last flush. */
+  private List<LogSpan> unflushed(Region region) {
     RegionSpec own = region.spec();
-    List<LogSpan> replay = new ArrayList<>(region.tail().isInherited() ? own.replay() : List.of());
-    LogPosition first = region.tail().firstNeeded();
-    if (first != null) {
-      long end = regions.logEnd().entry();
+    List<LogSpan> spans = new ArrayList<>(own.replay());
+    LogPosition needed = region.tail().firstNeeded();
+    long end = regions.logEnd().entry();
+    long first =
+        Math.max(
+            needed == null ? end : needed.entry(),
+            Objects.requireNonNull(own.succession()).flushedBefore());
+    if (first < end) {
       List<Segment> segments =
           ownLog.stream()
-              .filter(each -> each.firstEntry() < end && first.entry() < each.endEntry())
+              .filter(each -> each.firstEntry() < end && first < each.endEntry())
               .toList();
-      replay.add(new LogSpan(own.epoch(), first.entry(), end, segments));
+      spans.add(new LogSpan(own.epoch(), first, end, segments));
     }
-    return own.forNextOwner(next.route().epoch(), region.folder().manifest(), replay);
+    return spans;
   }
 }

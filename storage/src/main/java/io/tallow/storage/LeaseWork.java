@@ -46,7 +46,7 @@ final class LeaseWork {
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions, log::pressure);
     briefer = new Briefer(services, regions);
-    handovers = new Handovers(services, regions, housekeeper);
+    handovers = new Handovers(services, regions);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);

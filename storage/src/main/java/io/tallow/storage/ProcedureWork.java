@@ -17,6 +17,7 @@ import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,8 @@ import java.util.function.Function;
 
 /** This node's part in balancing, splits, corrections, backups and restores. */
 final class ProcedureWork {
+  private static final Duration TIME_TO_ORDER_A_SPLIT = Duration.ofSeconds(1);
+
   private final Services services;
   private final Regions regions;
   private final Housekeeper housekeeper;
@@ -82,27 +85,46 @@ final class ProcedureWork {
   }
 
   private CompletableFuture<RegionRequest.HandedDown> handDown(RegionRequest.HandDown request) {
-    Region parent = require(request.parent(), RegionState.RELEASED);
-    return flush(
-            parent,
-            request.children().isEmpty() ? Rewriter::flushUnlessHeld : Rewriter::flushForCopy)
-        .thenCompose(_ -> {
-          Placement placement = parent.spec().placement();
-          List<ObjectName> objects = parent.store().liveObjects();
-          ObjectName manifest = parent.folder().manifest();
-          var reply =
-              new RegionRequest.HandedDown(
-                  placement.version(),
-                  manifest,
-                  objects.stream().allMatch(object -> object.equals(manifest)),
-                  parent.store().storedBytes());
-          long parentId = request.parent().regionId();
-          return CompletableFuture.allOf(
-                  request.children().stream()
-                      .map(child -> services.objects().link(placement, parentId, child, objects))
-                      .toArray(CompletableFuture<?>[]::new))
-              .thenApply(_ -> reply);
-        });
+    boolean isSplit = !request.children().isEmpty();
+    boolean serves = isSplit && regions.serving(request.parent()) != null;
+    Region parent = require(request.parent(), serves ? RegionState.SERVING : RegionState.RELEASED);
+    return flush(parent, isSplit ? Rewriter::flushForCopy : Rewriter::flushUnlessHeld)
+        .thenCompose(_ ->
+            serves ? linkAndHold(parent, request.children()) : link(parent, request.children()));
+  }
+
+  /** The leader orders the split only if the manifest that was linked is still the latest. */
+  private CompletableFuture<RegionRequest.HandedDown> linkAndHold(
+      Region parent, List<Long> children) {
+    var reply = new CompletableFuture<RegionRequest.HandedDown>();
+    housekeeper
+        .rewriterOf(parent)
+        .holdDuring(() ->
+            link(parent, children)
+                .thenAccept(reply::complete)
+                .thenCompose(_ -> services.loop().sleep(TIME_TO_ORDER_A_SPLIT)))
+        .thenRun(() ->
+            reply.completeExceptionally(
+                unavailable(parent.spec().regionId(), "could not link its objects")));
+    return reply;
+  }
+
+  private CompletableFuture<RegionRequest.HandedDown> link(Region parent, List<Long> children) {
+    Placement placement = parent.spec().placement();
+    List<ObjectName> objects = parent.store().liveObjects();
+    ObjectName manifest = parent.folder().manifest();
+    var reply =
+        new RegionRequest.HandedDown(
+            placement.version(),
+            manifest,
+            objects.stream().allMatch(object -> object.equals(manifest)),
+            parent.store().storedBytes());
+    long parentId = parent.spec().regionId();
+    return CompletableFuture.allOf(
+            children.stream()
+                .map(child -> services.objects().link(placement, parentId, child, objects))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> reply);
   }
 
   private CompletableFuture<Done> flush(

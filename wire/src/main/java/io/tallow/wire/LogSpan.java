@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +9,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endEntry one past the last entry to replay
  * @param segments in order, all that overlap the span. After a move, the last may still be open.
+ * @param ancestor the region that took the records and was then split, or 0 for the region itself
  */
-public record LogSpan(long epoch, long firstEntry, long endEntry, List<Segment> segments) {
+public record LogSpan(
+    long epoch,
+    long firstEntry,
+    long endEntry,
+    List<Segment> segments,
+    @Since(RegionSpec.Successor.SINCE) long ancestor) {
+  public LogSpan(long epoch, long firstEntry, long endEntry, List<Segment> segments) {
+    this(epoch, firstEntry, endEntry, segments, 0);
+  }
+
+  /** The id under which the disks have filed the records that a region replays. */
+  public long filedUnder(long regionId) {
+    return ancestor == 0 ? regionId : ancestor;
+  }
+
+  LogSpan inheritedFrom(long parentId) {
+    return new LogSpan(epoch, firstEntry, endEntry, segments, filedUnder(parentId));
+  }
+
+  public LogSpan between(long first, long end) {
+    return new LogSpan(epoch, first, end, segments, ancestor);
+  }
+
   /** Returns what is left from an entry on, or null at the end. */
   public @Nullable LogSpan from(long entry) {
-    return entry == endEntry ? null : new LogSpan(epoch, entry, endEntry, segments);
+    return entry == endEntry ? null : between(entry, endEntry);
   }
 }

@@ -36,10 +36,19 @@ public record RegionSpec(
     @Nullable Address heir,
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
     @Since(value = 5, hint = true) long undropWindowNanos,
-    @Since(Successor.SINCE) @Nullable Successor successor) {
-  /** The lease that is certain to get a region once it is released, and its route from then on. */
+    @Since(Successor.SINCE) @Nullable Succession succession) {
+  /**
+   * Who is certain to get a region's rows once it is released. The region's manifest is final.
+   *
+   * @param flushedBefore the entry of the owner's log before which that manifest holds everything
+   * @param successors one after a move, and one for each child after a split
+   */
   @Since(Successor.SINCE)
-  public record Successor(long lease, Route route) {
+  public record Succession(long flushedBefore, List<Successor> successors) {}
+
+  /** The route has no owner if the lease has ended. */
+  @Since(Successor.SINCE)
+  public record Successor(long lease, Route route, Placement placement) {
     public static final int SINCE = 5;
   }
 
@@ -75,23 +84,25 @@ public record RegionSpec(
         heir,
         pending,
         undropWindowNanos,
-        successor);
+        succession);
   }
 
   /** The orders with which a successor opens. They keep the index, so the leader's replace them. */
-  public RegionSpec forNextOwner(
-      long nextEpoch, @Nullable ObjectName lastManifest, List<LogSpan> unflushed) {
+  public RegionSpec forSuccessor(Successor next, List<LogSpan> unflushed) {
+    Route route = next.route();
     return new RegionSpec(
-        regionId,
-        nextEpoch,
+        route.regionId(),
+        route.epoch(),
         index,
         Goal.SERVE,
-        range,
+        route.range(),
         schema,
         mark,
-        placement,
-        lastManifest,
-        unflushed,
+        next.placement(),
+        manifest,
+        route.regionId() == regionId
+            ? unflushed
+            : unflushed.stream().map(span -> span.inheritedFrom(regionId)).toList(),
         null,
         pending,
         undropWindowNanos,

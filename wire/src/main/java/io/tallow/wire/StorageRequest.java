@@ -253,8 +253,8 @@ public sealed interface StorageRequest<R> extends Request<R> {
 
   /** Asks an owner where a region goes, or went, after its release. */
   @Since(RegionSpec.Successor.SINCE)
-  record FindSuccessor(long regionId) implements StorageRequest<NextRoute> {}
+  record FindSuccessor(long regionId) implements StorageRequest<NextRoutes> {}
 
   @Since(RegionSpec.Successor.SINCE)
-  record NextRoute(@Nullable Route route) {}
+  record NextRoutes(List<Route> routes) {}
 }

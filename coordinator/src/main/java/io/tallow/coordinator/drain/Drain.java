@@ -63,6 +63,9 @@ public sealed interface Drain extends Task {
         if (node.role() == Role.STORAGE && node.lease() != Tenure.NO_OWNER) {
           state.regions().ownedBy(node.lease()).stream().limit(MOVES_AT_ONCE).forEach(leaving::add);
           for (Region coming : state.regions().promisedTo(node.lease())) {
+            if (coming.lease() == Tenure.NO_OWNER) {
+              return context.waitOn(coming.id(), "the split that makes region " + coming.id());
+            }
             if (!leaving.contains(coming)) {
               leaving.add(coming);
             }

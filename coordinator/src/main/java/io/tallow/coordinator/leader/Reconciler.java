@@ -185,7 +185,7 @@ final class Reconciler {
       }
       if (settles(region.tenure(), status)) {
         // An opening ends a failover, and a successor waits for a release.
-        if (region.tenure().confirmedAt() == 0 || region.tenure().successor() != 0) {
+        if (region.tenure().confirmedAt() == 0 || region.tenure().isPromised()) {
           workspace.change(new Change.RegionConfirmed(status));
         } else {
           workspace.changeAtLeisure(new Change.RegionConfirmed(status));

@@ -57,8 +57,10 @@ final class StorageRequests {
     }
     Contents contents = region.contents();
     boolean repeated = request.manifest().equals(contents.manifest());
+    // A successor may already have opened from the manifest that the order to release named (S8).
     boolean follows =
-        region.lease() == request.lease()
+        !region.tenure().isPromised()
+            && region.lease() == request.lease()
             && region.epoch() == request.epoch()
             && state.leases().findLive(request.lease()) != null
             && Objects.equals(contents.manifest(), request.previous());

@@ -161,16 +161,9 @@ public sealed interface MoveRegion extends Task {
           new Change.RegionReleasing(region.id(), successor(context, region)));
     }
 
-    /**
-     * With a successor named, the two nodes can finish without the coordinators. A lone coordinator
-     * names none, since it may lose this entry with its folder.
-     */
     private long successor(Context context, Region region) {
-      boolean isNamed =
-          context.state().version() >= RegionSpec.Successor.SINCE
-              && context.config().coordinators().size() > 1
-              && region.tenure().confirmedAt() != 0;
-      Long lease = isNamed ? move.destination(context, region) : null;
+      Long lease =
+          RegionSteps.mayPromise(context, region) ? move.destination(context, region) : null;
       return lease == null || lease == region.lease() ? 0 : lease;
     }
   }

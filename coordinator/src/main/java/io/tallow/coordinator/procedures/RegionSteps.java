@@ -81,6 +81,16 @@ final class RegionSteps {
         _ -> context.next(next));
   }
 
+  /**
+   * Whether an order to release may name who gets the rows, so that the storage nodes can finish
+   * without the coordinators (S8). A lone coordinator may lose that entry with its folder.
+   */
+  static boolean mayPromise(Context context, Region region) {
+    return context.state().version() >= RegionSpec.Successor.SINCE
+        && context.config().coordinators().size() > 1
+        && region.tenure().stage() == Tenure.Stage.OPEN;
+  }
+
   private static TallowException unknown(long regionId) {
     return new TallowException(ErrorCode.UNKNOWN_OBJECT, "region " + regionId + " does not exist");
   }

@@ -16,6 +16,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Codec;
 import io.tallow.wire.RegionRequest;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,14 +27,20 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a region in two without copying its data. The owner releases it (S8), flushes what is left,
- * and links its objects into both children's folders. Each child ignores the keys of the other
- * until compaction drops them. If anything goes wrong, the parent simply opens again.
+ * Cuts a region in two without copying its data. The owner flushes, and links its objects into both
+ * children's folders. Each child ignores the keys of the other until compaction drops them.
+ *
+ * <p>The parent serves meanwhile. The order to release it then names the children's owners, which
+ * replay what it has logged since that flush, with or without the coordinators (S8). Where no such
+ * promise may be made, the parent is released first, and opens again if anything goes wrong.
  */
 public sealed interface SplitRegion extends Task {
   String TYPE = "split_region";
 
-  /** The region is not serving while this runs, so it is tried once and briefly. */
+  /**
+   * The region can commit no flush while this runs, and may not be serving, so it is tried once and
+   * briefly.
+   */
   Duration HAND_DOWN_TIMEOUT = Duration.ofSeconds(3);
 
   static Submission<Task> of(long regionId) {
@@ -84,11 +91,11 @@ public sealed interface SplitRegion extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Region region = RegionSteps.visible(context, regionId);
-      return RegionSteps.flush(context, region, new Release(regionId, region.epoch(), halves));
+      return RegionSteps.flush(context, region, new Prepare(regionId, region.epoch(), halves));
     }
   }
 
-  record Release(long regionId, long epoch, List<KeyRange> halves) implements SplitRegion, First {
+  record Prepare(long regionId, long epoch, List<KeyRange> halves) implements SplitRegion, First {
     @Override
     public Outcome<Task, Change> run(Context context) {
       long id = context.state().nextId();
@@ -108,17 +115,20 @@ public sealed interface SplitRegion extends Task {
                 parent.contents().disks(),
                 ancestor));
       }
-      changes.add(new Change.RegionReleasing(regionId));
+      if (!RegionSteps.mayPromise(context, parent)) {
+        changes.add(new Change.RegionReleasing(regionId));
+      }
       return context.next(new HandDown(family), changes);
     }
   }
 
-  /** Ends at the commit point: one entry removes the parent and gives the children owners. */
+  /** Ends at the commit point: one entry gives the children owners, or promises to. */
   record HandDown(Family family) implements SplitRegion, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Region parent = family.parent(context);
-      if (parent.tenure().releasedAt() == null) {
+      RegionSpec.Goal goal = parent.tenure().goal();
+      if (goal == RegionSpec.Goal.RELEASE && parent.tenure().releasedAt() == null) {
         return context.waitOn(parent.id(), "release of region " + parent.id());
       }
       Address owner = context.state().addressOf(parent.lease());
@@ -134,6 +144,7 @@ public sealed interface SplitRegion extends Task {
           reply ->
               commit(
                   context,
+                  goal,
                   reply.orElseThrow(() -> interrupted(parent.id(), "its last flush failed"))));
     }
 
@@ -169,8 +180,12 @@ public sealed interface SplitRegion extends Task {
               }));
     }
 
-    private Outcome<Task, Change> commit(Context context, RegionRequest.HandedDown handed) {
+    private Outcome<Task, Change> commit(
+        Context context, RegionSpec.Goal goal, RegionRequest.HandedDown handed) {
       Region parent = family.parent(context);
+      if (parent.tenure().goal() != goal) {
+        throw interrupted(parent.id(), "it is being moved");
+      }
       Contents contents = parent.contents();
       List<Region> children = family.children().stream().map(context.regions()::get).toList();
       Contents untouched = Contents.empty(contents.disks());
@@ -184,18 +199,27 @@ public sealed interface SplitRegion extends Task {
         throw interrupted(parent.id(), "no storage node is usable");
       }
       OwnerChooser elsewhere = context.owners(lease -> lease.id() != home, children.size());
-      List<Change> changes = new ArrayList<>(List.of(new Change.RegionRemoved(parent.id())));
-      for (Region child : children) {
-        // The lower half stays with its group; the upper half takes its load elsewhere.
-        long owner =
-            elsewhere == null || child.group().equals(parent.group())
-                ? home
-                : elsewhere.choose(child);
-        changes.add(
-            new Change.RegionFilled(child.id(), handed.manifest(), owner, parent.epoch() + 1));
-        changes.add(new Change.RegionShown(child.id()));
+      // The lower half stays with its group; the upper half takes its load elsewhere.
+      List<Long> owners =
+          children.stream()
+              .map(child ->
+                  elsewhere == null || child.group().equals(parent.group())
+                      ? home
+                      : elsewhere.choose(child))
+              .toList();
+      Task next = new AwaitOpen(family.children());
+      if (goal == RegionSpec.Goal.SERVE) {
+        return context.next(
+            next, new Change.RegionSplitting(parent.id(), family.children(), owners));
       }
-      return context.next(new AwaitOpen(family.children()), changes);
+      List<Change> changes = new ArrayList<>(List.of(new Change.RegionRemoved(parent.id())));
+      for (int i = 0; i < children.size(); i++) {
+        long id = children.get(i).id();
+        changes.add(
+            new Change.RegionFilled(id, handed.manifest(), owners.get(i), parent.epoch() + 1));
+        changes.add(new Change.RegionShown(id));
+      }
+      return context.next(next, changes);
     }
 
     @Override
@@ -207,7 +231,13 @@ public sealed interface SplitRegion extends Task {
   record AwaitOpen(List<Long> children) implements SplitRegion, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenConfirmed(context.regions().findAll(children), context::done);
+      List<Region> regions = context.regions().findAll(children);
+      for (Region child : regions) {
+        if (child.lease() == Tenure.NO_OWNER && child.tenure().isPromised()) {
+          return context.waitOn(child.id(), "release of the parent of region " + child.id());
+        }
+      }
+      return context.whenConfirmed(regions, () -> context.done(removeUnused(context, children)));
     }
   }
 
@@ -216,18 +246,25 @@ public sealed interface SplitRegion extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Region parent = family.findParent(context);
-      if (parent == null) {
-        // After an accepted loss, the children may have taken the parent's place all the same.
-        return context.done(
-            context.regions().findAll(family.children()).stream()
-                .filter(child -> child.lease() == Tenure.NO_OWNER && child.lack() == null)
-                .<Change>map(child -> new Change.RegionRemoved(child.id()))
-                .toList());
+      if (parent == null || parent.tenure().goal() == RegionSpec.Goal.SERVE) {
+        return context.done(removeUnused(context, family.children()));
       }
       return parent.tenure().releasedAt() == null
           ? context.waitOn(parent.id(), "release of region " + parent.id())
           : RegionSteps.reopen(context, parent, this);
     }
+  }
+
+  /**
+   * Removes the children that have never had an owner. After an accepted loss, they may have taken
+   * the parent's place though the split rolls back.
+   */
+  private static List<Change> removeUnused(Context context, List<Long> children) {
+    return context.regions().findAll(children).stream()
+        .filter(child -> child.lease() == Tenure.NO_OWNER && child.lack() == null)
+        .filter(child -> context.catalog().table(child.tableId()).dropped() == null)
+        .<Change>map(child -> new Change.RegionRemoved(child.id()))
+        .toList();
   }
 
   private static TallowException interrupted(long regionId, String reason) {

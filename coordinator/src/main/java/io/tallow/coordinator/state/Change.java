@@ -173,6 +173,10 @@ public sealed interface Change {
     }
   }
 
+  /** Orders the owner to release a region for good, and promises each child to a lease. */
+  @Since(RegionSpec.Successor.SINCE)
+  record RegionSplitting(long id, List<Long> children, List<Long> successors) implements Change {}
+
   /** Gives a region to a lease, under the next epoch. Its last owner has let go of it (S8). */
   record RegionAssigned(long id, long lease) implements Change {}
 

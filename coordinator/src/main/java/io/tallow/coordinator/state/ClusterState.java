@@ -358,17 +358,29 @@ public final class ClusterState {
         heir == null ? null : heir.node().address(),
         table.pending(),
         catalog.database(table.schema().databaseId()).options().undropWindow().toNanos(),
-        successorOf(region));
+        region.tenure().isPromised() ? successionOf(region) : null);
   }
 
-  private RegionSpec.@Nullable Successor successorOf(Region region) {
+  private RegionSpec.Succession successionOf(Region region) {
+    List<Region> parts = region.tenure().children() == null ? List.of(region) : childrenOf(region);
+    return new RegionSpec.Succession(
+        region.contents().flushedBefore(),
+        parts.stream().map(part -> successorOf(part, region.tenure().nextEpoch())).toList());
+  }
+
+  private RegionSpec.Successor successorOf(Region region, long epoch) {
     Lease next = leases.findLive(region.tenure().successor());
-    if (next == null) {
-      return null;
-    }
-    long epoch = region.tenure().nextEpoch();
+    NodeIdentity owner = next == null ? null : next.node();
     return new RegionSpec.Successor(
-        next.id(), new Route(region.id(), region.tableId(), region.range(), epoch, next.node()));
+        region.tenure().successor(),
+        new Route(region.id(), region.tableId(), region.range(), epoch, owner),
+        placement(region));
+  }
+
+  /** Those that it has been ordered to split into. */
+  List<Region> childrenOf(Region parent) {
+    List<Long> ids = parent.tenure().children();
+    return ids == null ? List.of() : regions.findAll(ids);
   }
 
   public Route route(Region region) {
@@ -382,7 +394,7 @@ public final class ClusterState {
         leases.get(span.lease()).segments().stream()
             .filter(s -> s.firstEntry() < span.endEntry() && span.firstEntry() < s.endEntry())
             .toList();
-    return new LogSpan(span.epoch(), span.firstEntry(), span.endEntry(), segments);
+    return new LogSpan(span.epoch(), span.firstEntry(), span.endEntry(), segments, span.ancestor());
   }
 
   void put(Node node) {

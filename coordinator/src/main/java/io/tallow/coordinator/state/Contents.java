@@ -32,6 +32,12 @@ public record Contents(
         : new Contents(placementVersion, disks, newManifest, List.of(), newFlushedBefore);
   }
 
+  /** A child's, once its parent's objects are linked into its folder. */
+  Contents inherit(long parentId, Contents parent) {
+    List<Span> spans = parent.replay.stream().map(span -> span.inheritedFrom(parentId)).toList();
+    return new Contents(placementVersion, disks, parent.manifest, spans, 0);
+  }
+
   /** The contents as the next owner finds them, when this one's log ended as the span says. */
   Contents handOver(Span tail) {
     List<Span> longer = new ArrayList<>(replay);

@@ -65,9 +65,13 @@ public record Region(
 
   /** The region under its next owner, if this one's log ends at {@code logEnd}. */
   Region handedOver(Lease owner, long logEnd, long newLease, long index) {
-    long first = Math.max(contents.flushedBefore(), owner.flushedBefore());
-    return with(contents.handOver(new Span(owner.id(), epoch(), first, logEnd)))
+    return with(contentsLeftBy(owner, logEnd))
         .with(Tenure.begin(newLease, tenure.nextEpoch(), index));
+  }
+
+  Contents contentsLeftBy(Lease owner, long logEnd) {
+    long first = Math.max(contents.flushedBefore(), owner.flushedBefore());
+    return contents.handOver(new Span(owner.id(), epoch(), first, logEnd, 0));
   }
 
   Region with(Tenure newTenure) {

@@ -3,6 +3,7 @@ package io.tallow.coordinator.state;
 import io.tallow.model.version.Since;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param heir the lease that the owner keeps ready to succeed it, or 0. It may have ended since.
  * @param skippedEpochs how many the next tenure leaves out, since lost changes may have used them
  * @param successor the lease that the region is promised to, or 0. It may be serving already (S8).
+ * @param children the hidden regions that take its place once it is released. Each has a successor.
  */
 public record Tenure(
     long lease,
@@ -24,7 +26,8 @@ public record Tenure(
     @Nullable Long releasedAt,
     long heir,
     @Since(Change.HistorySkipped.SINCE) long skippedEpochs,
-    @Since(RegionSpec.Successor.SINCE) long successor) {
+    @Since(RegionSpec.Successor.SINCE) long successor,
+    @Since(RegionSpec.Successor.SINCE) @Nullable List<Long> children) {
   /**
    * The lease of a hidden region while a split or a restore fills its folder, or it is kept for
    * UNDROP.
@@ -39,7 +42,7 @@ public record Tenure(
   }
 
   static Tenure begin(long lease, long epoch, long index) {
-    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0, 0);
+    return new Tenure(lease, epoch, RegionSpec.Goal.SERVE, index, 0, null, 0, 0, 0, null);
   }
 
   long nextEpoch() {
@@ -51,6 +54,11 @@ public record Tenure(
     return lease == NO_OWNER || confirmedAt >= changedAt;
   }
 
+  /** Whether others may be serving the region's rows already, from its present manifest. */
+  public boolean isPromised() {
+    return successor != 0 || children != null;
+  }
+
   public Stage stage() {
     if (goal == RegionSpec.Goal.RELEASE) {
       return Stage.RELEASING;
@@ -60,22 +68,63 @@ public record Tenure(
 
   Tenure order(RegionSpec.Goal newGoal, long index) {
     return new Tenure(
-        lease, epoch, newGoal, index, confirmedAt, releasedAt, heir, skippedEpochs, successor);
+        lease,
+        epoch,
+        newGoal,
+        index,
+        confirmedAt,
+        releasedAt,
+        heir,
+        skippedEpochs,
+        successor,
+        children);
   }
 
   Tenure promisedTo(long next) {
     return new Tenure(
-        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, skippedEpochs, next);
+        lease,
+        epoch,
+        goal,
+        changedAt,
+        confirmedAt,
+        releasedAt,
+        heir,
+        skippedEpochs,
+        next,
+        children);
+  }
+
+  Tenure splittingInto(@Nullable List<Long> regionIds) {
+    return new Tenure(
+        lease,
+        epoch,
+        goal,
+        changedAt,
+        confirmedAt,
+        releasedAt,
+        heir,
+        skippedEpochs,
+        successor,
+        regionIds);
   }
 
   Tenure naming(long newHeir) {
     return new Tenure(
-        lease, epoch, goal, changedAt, confirmedAt, releasedAt, newHeir, skippedEpochs, successor);
+        lease,
+        epoch,
+        goal,
+        changedAt,
+        confirmedAt,
+        releasedAt,
+        newHeir,
+        skippedEpochs,
+        successor,
+        children);
   }
 
   Tenure skipping(long epochs) {
     return new Tenure(
-        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor);
+        lease, epoch, goal, changedAt, confirmedAt, releasedAt, heir, epochs, successor, children);
   }
 
   Tenure confirm(StorageRequest.RegionStatus status) {
@@ -89,6 +138,7 @@ public record Tenure(
         released ? status.endEntry() : null,
         heir,
         skippedEpochs,
-        successor);
+        successor,
+        children);
   }
 }

@@ -117,7 +117,8 @@ final class Transition {
       }
       case Change.RegionTransferred c -> {
         Region region = regions.get(c.id());
-        put(region.hiddenIn(c.tableId()));
+        put(region.with(region.tenure().splittingInto(null)).hiddenIn(c.tableId()));
+        callOffSplit(region);
         publish(region);
       }
       case Change.RegionParked c -> {
@@ -134,6 +135,7 @@ final class Transition {
         Region region = regions.get(c.id());
         order(promised(region, c.successor()), RegionSpec.Goal.RELEASE);
       }
+      case Change.RegionSplitting c -> promiseChildren(c);
       case Change.RegionAssigned c -> assign(regions.get(c.id()), c.lease());
       case Change.HeirNamed c -> {
         Region region = regions.get(c.regionId());
@@ -290,6 +292,41 @@ final class Transition {
   private void keepPromise(Region region) {
     if (region.tenure().successor() != 0) {
       assign(region, region.tenure().successor());
+    } else if (region.tenure().children() != null) {
+      split(region);
+    }
+  }
+
+  private void promiseChildren(Change.RegionSplitting c) {
+    for (int i = 0; i < c.children().size(); i++) {
+      put(promised(regions.get(c.children().get(i)), c.successors().get(i)));
+    }
+    Region parent = regions.get(c.id());
+    order(parent.with(parent.tenure().splittingInto(c.children())), RegionSpec.Goal.RELEASE);
+  }
+
+  private void split(Region parent) {
+    Lease owner = leases.get(parent.lease());
+    Contents left = parent.contentsLeftBy(owner, finalLogEnd(parent, owner));
+    for (Region child : state.childrenOf(parent)) {
+      Tenure first =
+          Tenure.begin(child.tenure().successor(), parent.tenure().nextEpoch(), state.index());
+      Region shown = child.with(child.contents().inherit(parent.id(), left)).with(first).shown();
+      put(shown);
+      publish(shown);
+    }
+    put(parent.with(parent.tenure().splittingInto(null)));
+    remove(regions.get(parent.id()));
+  }
+
+  /**
+   * Only a drop or a truncation takes a parent away. It must have confirmed that mark before it was
+   * told to split, so no child has opened.
+   */
+  private void callOffSplit(Region parent) {
+    for (Region child : state.childrenOf(parent)) {
+      put(child.with(child.tenure().promisedTo(0)));
+      letGo(child);
     }
   }
 
@@ -382,6 +419,7 @@ final class Transition {
     observer.touched(region.id());
     publish(region);
     letGo(region);
+    callOffSplit(region);
   }
 
   private void letGo(Region region) {

@@ -65,7 +65,9 @@ public final class QuorumLog implements SharedLog {
     for (Segment segment : span.segments()) {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
-        var request = new ReadRecords(segment.lease(), regionId, span.epoch(), first, end, bytes);
+        var request =
+            new ReadRecords(
+                segment.lease(), span.filedUnder(regionId), span.epoch(), first, end, bytes);
         return reads
             .read(sourcesOf(segment, regionId), request)
             .thenApply(page -> new Page(page.items(), page.entries(), span.from(page.endEntry())));

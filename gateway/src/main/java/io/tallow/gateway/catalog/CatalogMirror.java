@@ -78,13 +78,17 @@ public final class CatalogMirror {
     return state.table(tableId);
   }
 
-  /** Takes a route from a region's last owner, before any coordinator has given it (S8). */
-  public void anticipate(Route next) {
-    Route known = route(next.regionId());
-    if (known != null && known.epoch() < next.epoch() && known.tableId() == next.tableId()) {
-      CatalogDelta delta = CatalogDelta.toFill(current.index(), false, 0, 0, null);
-      delta.routes().add(next);
-      current = state.apply(delta);
+  /**
+   * Takes a region's next route, or its children's, from its last owner, before any coordinator has
+   * given them (S8).
+   */
+  public void anticipate(long regionId, List<Route> next) {
+    Route known = route(regionId);
+    if (known != null
+        && !next.isEmpty()
+        && known.epoch() < next.getFirst().epoch()
+        && known.tableId() == next.getFirst().tableId()) {
+      current = state.anticipate(current.index(), regionId, next);
       listeners.forEach(Runnable::run);
     }
   }

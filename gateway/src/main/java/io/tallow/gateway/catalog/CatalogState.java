@@ -9,6 +9,7 @@ import io.tallow.wire.Token;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class CatalogState {
   private final Map<Long, TableView> tableViews = new HashMap<>();
   private final Map<Long, DatabaseView> databaseViews = new HashMap<>();
 
+  /** The children of each parent whose split only its owner has told of. */
+  private final Map<Long, List<Route>> anticipatedSplits = new HashMap<>();
+
   @Nullable Route route(long regionId) {
     return routes.get(regionId);
   }
@@ -33,11 +37,42 @@ final class CatalogState {
     return tableViews.get(tableId);
   }
 
+  Catalog anticipate(long index, long regionId, List<Route> next) {
+    CatalogDelta delta = CatalogDelta.toFill(index, false, 0, 0, null);
+    delta.routes().addAll(next);
+    if (next.getFirst().regionId() == regionId) {
+      return apply(delta);
+    }
+    delta.removed().add(regionId);
+    Catalog split = apply(delta);
+    anticipatedSplits.put(regionId, next);
+    return split;
+  }
+
+  /**
+   * The coordinators' word on a parent replaces its owner's. They may not have split it yet, or may
+   * have called that off, and a table's routes must never overlap.
+   */
+  private void forgetAnticipatedSplit(long parentId) {
+    List<Route> anticipated = anticipatedSplits.remove(parentId);
+    if (anticipated != null) {
+      for (Route child : anticipated) {
+        forgetAnticipatedSplit(child.regionId());
+        remove(child.regionId());
+      }
+    }
+  }
+
   Catalog apply(CatalogDelta delta) {
+    if (!anticipatedSplits.isEmpty()) {
+      delta.routes().forEach(route -> forgetAnticipatedSplit(route.regionId()));
+      delta.removed().forEach(this::forgetAnticipatedSplit);
+    }
     if (delta.complete()) {
       databases.clear();
       tables.clear();
       routes.clear();
+      anticipatedSplits.clear();
       tokens.clear();
       children.clear();
       tableViews.clear();

@@ -43,11 +43,7 @@ final class Successors {
       network
           .call(
               route.owner().address(), new StorageRequest.FindSuccessor(route.regionId()), PATIENCE)
-          .thenAccept(next -> {
-            if (next.route() != null) {
-              mirror.anticipate(next.route());
-            }
-          });
+          .thenAccept(next -> mirror.anticipate(route.regionId(), next.routes()));
     }
   }
 }

@@ -67,7 +67,7 @@ final class LogExcerpts {
         end = Math.min(end, rows.firstEntry());
       }
     }
-    return first < end ? new LogSpan(span.epoch(), first, end, span.segments()) : null;
+    return first < end ? span.between(first, end) : null;
   }
 
   /** Reads as {@link SharedLog#read} does. */

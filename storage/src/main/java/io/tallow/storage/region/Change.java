@@ -2,7 +2,11 @@ package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.batch.RowBatchWriter;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -76,6 +80,29 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
         .putLong(notAfter)
         .put(body)
         .array();
+  }
+
+  /**
+   * The part that concerns a child of the region that logged this. The rest would take memory and
+   * count as its series.
+   */
+  Change within(KeyRange range) {
+    return switch (kind) {
+      case ROWS -> new Change(kind, id, notAfter, rowsWithin(range));
+    };
+  }
+
+  private byte[] rowsWithin(KeyRange range) {
+    var reader = new RowBatchReader(body);
+    var writer = new RowBatchWriter(reader.firstTagId(), body.length);
+    var row = new RowBuilder();
+    while (reader.next()) {
+      reader.copyTo(row);
+      if (range.contains(row.key(reader.firstTagId()))) {
+        writer.append(row, reader.time());
+      }
+    }
+    return writer.toBytes();
   }
 
   void applyTo(RegionStore store) {

@@ -61,11 +61,6 @@ public final class RegionFolder implements RegionObjects {
     return manifest;
   }
 
-  /** Whether a later manifest may have been committed, though that was answered with a refusal. */
-  public boolean isManifestInDoubt() {
-    return !inDoubt.isEmpty();
-  }
-
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
   public long beginRewrite() {
     rewritePlacement = placement;

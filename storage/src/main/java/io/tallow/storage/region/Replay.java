@@ -18,7 +18,7 @@ final class Replay {
 
   private final Services services;
   private final CompletableFuture<RegionStore> store;
-  private final long regionId;
+  private final RegionSpec spec;
   private final RecentBatches recent;
   private final Deque<LogSpan> spans;
   private final ReplayMemory.Share memory;
@@ -27,14 +27,13 @@ final class Replay {
   private Replay(
       Services services,
       CompletableFuture<RegionStore> store,
-      long regionId,
-      List<LogSpan> spans,
+      RegionSpec spec,
       RecentBatches recent) {
     this.recent = recent;
     this.services = services;
     this.store = store;
-    this.regionId = regionId;
-    this.spans = new ArrayDeque<>(spans);
+    this.spec = spec;
+    this.spans = new ArrayDeque<>(spec.replay());
     memory = services.replays().open();
   }
 
@@ -52,7 +51,7 @@ final class Replay {
     if (spec.replay().isEmpty()) {
       return flushed;
     }
-    Replay replay = new Replay(services, flushed, spec.regionId(), spec.replay(), recent);
+    Replay replay = new Replay(services, flushed, spec, recent);
     replay.takePage();
     return replay.replayed;
   }
@@ -61,12 +60,12 @@ final class Replay {
     LogSpan span = spans.remove();
     memory
         .nextPage()
-        .thenCompose(bytes -> services.inheritances().read(regionId, span, bytes))
+        .thenCompose(bytes -> services.inheritances().read(spec.regionId(), span, bytes))
         .thenCompose(page -> {
           if (page.rest() != null) {
             spans.push(page.rest());
           }
-          return store.thenCompose(opened -> apply(opened, span.epoch(), page.payloads()));
+          return store.thenCompose(opened -> apply(opened, span, page.payloads()));
         })
         .whenComplete((opened, failure) -> {
           if (failure != null) {
@@ -85,24 +84,24 @@ final class Replay {
 
   /** Not on the workers, where it could wait behind long scans and compactions. */
   private CompletableFuture<RegionStore> apply(
-      RegionStore opened, long epoch, List<byte[]> batches) {
+      RegionStore opened, LogSpan span, List<byte[]> batches) {
     if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
-      applyAll(opened, epoch, batches);
+      applyAll(opened, span, batches);
       return completedFuture(opened);
     }
     return services
         .loop()
         .offload(() -> {
-          applyAll(opened, epoch, batches);
+          applyAll(opened, span, batches);
           return opened;
         });
   }
 
-  private void applyAll(RegionStore opened, long epoch, List<byte[]> payloads) {
+  private void applyAll(RegionStore opened, LogSpan span, List<byte[]> payloads) {
     for (byte[] payload : payloads) {
       Change change = Change.fromPayload(payload);
-      change.applyTo(opened);
-      recent.replayed(change, epoch);
+      (span.ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
+      recent.replayed(change, span.epoch());
     }
   }
 }

@@ -38,7 +38,6 @@ public final class Rewriter {
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> flushingAhead = latest;
   private final Interruptions interruptions;
-  private boolean stopped;
 
   public Rewriter(
       Services services, long lease, Regions regions, Region region, Runnable installed) {
@@ -54,10 +53,11 @@ public final class Rewriter {
     return !latest.isDone();
   }
 
-  /** Runs no rewrite from now on, unless one is under way. Returns whether it has stopped. */
-  public boolean stopIfIdle() {
-    stopped |= !isBusy();
-    return stopped;
+  /**
+   * Takes a turn, so that the manifest stays as it is. Gives false if the work failed or never ran.
+   */
+  public CompletableFuture<Boolean> holdDuring(Supplier<CompletableFuture<?>> work) {
+    return inTurn(() -> work.get().thenApply(_ -> true));
   }
 
   /** Flushes all that is applied by now. Gives false if that was not committed. */
@@ -224,7 +224,7 @@ public final class Rewriter {
     latest =
         latest
             .thenCompose(_ ->
-                !stopped && region.state() != RegionState.CLOSED
+                region.state() != RegionState.CLOSED
                     ? rewrite.get()
                     : CompletableFuture.completedFuture(false))
             .exceptionally(this::failed);

@@ -1,4 +1,5 @@
 package io.tallow.sql;
+import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -54,6 +55,8 @@ import java.util.stream.IntStream;
  * the region's, and every call is recorded.
  */
 final class MemoryBackend implements Backend {
+ListingFilter lastListingFilter = ListingFilter.ALL;
+
   static final long NOW = Timestamps.parse("2024-07-01 12:00Z", ZoneOffset.UTC);
   static final Database NORTH = new Database(1, "north", Database.Options.DEFAULT);
   static final List<Column> COLUMNS =
@@ -269,7 +272,8 @@ final class MemoryBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<SystemTable> systemTable(String name) {
+  public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
+lastListingFilter = filter;
     return completedFuture(SystemTable.ofText("node", List.of("storage-1", "disk-1")));
   }
 

@@ -1,4 +1,6 @@
 package io.tallow.acceptance.gateway;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -148,4 +150,27 @@ class UsageTablesTest {
         .mapToObj(i -> "turbines,farm=f%d,turbine=t%d power=%d %d\n".formatted(i % 17, i, i, time))
         .collect(Collectors.joining());
   }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "%s r WHERE database = 'east' AND table_name IN ('a', 'none')",
+    "%s r WHERE database IN ('east', 'west') AND NOT (r.table_name = 'a' OR 'c' = table_name)",
+    "%s r WHERE database = 'east' OR table_name = 'c'",
+    "%s r (table_name, database) WHERE table_name = 'west'",
+    "(VALUES ('a'), ('c')) v (t) LEFT JOIN %s r ON t = table_name WHERE r.database <> 'east'",
+    "%1$s r JOIN %1$s s USING (table_name) WHERE r.database = 'east' AND s.database = 'west'"
+  })
+  void aNarrowedListingGivesWhatTheWholeOneWould(String from) throws IOException {
+    root.execute(null, "CREATE DATABASE IF NOT EXISTS east WITH (regions = 2)");
+    root.execute(null, "CREATE DATABASE IF NOT EXISTS west WITH (regions = 3)");
+    root.store("east", "a v=1 1\nb v=1 1");
+    root.store("west", "a v=1 1\nc v=1 1");
+    for (String table : List.of("system.regions", "system.tables")) {
+      assertThat(figure("SELECT count(*) FROM " + from.formatted(table)))
+          .isPositive()
+          .isEqualTo(figure("SELECT count(*) FROM " + from.formatted("(SELECT * FROM " + table + ")")));
+    }
+  }
+
 }

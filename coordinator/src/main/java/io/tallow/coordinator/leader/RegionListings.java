@@ -1,4 +1,7 @@
 package io.tallow.coordinator.leader;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.tallow.model.ListingFilter;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
@@ -34,7 +37,8 @@ final class RegionListings {
   static final List<String> STATES =
       List.of("open", "opening", "releasing", "failing_over", "unavailable");
 
-  private static final int OWNER_CHECKS = 20;
+  private static final int MOST_PICKED = 10_000;
+private static final int OWNER_CHECKS = 20;
   private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
 
   /** A lease as its regions show it. It has no node once it has been revoked. */
@@ -54,7 +58,7 @@ final class RegionListings {
   private record Listed(String database, Table table, List<Region> regions) {
     Stream<Reports.Region> rows(Map<Long, Owner> owners) {
       return regions.stream()
-          .filter(region -> !region.hidden())
+          .filter(region -> !region.hidden() && owners.containsKey(region.lease()))
           .map(region -> row(region, Objects.requireNonNull(owners.get(region.lease()))));
     }
 
@@ -112,23 +116,26 @@ final class RegionListings {
     if (request.countsOnly() && name == null) {
       return CompletableFuture.completedFuture(new Reports.Regions(List.of(), counts()));
     }
+    ListingFilter filter = Objects.requireNonNullElse(request.filter(), ListingFilter.ALL);
     Collection<Database> databases =
-        name == null
-            ? state.catalog().databases()
-            : Optional.ofNullable(state.catalog().findDatabase(name)).stream().toList();
-
+        (name == null
+                ? state.catalog().databases().stream()
+                : Stream.ofNullable(state.catalog().findDatabase(name)))
+            .filter(database -> filter.admits("database", database.name()))
+            .toList();
+    Map<Long, Owner> owners = ownersFor(databases, filter);
+    Map<Long, List<Region>> picked = pick(filter, owners);
     List<Listed> tables = new ArrayList<>();
-    Map<Long, Owner> owners = new HashMap<>();
     for (Database database : databases) {
       for (Table table : state.catalog().tablesOf(database.id())) {
-        tables.add(new Listed(database.name(), table, state.regions().ofTable(table.id())));
-      }
-      for (long lease : state.regions().ownersOfDatabase(database.id())) {
-        owners.computeIfAbsent(lease, _ -> ownerOf(state.leases().get(lease)));
+        if (filter.admits("table_name", table.schema().name())) {
+          List<Region> regions = picked == null ? state.regions().ofTable(table.id()) : picked.getOrDefault(table.id(), List.of());
+          tables.add(new Listed(database.name(), table, regions));
+        }
       }
     }
 
-    Loop loop = workspace.term().environment().loop();
+Loop loop = workspace.term().environment().loop();
     return loop.adopt(
         CompletableFuture.supplyAsync(
             () -> {
@@ -138,6 +145,39 @@ final class RegionListings {
               return request.countsOnly() ? new Reports.Regions(List.of(), all.counted()) : all;
             },
             loop.workers()));
+  }
+
+  /** By lease, those that may have a region that the filter admits. */
+  private Map<Long, Owner> ownersFor(Collection<Database> databases, ListingFilter filter) {
+    Map<Long, Owner> owners = new HashMap<>();
+    for (Database database : databases) {
+      for (long lease : state.regions().ownersOfDatabase(database.id())) {
+        owners.computeIfAbsent(lease, _ -> ownerOf(state.leases().get(lease)));
+      }
+    }
+    owners.entrySet().removeIf(each -> !mayMatch(each.getKey(), each.getValue(), filter));
+    return owners;
+  }
+
+  private boolean mayMatch(long lease, Owner owner, ListingFilter filter) {
+    return filter.admits("node", owner.node())
+        && Stream.of(Tenure.Stage.values())
+            .anyMatch(stage -> filter.admits("state", owner.stateOf(stage)) && state.regions().countVisible(lease, stage) > 0);
+  }
+
+  /** By table, the regions that the filter names by id or by owner. Null if they are many. */
+  private @Nullable Map<Long, List<Region>> pick(ListingFilter filter, Map<Long, Owner> owners) {
+    List<String> ids = filter.valuesOf("region_id");
+    if (ids == null && filter.admits("node", null) && filter.admits("state", null)) {
+      return null;
+    }
+    Stream<Region> regions =
+        ids == null
+            ? owners.keySet().stream().flatMap(lease -> state.regions().ownedBy(lease).stream())
+            : state.regions().findAll(ids.stream().map(Long::valueOf).toList()).stream();
+    // Going by table is quicker for most of the cluster, since the loop then reads no region.
+    long owned = ids != null ? 0 : owners.keySet().stream().mapToLong(state.regions()::countOwnedBy).sum();
+    return owned > MOST_PICKED ? null : regions.sorted(Comparator.comparingLong(Region::id)).collect(Collectors.groupingBy(Region::tableId));
   }
 
   private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {

@@ -1,4 +1,7 @@
 package io.tallow.coordinator.placement;
+import java.util.function.Function;
+import java.util.Map;
+import io.tallow.model.ListingFilter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +83,32 @@ class LeaderChoresTest {
       }
     }
     assertThat(statesSeen).contains("open", "opening", "releasing", "failing_over");
+  }
+
+  @Test
+  void aFilteredListingHoldsOnlyTheRegionsThatWereAskedFor() {
+    PaperFleet fleet = new PaperFleet(1, 6, _ -> null);
+    fleet.addTable("tenant", "first", 30);
+    fleet.addTable("tenant", "second", 10);
+    fleet.addTable("other", "second", 20);
+    List<Reports.Region> all = fleet.await(new AdminRequest.ListRegions(null)).regions();
+    Map<String, Function<Reports.Region, String>> columns =
+        Map.of("database", Reports.Region::database, "table_name", Reports.Region::table, "node", Reports.Region::node,
+            "region_id", region -> Long.toString(region.regionId()));
+
+    columns.forEach((column, valueOf) -> {
+      String value = valueOf.apply(all.getLast());
+      assertThat(listed(fleet, new ListingFilter.Term(column, List.of(value), false)))
+          .as(column)
+          .hasSizeLessThan(all.size())
+          .isEqualTo(all.stream().filter(region -> valueOf.apply(region).equals(value)).toList());
+    });
+    assertThat(listed(fleet, new ListingFilter.Term("state", List.of("open"), false))).isEqualTo(all);
+    assertThat(listed(fleet, new ListingFilter.Term("state", List.of("open"), true))).isEmpty();
+  }
+
+  private static List<Reports.Region> listed(PaperFleet fleet, ListingFilter.Term term) {
+    return fleet.await(new AdminRequest.ListRegions(null, false, new ListingFilter(List.of(term)))).regions();
   }
 
   private static DiskDuties fetch(PaperFleet fleet, RegionDuties last) {

@@ -1,4 +1,5 @@
 package io.tallow.gateway.query;
+import io.tallow.model.ListingFilter;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -322,10 +323,10 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<SystemTable> systemTable(String name) {
+  public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
     return statement()
         .monitoring()
-        .await(new SystemTables(router, principal, shared.statements).read(name));
+        .await(new SystemTables(router, principal, shared.statements).read(name, filter));
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.tallow.gateway.query;
+import io.tallow.model.ListingFilter;
 
 import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
@@ -167,10 +168,10 @@ final class SystemTables {
     reports = new VisibleReports(router, principal);
   }
 
-  CompletableFuture<SystemTable> read(String name) {
+  CompletableFuture<SystemTable> read(String name, ListingFilter filter) {
     return switch (name) {
       case "nodes" -> reports.nodes().thenApply(rows -> tabulate(NODES, rows));
-      case "regions" -> reports.regions().thenApply(rows -> tabulate(REGIONS, rows));
+      case "regions" -> reports.regions(filter).thenApply(rows -> tabulate(REGIONS, rows));
       case "region_counts" ->
           reports.regionCounts().thenApply(rows -> tabulate(REGION_COUNTS, rows));
       case "dropped_tables" ->
@@ -187,7 +188,7 @@ final class SystemTables {
               .failovers()
               .thenApply(all -> tabulate(failoverFields(all.nowMillis()), all.failovers()));
       case "tables" ->
-          new TableSizes(router, principal).read().thenApply(rows -> tabulate(TABLES, rows));
+          new TableSizes(router, principal, filter).read().thenApply(rows -> tabulate(TABLES, rows));
       case "traffic" ->
           statements.traffic(principal, false).thenApply(all -> tabulate(TRAFFIC, all.moments()));
       case "tenants" ->

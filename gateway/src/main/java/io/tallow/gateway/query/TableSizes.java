@@ -1,4 +1,6 @@
 package io.tallow.gateway.query;
+import java.util.stream.Stream;
+import io.tallow.model.ListingFilter;
 
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
@@ -36,9 +38,11 @@ final class TableSizes {
 
   private final Router router;
   private final Principal principal;
+private final ListingFilter filter;
   private final Map<Owned, Size> sizes = new HashMap<>();
 
-  TableSizes(Router router, Principal principal) {
+  TableSizes(Router router, Principal principal, ListingFilter filter) {
+this.filter = filter;
     this.router = router;
     this.principal = principal;
   }
@@ -58,11 +62,13 @@ final class TableSizes {
         .thenCompose(_ -> measure(readableDatabases(router, principal)));
   }
 
-  private CompletableFuture<List<TableSize>> measure(List<DatabaseView> databases) {
-    var request = new Measure(principal.token().databaseId(), principal.tenant(null));
+  private CompletableFuture<List<TableSize>> measure(List<DatabaseView> readable) {
+List<DatabaseView> databases = readable.stream().filter(view -> filter.admits("database", view.database().name())).toList();
+long databaseId = databases.size() == 1 ? databases.getFirst().database().id() : principal.token().databaseId();
+var request = new Measure(databaseId, principal.tenant(null));
     CompletableFuture<?>[] answers =
         databases.stream()
-            .flatMap(database -> database.tables().values().stream())
+            .flatMap(this::tablesOf)
             .flatMap(table -> table.routes().stream())
             .map(Route::owner)
             .filter(Objects::nonNull)
@@ -82,11 +88,14 @@ final class TableSizes {
     sizes.put(new Owned(size.regionId(), size.epoch()), size);
   }
 
-  private List<TableSize> sizesOf(DatabaseView database) {
-    return database.tables().values().stream()
-        .filter(table -> !table.schema().isView())
-        .filter(table -> !table.schema().isView())
-        .map(table ->
+  private Stream<TableView> tablesOf(DatabaseView database) {
+return database.tables().values().stream().filter(table -> !table.schema().isView() && filter.admits("table_name", table.schema().name()));
+}
+
+private List<TableSize> sizesOf(DatabaseView database) {
+return tablesOf(database)
+
+.map(table ->
             new TableSize(
                 database.database().name(),
                 table.schema().name(),

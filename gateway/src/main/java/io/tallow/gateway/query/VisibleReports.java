@@ -1,4 +1,5 @@
 package io.tallow.gateway.query;
+import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,8 +31,8 @@ public record VisibleReports(Router router, Principal principal) {
         : completedFuture(new Reports.Failovers(List.of(), 0));
   }
 
-  public CompletableFuture<List<Reports.Region>> regions() {
-    return list(new AdminRequest.ListRegions(principal.ownDatabase()))
+  public CompletableFuture<List<Reports.Region>> regions(ListingFilter filter) {
+return list(new AdminRequest.ListRegions(principal.ownDatabase(), false, filter))
         .thenApply(all -> all.regions().stream().filter(r -> sees(r.database())).toList());
   }
 

@@ -58,7 +58,8 @@ export const tableFeeds = [
     panels: ["tables"],
     period: 10000,
     patience: 4000,
-    load: (signal) => records("SELECT database, table_name, bytes, series FROM system.tables", signal),
+    load: (signal) => records("SELECT database, table_name, bytes, series FROM system.tables"
+      + ` WHERE database = '${chosenDatabase().replaceAll("'", "''")}'`, signal),
     show(latest) {
       sizes = new Map(latest.map((size) => [JSON.stringify([size.database, size.table_name]), size]));
       if (catalog !== null) show();

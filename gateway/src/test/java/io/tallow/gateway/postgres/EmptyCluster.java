@@ -1,4 +1,5 @@
 package io.tallow.gateway.postgres;
+import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -44,7 +45,7 @@ final class EmptyCluster implements Backend {
   }
 
   @Override
-  public CompletableFuture<SystemTable> systemTable(String name) {
+  public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
     return completedFuture(SystemTable.ofText("number", List.of("1", "2", "3", "4", "5")));
   }
 

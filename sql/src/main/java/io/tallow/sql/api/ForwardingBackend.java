@@ -1,4 +1,5 @@
 package io.tallow.sql.api;
+import io.tallow.model.ListingFilter;
 
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
@@ -61,8 +62,8 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<SystemTable> systemTable(String name) {
-    return cluster.systemTable(name);
+  public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
+    return cluster.systemTable(name, filter);
   }
 
   @Override

@@ -1,4 +1,6 @@
 package io.tallow.sql.bind;
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.ListingFilter;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,19 +22,19 @@ import java.util.List;
 final class FromBinder {
   private FromBinder() {}
 
-  static Relation bind(Scope scope, From from) {
-    return bind(scope, scope, from);
+  static Relation bind(Scope scope, From from, @Nullable Syntax where) {
+return bind(scope, scope, from, new ListingConditions(where, false, null, scope.context().arguments()));
   }
 
   /** {@code lateral} also sees the items before this one. */
-  private static Relation bind(Scope scope, Scope lateral, From from) {
-    return new SentTimes(scope).noted(item(scope, lateral, from));
+  private static Relation bind(Scope scope, Scope lateral, From from, ListingConditions where) {
+return new SentTimes(scope).noted(item(scope, lateral, from, where));
   }
 
-  private static Relation item(Scope scope, Scope lateral, From from) {
+  private static Relation item(Scope scope, Scope lateral, From from, ListingConditions where) {
     return switch (from) {
       case From.Table(TableName name, boolean qualified) ->
-          table(scope, name, qualified).as(name, List.of());
+          table(scope, name, qualified, where.on(name)).as(name, List.of());
       case From.Subquery inner -> {
         Relation rows = QueryBinder.bind(inner.lateral() ? lateral : scope, inner.query());
         yield Relation.of(rows.node(), rows.names(), rows.values());
@@ -43,19 +45,21 @@ final class FromBinder {
         Relation rows =
             inner instanceof From.Function function
                 ? function(lateral, function, alias)
-                : bind(scope, lateral, inner);
+                : bind(scope, lateral, inner, inner instanceof From.Table && columns.isEmpty() ? where.forAlias(alias) : ListingConditions.NONE);
         yield rows.as(new TableName(null, alias), columns);
       }
       case From.Join join -> {
-        Relation left = bind(scope, lateral, join.left());
-        Relation right = bind(scope, lateral.inner(left), join.right());
+        // With fewer rows, another might be the nearest.
+ListingConditions onSides = join.asOf() ? ListingConditions.NONE : where.forJoin();
+Relation left = bind(scope, lateral, join.left(), onSides);
+        Relation right = bind(scope, lateral.inner(left), join.right(), onSides);
         yield new JoinBinder(scope, join, left, right).bind();
       }
     };
   }
 
-  private static Relation table(Scope scope, TableName name, boolean qualified) {
-    WithQuery with = scope.withQuery(name);
+  private static Relation table(Scope scope, TableName name, boolean qualified, ListingFilter filter) {
+WithQuery with = scope.withQuery(name);
     ViewBinder view = scope.context().view();
     // A view that an earlier release made may have taken public.t for the query t, and keeps that
     // meaning.
@@ -69,7 +73,7 @@ final class FromBinder {
         ? view.source(scope, name)
         : rowsOf(
             scope,
-            scope.context().lookUp(requireNonNull(scope.tables()), tables -> tables.find(name)));
+            scope.context().lookUp(requireNonNull(scope.tables()), tables -> tables.find(name, filter)));
   }
 
   static Relation rowsOf(Scope scope, Tables.Found found) {
@@ -86,8 +90,7 @@ final class FromBinder {
     if (function.call().name().equals("pg_get_keywords")) {
       return table(
               lateral,
-              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)),
-              true)
+              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)), true, ListingFilter.ALL)
           .as(new TableName(null, alias), List.of());
     }
     Clause clause = new Clause(lateral.inner(Relation.oneRow()));

@@ -1,4 +1,5 @@
 package io.tallow.sql.catalog;
+import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -56,12 +57,15 @@ public final class Tables {
     }
   }
 
-  private static final int MOST_VIEW_USES = 256;
+  private record Listing(TableName name, ListingFilter filter) {}
+
+private static final int MOST_FILTERED_LISTINGS = 4;
+private static final int MOST_VIEW_USES = 256;
 
   private final Session session;
   private final Backend backend;
   private final Catalog catalog;
-  private final Map<TableName, Listed> listed = new HashMap<>();
+  private final Map<Listing, Listed> listed = new HashMap<>();
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
   private final Map<Integer, Constant> values = new HashMap<>();
   private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
@@ -79,25 +83,37 @@ public final class Tables {
 
   /** Rows to read. */
   public Found find(TableName name) {
-    Listed rows = listed(name);
+return find(name, ListingFilter.ALL);
+}
+
+/** The same, but a system table may lack the rows that the filter rejects. */
+public Found find(TableName name, ListingFilter filter) {
+Listed rows = listed(name, filter);
     return rows != null ? rows : found(resolve(name, Backend.Access.READ));
   }
 
   /** Null unless the name is that of a system table. */
   @Nullable Listed listed(TableName name) {
-    Listed known = listed.get(name);
-    CompletableFuture<Listed> listing = known == null ? list(name) : null;
-    if (listing != null) {
-      throw new Pending(listing.thenAccept(rows -> listed.put(name, rows)));
-    }
-    return known;
-  }
+    return listed(name, ListingFilter.ALL);
+}
 
-  private @Nullable CompletableFuture<Listed> list(TableName name) {
-    if (name.isIn("system")) {
-      return backend
-          .systemTable(name.name().text())
-          .thenApply(table -> new Listed(table.columns(), table.toPage(), null));
+private @Nullable Listed listed(TableName name, ListingFilter filter) {
+var asked = new Listing(name, filter);
+// Each is fetched in turn, so a statement with many shares one whole listing among the rest.
+Listing wanted = listed.size() < MOST_FILTERED_LISTINGS || listed.containsKey(asked) ? asked : new Listing(name, ListingFilter.ALL);
+Listed known = listed.get(wanted);
+CompletableFuture<Listed> listing = known == null ? list(name, wanted.filter()) : null;
+if (listing != null) {
+throw new Pending(listing.thenAccept(rows -> listed.put(wanted, rows)));
+}
+return known;
+}
+
+private @Nullable CompletableFuture<Listed> list(TableName name, ListingFilter filter) {
+if (name.isIn("system")) {
+return backend.systemTable(name.name().text(), filter)
+
+.thenApply(table -> new Listed(table.columns(), table.toPage(), null));
     }
     CatalogTable table = catalog.catalogTable(name);
     if (table == null) {

@@ -107,6 +107,7 @@ public record Probe(
    * @param wallNanos the node's wall clock, which {@code Presence} fills in
    * @param cores the same
    * @param node who answers, unless that is a storage node, which proves it by its lease
+   * @param silentPeers some that owe it an answer and have missed a ping, or null if none has
    */
   public record Reply(
       long bootId,
@@ -118,14 +119,15 @@ public record Probe(
       boolean busy,
       long wallNanos,
       @Since(value = 3, hint = true) @Nullable Cores cores,
-      @Since(value = 4, hint = true) @Nullable NodeIdentity node) {
+      @Since(value = 4, hint = true) @Nullable NodeIdentity node,
+@Since(value = 5, hint = true) @Nullable List<Address> silentPeers) {
     public Reply(
         long bootId,
         long lease,
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null, null);
+      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null, null, null);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
@@ -134,22 +136,26 @@ public record Probe(
 
     public Reply withSyncMillis(long millis) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores, node);
+          bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores, node, silentPeers);
     }
 
     public Reply with(List<Complaint> found, boolean wasBusy) {
       return new Reply(
-          bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores, node);
+          bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores, node, silentPeers);
     }
 
-    public Reply at(long nowNanos, Cores lately) {
+    public Reply withSilentPeers(List<Address> peers) {
+return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, node, peers);
+}
+
+public Reply at(long nowNanos, Cores lately) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately, node);
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately, node, silentPeers);
     }
 
     public Reply from(@Nullable NodeIdentity self) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, self);
+          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, self, silentPeers);
     }
   }
 }

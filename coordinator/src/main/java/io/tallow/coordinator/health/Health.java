@@ -150,7 +150,15 @@ final class Health {
     }
   }
 
-  /** An observer has reached the node, or its process has said that it runs. */
+  /** The node has been asked to answer at once. */
+void dueNow(NodeWatch node) {
+node.dueAt = now;
+node.silentFrom = now;
+node.dueAtUptime = uptime;
+node.vouchedUntil = Math.min(node.vouchedUntil, uptime);
+}
+
+/** An observer has reached the node, or its process has said that it runs. */
   void seen(String name) {
     note(name, node -> showedLife(node, 0));
   }

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.health;
+import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -32,18 +34,9 @@ public final class Prober {
     void becameUsable();
   }
 
-  /** Storage nodes are probed faster than others, if their host and the cluster have few nodes. */
-  private static final int SHORTEST_HOLD_MILLIS = 100;
+  
 
-  private static final int LONGEST_HOLD_MILLIS = 250;
-  private static final int FOLLOWER_HOLD_MILLIS = 148;
-
-  /** The leader probes itself only for its own reports, since it cannot find itself silent. */
-  private static final int OWN_HOLD_MILLIS = 1000;
-
-  private static final int NODES_A_MILLISECOND = 5;
-  private static final int FIRST_HOLD_MILLIS = 25;
-  private static final Duration QUICK_RETRY = Duration.ofMillis(2);
+private static final Duration QUICK_RETRY = Duration.ofMillis(2);
   private static final int CONNECTIONS_AT_ONCE = 128;
   private static final Duration CONNECTION_PAUSE = Duration.ofMillis(10);
   private static final int QUICK_RETRIES = 5;
@@ -60,7 +53,11 @@ public final class Prober {
   private static final class Line {
     final String node;
     final NodeWatch watch;
-    int failuresInARow;
+    /** Only the answer to the latest counts. */
+int probes;
+
+long hurriedAt = Health.NEVER;
+int failuresInARow;
     boolean ended;
 
     /** The node and its live lease, as they were committed at this topology. */
@@ -81,6 +78,7 @@ public final class Prober {
   private final Liveness liveness;
   private final Health health;
   private final Advisor advisor;
+private final ProbeHolds holds;
   private final Listener listener;
   private final Map<String, Line> lines = new HashMap<>();
 
@@ -97,6 +95,7 @@ public final class Prober {
     this.liveness = liveness;
     this.listener = listener;
     health = liveness.health;
+holds = new ProbeHolds(health, config.self().name(), term.random());
     advisor = new Advisor(committed, liveness, config.self());
   }
 
@@ -199,13 +198,13 @@ public final class Prober {
             liveness.time().earliest(),
             advisor.adviceFor(node.identity()),
             committed.version());
-    term.call(
+    int number = ++line.probes;
+term.call(
         node.identity().address(),
         probe,
         // Long enough to outlast a pause that is forgiven.
-        config.silence().plusMillis(holdMillis + LONGEST_HOLD_MILLIS),
-        (reply, failure) -> {
-          if (!isCurrent(line)) {
+        config.silence().plusMillis(holdMillis + ProbeHolds.HOST_MILLIS), (reply, failure) -> {
+if (!isCurrent(line) || number != line.probes) {
             return;
           }
           if (reply == null) {
@@ -217,7 +216,7 @@ public final class Prober {
             answered(node, line, probe, reply);
           } else {
             // A new lease is of no use until its node has confirmed it.
-            probe(line, line.watch.reply == null ? FIRST_HOLD_MILLIS : holdFor(node, line.watch));
+            probe(line, line.watch.reply == null ? ProbeHolds.FIRST_MILLIS : holds.millisFor(line.watch));
           }
         });
   }
@@ -236,25 +235,30 @@ public final class Prober {
     return !line.ended;
   }
 
-  private int holdFor(Node node, NodeWatch watch) {
-    if (node.role() == Role.COORDINATOR && !node.name().equals(config.self().name())) {
-      // A follower times the leader's silence by these, so a hold adds to its host's blind time.
-      return FOLLOWER_HOLD_MILLIS;
-    }
-    if (node.role() == Role.COORDINATOR) {
-      return OWN_HOLD_MILLIS;
-    }
-    if (node.role() != Role.STORAGE) {
-      return LONGEST_HOLD_MILLIS;
-    }
-    int neighbours = health.hostOf(watch).nodes.size();
-    int hold = Math.max(neighbours * FIRST_HOLD_MILLIS, lines.size() / NODES_A_MILLISECOND);
-    // Any of a host's nodes shows that it lives, so they should answer in turn and not together.
-    return Math.clamp(hold, SHORTEST_HOLD_MILLIS, LONGEST_HOLD_MILLIS)
-        - term.random().nextInt(FIRST_HOLD_MILLIS);
-  }
+  /** Call it on each tick of the watchdog. */
+public void hurryLateHosts() {
+if (holds.areInTurns()) {
+for (HostWatch host : List.copyOf(health.hosts())) {
+if (health.now - host.silentFrom > health.inquiry / 2) {
+List.copyOf(host.nodes).forEach(this::hurry);
+}
+}
+}
+}
 
-  /** A new process at a node's address is that node only if it says so. */
+/** Asks a node to answer now, in place of a probe that it would keep for long yet. */
+private void hurry(@Nullable NodeWatch watch) {
+Line line = watch == null ? null : lines.get(watch.identity.name());
+if (line != null && line.watch.reply != null
+&& line.watch.dueAt - health.now > MILLISECONDS.toNanos(ProbeHolds.SHORTEST_MILLIS)
+&& health.now - line.hurriedAt > MILLISECONDS.toNanos(2 * ProbeHolds.HOST_MILLIS)) {
+line.hurriedAt = health.now;
+health.dueNow(line.watch);
+probe(line, 0);
+}
+}
+
+/** A new process at a node's address is that node only if it says so. */
   private static boolean isStranger(Node node, Probe.Reply reply) {
     return node.role() != Role.STORAGE
         && reply.bootId() != node.identity().bootId()
@@ -278,8 +282,8 @@ public final class Prober {
   private void answered(Node node, Line line, Probe probe, Probe.Reply reply) {
     NodeWatch watch = line.watch;
     boolean wasHealthy = watch.reply != null && watch.reply.healthy() && health.isUp(watch);
-    int hold = holdFor(node, watch);
-    health.answered(watch, reply, TimeUnit.MILLISECONDS.toNanos(hold));
+    int hold = holds.millisFor(watch);
+    health.answered(watch, reply, MILLISECONDS.toNanos(hold));
     line.failuresInARow = 0;
     if (reply.wallNanos() != Probe.UNKNOWN_TIME
         && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos()
@@ -294,6 +298,9 @@ public final class Prober {
       listener.becameUsable();
     }
     probe(line, hold);
+if (reply.silentPeers() != null && holds.areInTurns()) {
+reply.silentPeers().forEach(peer -> hurry(health.byAddress.get(peer)));
+}
   }
 
   private void failed(Node node, Line line, @Nullable Throwable failure) {
@@ -306,7 +313,7 @@ public final class Prober {
     Duration pause =
         !gone && line.failuresInARow <= QUICK_RETRIES
             ? QUICK_RETRY.multipliedBy(line.failuresInARow - 1)
-            : Duration.ofMillis(LONGEST_HOLD_MILLIS);
+            : Duration.ofMillis(ProbeHolds.HOST_MILLIS);
     term.schedule(pause, () -> probe(line, 0));
   }
 

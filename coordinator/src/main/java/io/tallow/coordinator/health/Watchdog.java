@@ -51,8 +51,11 @@ public final class Watchdog {
     observers = new Observers(term, state, health, config.self());
   }
 
-  public void start() {
-    term.every(Health.REVIEW_PERIOD, this::tick);
+  public void start(Runnable afterEachTick) {
+term.every(Health.REVIEW_PERIOD, () -> {
+tick();
+afterEachTick.run();
+});
   }
 
   /** The last leader's host has waited for an election, and should not wait for a review too. */

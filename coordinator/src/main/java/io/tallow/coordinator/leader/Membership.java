@@ -63,7 +63,7 @@ final class Membership implements Prober.Listener {
 
   void start(@Nullable Predecessor predecessor) {
     prober.start(predecessor);
-    watchdog.start();
+    watchdog.start(prober::hurryLateHosts);
     if (predecessor != null) {
       watchdog.checkOnceSilentEnough(predecessor);
       predecessor.missed().thenRun(workspace.priorities()::failoverBegins);

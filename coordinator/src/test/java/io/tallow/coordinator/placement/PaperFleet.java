@@ -70,6 +70,7 @@ final class PaperFleet implements Network {
     long surveyedAt;
     boolean silent;
     boolean diskIsSilent;
+boolean storageIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
     List<DiskDuties.LogDuty> logs = List.of();
@@ -83,6 +84,7 @@ final class PaperFleet implements Network {
   boolean hostsTellTime;
   boolean copiesNeverEnd;
   long storedBytesARegion;
+long probes;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -164,7 +166,12 @@ final class PaperFleet implements Network {
     hosts.get(host).silent = true;
   }
 
-  void silenceDisk(int host) {
+  /** The next host's nodes call it, and so find it silent. */
+void silenceStorage(int host) {
+hosts.get(host).storageIsSilent = true;
+}
+
+void silenceDisk(int host) {
     hosts.get(host).diskIsSilent = true;
   }
 
@@ -216,10 +223,10 @@ final class PaperFleet implements Network {
   @SuppressWarnings("unchecked") // The request's type determines its reply's.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     Host host = hostAt(to);
+probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
-            host.silent
-                    || (host.diskIsSilent && to.host().equals("DISK"))
+            isSilent(to) || (host.diskIsSilent && to.host().equals("DISK"))
                     || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions)
                 ? loop.sleep(timeout)
                     .thenCompose(_ ->
@@ -233,14 +240,11 @@ final class PaperFleet implements Network {
 
   private Object answer(Host host, Address to, Request<?> request) {
     return switch (request) {
-      case Probe _ ->
-          to.host().equals("DISK")
-              ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
-              : new Probe.Reply(host.bootId, host.lease, true, List.of())
-                  .at(hostsTellTime ? world.wallNanos() : Probe.UNKNOWN_TIME, cores(host));
-      case PeerRequest.Relay relay ->
+      case Probe _ -> report(host, to);
+
+case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
-              new byte[0], hostAt(relay.to()).silent ? CallFailure.Kind.TIMED_OUT : null);
+              new byte[0], isSilent(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
@@ -252,7 +256,19 @@ final class PaperFleet implements Network {
     };
   }
 
-  private Probe.Cores cores(Host host) {
+  private boolean isSilent(Address node) {
+Host host = hostAt(node);
+return host.silent || (host.storageIsSilent && node.host().equals("STORAGE"));
+}
+
+private Probe.Reply report(Host host, Address node) {
+Probe.Reply reply = node.host().equals("DISK") ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
+: new Probe.Reply(host.bootId, host.lease, true, List.of()).at(hostsTellTime ? world.wallNanos() : Probe.UNKNOWN_TIME, cores(host));
+Host before = host.number > 0 ? hosts.get(host.number - 1) : host;
+return before.storageIsSilent ? reply.withSilentPeers(List.of(identity(Role.STORAGE, before).address())) : reply;
+}
+
+private Probe.Cores cores(Host host) {
     int regions = state().regions().countOwnedBy(host.lease);
     int running = Math.min(100, 100 * regions / host.regionsThatSaturate);
     return new Probe.Cores(running, 0, running / 4, 0);

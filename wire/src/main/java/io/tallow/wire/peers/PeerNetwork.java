@@ -35,7 +35,8 @@ public final class PeerNetwork implements Network {
 
   private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
-  private List<Probe.Complaint> complaints = List.of();
+  private final List<Address> silentPeers = new ArrayList<>();
+private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
   private List<Address> suggestedRelays = List.of();
   private volatile @Nullable Address leader;
@@ -123,7 +124,8 @@ public final class PeerNetwork implements Network {
 
   private Probe.Reply amend(Probe.Reply reply) {
     shortOfCores = reply.cores() != null && reply.cores().areScarce();
-    return reply.with(complaints, busy.getAndSet(false));
+    Probe.Reply amended = reply.with(complaints, busy.getAndSet(false));
+return silentPeers.isEmpty() ? amended : amended.withSilentPeers(List.copyOf(silentPeers));
   }
 
   private Peer peer(Address address) {
@@ -142,6 +144,7 @@ public final class PeerNetwork implements Network {
     boolean attentive = now - lastTick < 2 * TICK.toNanos();
     lastTick = now;
     possibleRelays = null;
+silentPeers.clear();
     peers.values().removeIf(peer -> peer.isForgotten(now));
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
@@ -153,7 +156,10 @@ public final class PeerNetwork implements Network {
       if (allowance > 0 && peer.tend(now, () -> chooseRelays(peer))) {
         allowance--;
       }
-      if (peer.relay() != null) {
+      if (peer.hasMissedPing() && silentPeers.size() < MOST_COMPLAINTS) {
+silentPeers.add(peer.address);
+}
+if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
       late += peer.punctuality.wasLateLately() ? 1 : 0;

@@ -1,0 +1,40 @@
+package io.tallow.coordinator.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+/** In a large cluster a host's nodes answer in turn, and silence is still found in time. */
+class ProbesInTurnTest {
+  private static final int HOSTS = 510;
+  private static final int FAULTS = 8;
+
+  private final PaperFleet fleet = new PaperFleet(1, HOSTS, _ -> null);
+
+  @Test
+  void theLeaderHearsEachHostFourTimesASecond() {
+    long before = fleet.probes;
+    fleet.run(3);
+    assertThat((fleet.probes - before) / 3.0 / HOSTS).isBetween(3.5, 5.0);
+
+    assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(950));
+    assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1150));
+    assertThat(fleet.state().regions().countOwners()).isEqualTo(HOSTS - 2 * FAULTS);
+  }
+
+  private Duration longestUntilRevoked(int firstHost, IntConsumer fault) {
+    long longest = 0;
+    for (int host = firstHost; host < firstHost + 2 * FAULTS; host += 2) {
+      long lease = fleet.state().node("STORAGE-" + host).lease();
+      long start = fleet.world.nanoTime();
+      fault.accept(host);
+      fleet.world.runUntil(
+          () -> fleet.state().leases().findLive(lease) == null, Duration.ofSeconds(5));
+      longest = Math.max(longest, fleet.world.nanoTime() - start);
+    }
+    System.err.println("LONGEST " + longest);
+    return Duration.ofNanos(longest);
+  }
+}

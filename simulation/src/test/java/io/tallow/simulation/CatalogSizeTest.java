@@ -1,4 +1,5 @@
 package io.tallow.simulation;
+import io.tallow.wire.StorageRequest.ApplyTables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -232,7 +233,9 @@ final class CatalogSizeTest {
           if (request instanceof ApplyRegions orders
               && orders.specs().stream().anyMatch(spec -> spec.schema().id() == id)) {
             bytes.add(Layout.of(ApplyRegions.class).encode(orders).totalBytes());
-          }
+} else if (request instanceof ApplyTables orders) {
+bytes.add(Layout.of(ApplyTables.class).encode(orders).totalBytes());
+}
         });
     stage.consensus.delayCommits(Duration.ofMillis(200));
 

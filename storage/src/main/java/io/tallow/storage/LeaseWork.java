@@ -114,7 +114,11 @@ final class LeaseWork {
             new StorageRequest.ApplyRegions(
                 lease.id(), List.of(orders.spec()), List.of(), List.of()));
       }
-      case StorageRequest.ApplyRegions command -> {
+      case StorageRequest.ApplyTables command -> {
+requireLease(command.lease());
+yield regions.apply(command);
+}
+case StorageRequest.ApplyRegions command -> {
         requireLease(command.lease());
         handovers.logLiesIn(command.log());
         briefer.logLiesIn(command.log());

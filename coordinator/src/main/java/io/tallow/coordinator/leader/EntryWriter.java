@@ -88,9 +88,9 @@ final class EntryWriter {
     added();
   }
 
-  /** Counts a region or a lease that a change has affected. */
-  void touched() {
-    open.touched++;
+  /** Counts the regions or leases that a change has affected. */
+void touched(int count) {
+open.touched += count;
   }
 
   /**

@@ -23,24 +23,24 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It is
- * the only sender of orders: procedures change the state, and wait for the confirmations.
+ * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It and its {@link TableRounds} are the only senders of orders: procedures change the state, and wait for the confirmations.
  */
 final class Reconciler {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
   /** An owner that takes longer to release a region, or to answer at all, loses its lease (S4). */
   private static final Duration DEADLINE = Duration.ofSeconds(10);
 
   /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
-  private static final int SPECS_PER_CALL = 256;
+  static final int SPECS_PER_CALL = 256;
 
-  private static final int COLUMNS_PER_CALL = 1 << 15;
+  static final int COLUMNS_PER_CALL = 1 << 15;
 
   private final Workspace workspace;
   private final Membership membership;
   private final Term term;
+private final TableRounds tables;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -51,6 +51,7 @@ final class Reconciler {
     this.workspace = workspace;
     this.membership = membership;
     term = workspace.term();
+tables = new TableRounds(workspace);
     committed = workspace.committed().cluster();
   }
 
@@ -58,11 +59,17 @@ final class Reconciler {
     committed.regions().unconfirmed().forEach(region -> changed.add(region.id()));
     committed.leases().closures().forEach(closure -> changed.add(closure.lease()));
     sendOrders();
-  }
+tables.start();
+}
 
   void touched(long id) {
     Region region = committed.regions().find(id);
-    if (region == null || !region.tenure().isConfirmed()) {
+    if (region == null && committed.pendingTables().orderedAt(id) != 0) {
+tables.ordered(id);
+} else if (region == null && committed.leases().find(id) instanceof Lease lease && !lease.isLive()) {
+tables.leaseEnded();
+}
+if (region == null || !region.tenure().isConfirmed()) {
       changed.add(id);
     }
     if (region == null || region.tenure().confirmedAt() != 0) {
@@ -93,7 +100,8 @@ final class Reconciler {
         send(lease, regions.subList(from, to), from == 0, true, now);
         from = to;
       } while (from < regions.size());
-    });
+});
+tables.sendOrders();
   }
 
   private int endOfCall(List<Region> regions, int from) {
@@ -109,23 +117,16 @@ final class Reconciler {
   /** By table. An owner that has confirmed a region has its schema, or the one before. */
   private Map<Long, TableRevision> revisionsFor(List<Region> regions) {
     Map<Long, TableRevision> revisions = new TreeMap<>();
-    regions.forEach(region -> revisions.computeIfAbsent(region.tableId(), this::revisionOf));
+    regions.forEach(region -> revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
     regions.stream()
         .filter(region -> region.tenure().confirmedAt() == 0)
         .forEach(region -> revisions.remove(region.tableId()));
     return revisions;
   }
 
-  private TableRevision revisionOf(long tableId) {
-    Table table = committed.catalog().table(tableId);
-    TableRevision last = committed.catalog().lastRevision(tableId);
-    // A change is marked only after the one before it has been published.
-    return last == null || table.mark() != RegionSpec.Mark.NONE
-        ? TableRevision.none(table.schema())
-        : last;
-  }
+  
 
-  private void send(
+private void send(
       long leaseId, List<Region> regions, boolean withClosures, boolean abridge, long firstTry) {
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();

@@ -55,7 +55,7 @@ private static final int OWNER_CHECKS = 20;
     }
   }
 
-  private record Listed(String database, Table table, List<Region> regions) {
+  private record Listed(String database, Table table, boolean isPending, List<Region> regions) {
     Stream<Reports.Region> rows(Map<Long, Owner> owners) {
       return regions.stream()
           .filter(region -> !region.hidden() && owners.containsKey(region.lease()))
@@ -72,7 +72,7 @@ private static final int OWNER_CHECKS = 20;
           owner.stateOf(region.tenure().stage()),
           region.range(),
           table.schema().version(),
-          table.mark() != RegionSpec.Mark.NONE || !region.tenure().isConfirmed(),
+          table.mark() != RegionSpec.Mark.NONE || isPending || !region.tenure().isConfirmed(),
           Placement.regular(region.contents().disks()));
     }
   }
@@ -130,7 +130,7 @@ private static final int OWNER_CHECKS = 20;
       for (Table table : state.catalog().tablesOf(database.id())) {
         if (filter.admits("table_name", table.schema().name())) {
           List<Region> regions = picked == null ? state.regions().ofTable(table.id()) : picked.getOrDefault(table.id(), List.of());
-          tables.add(new Listed(database.name(), table, regions));
+          tables.add(new Listed(database.name(), table, state.pendingTables().orderedAt(table.id()) != 0, regions));
         }
       }
     }

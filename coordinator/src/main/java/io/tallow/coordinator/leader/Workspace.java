@@ -76,11 +76,15 @@ public final class Workspace implements Host<Task, Change> {
     priorities = new Priorities(term);
     resumeSteps = executor::entryClosed;
     LongConsumer touched = executor::signal;
-    observer = new Observer(touched.andThen(_ -> writer.touched()), _ -> {});
+    observer = new Observer(touched.andThen(id -> writer.touched(regionsAffected(id))), _ -> {});
     version = new ClusterVersion(this, config.versions());
   }
 
-  public Term term() {
+  private int regionsAffected(long id) {
+return state.pendingTables().orderedAt(id) == 0 ? 1 : state.regions().countOfTable(id);
+}
+
+public Term term() {
     return term;
   }
 

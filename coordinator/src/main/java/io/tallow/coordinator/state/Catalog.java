@@ -1,4 +1,5 @@
 package io.tallow.coordinator.state;
+import io.tallow.wire.RegionSpec;
 
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -109,7 +110,15 @@ public final class Catalog {
     return lastRevisions.get(tableId);
   }
 
-  public Collection<Token> tokens() {
+  /** A table's version, for an owner that has confirmed its orders before the last. */
+public TableRevision revisionForOwners(long tableId) {
+Table table = table(tableId);
+TableRevision last = lastRevision(tableId);
+// A change is marked only after the one before it has been published.
+return last == null || table.mark() != RegionSpec.Mark.NONE ? TableRevision.none(table.schema()) : last;
+}
+
+public Collection<Token> tokens() {
     return Collections.unmodifiableCollection(tokens.values());
   }
 

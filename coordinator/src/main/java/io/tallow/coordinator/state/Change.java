@@ -1,4 +1,5 @@
 package io.tallow.coordinator.state;
+import io.tallow.wire.TableOrders;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.ChangeScope;
@@ -194,5 +195,13 @@ public sealed interface Change {
 
   record RegionConfirmed(StorageRequest.RegionStatus status) implements Change {}
 
-  record ClosureConfirmed(long lease, long regionId) implements Change {}
+  /** Gives regions their present orders anew, since they have not confirmed their table's. */
+@Since(TableOrders.SINCE)
+record RegionsReordered(List<Long> ids) implements Change {}
+
+/** Each region has confirmed the table's mark and version, or has later orders of its own (S7). */
+@Since(TableOrders.SINCE)
+record TableConfirmed(long id) implements Change {}
+
+record ClosureConfirmed(long lease, long regionId) implements Change {}
 }

@@ -47,11 +47,12 @@ public final class ClusterState {
       @Since(value = 3, hint = true) boolean founding,
       @Since(5) @Nullable List<SpentKeys.Image> spentKeys,
       @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
-      @Since(5) @Nullable List<RecordedChange> history) {
+      @Since(5) @Nullable List<RecordedChange> history,
+@Since(5) @Nullable List<PendingTables.Pending> pendingTables) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null, null, null);
+            List.of(), List.of(), null, false, null, null, null, null);
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -70,6 +71,7 @@ public final class ClusterState {
   private final SpentKeys spentKeys;
   private final LockTable sessionLocks;
   private final ChangeHistory history;
+private final PendingTables pendingTables;
   private final Sites sites = new Sites();
   private final TopologyMemo<LongSummaryStatistics> capacities =
       new TopologyMemo<>(
@@ -90,6 +92,7 @@ public final class ClusterState {
     spentKeys = new SpentKeys(image.spentKeys());
     sessionLocks = new LockTable(image.sessionLocks());
     history = new ChangeHistory(image.history());
+pendingTables = new PendingTables(image.pendingTables());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -120,7 +123,8 @@ public final class ClusterState {
         founding,
         spentKeys.image(),
         sessionLocks.image(),
-        history.image());
+        history.image(),
+pendingTables.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -200,7 +204,20 @@ public final class ClusterState {
     return history;
   }
 
-  public Leases leases() {
+  public PendingTables pendingTables() {
+return pendingTables;
+}
+
+/** Whether a region's owner has yet to confirm the latest change of its table. */
+public boolean awaitsTable(Region region) {
+return region.lease() != Tenure.NO_OWNER && region.tenure().confirmedAt() < pendingTables.orderedAt(region.tableId());
+}
+
+public long undropWindowNanos(Table table) {
+return catalog.database(table.schema().databaseId()).options().undropWindow().toNanos();
+}
+
+public Leases leases() {
     return leases;
   }
 
@@ -356,8 +373,7 @@ public final class ClusterState {
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
-        table.pending(),
-        catalog.database(table.schema().databaseId()).options().undropWindow().toNanos(),
+        table.pending(), undropWindowNanos(table),
         region.tenure().isPromised() ? successionOf(region) : null);
   }
 

@@ -60,7 +60,8 @@ public final class Regions {
 
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
-  private final IdMap<Slot> unconfirmed = new IdMap<>();
+  private final IdIndex<Long, Slot> unconfirmedByTable = new IdIndex<>();
+private final Map<Long, List<TableShare>> sharesByTable = new HashMap<>();
   private final Map<Standing, Integer> visible = new HashMap<>();
   private final Map<String, OnDisk> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
@@ -250,8 +251,19 @@ public final class Regions {
 
   /** Those whose owners have yet to confirm their current orders. */
   public List<Region> unconfirmed() {
-    return unconfirmed.list(Slot::region);
-  }
+    return unconfirmedByTable.keys().stream().sorted().flatMap(unconfirmedByTable::stream).map(Slot::region).toList();
+}
+
+public List<Region> unconfirmedOf(long tableId) {
+return unconfirmedByTable.list(tableId, Slot::region);
+}
+
+/** A table's other regions, by owner. They are kept until one of them is refiled. */
+public List<TableShare> confirmedSharesOf(long tableId) {
+return unconfirmedByTable.count(tableId) == 0
+? sharesByTable.computeIfAbsent(tableId, _ -> TableShare.of(ofTable(tableId).stream()))
+: TableShare.of(ofTable(tableId).stream().filter(region -> region.tenure().isConfirmed()));
+}
 
   /** Those that a lease has been given, and has yet to confirm for the first time. */
   public List<Region> openingOn(long lease) {
@@ -302,12 +314,9 @@ public final class Regions {
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
-    file(
-        slot,
-        unconfirmed,
-        old != null && !old.tenure().isConfirmed(),
-        !region.tenure().isConfirmed());
-    file(slot, tried, old != null && isTried(old), isTried(region));
+    new Refiling(slot, old, region).in(unconfirmedByTable, each -> each.tenure().isConfirmed() ? List.of() : List.of(each.tableId()));
+
+file(slot, tried, old != null && isTried(old), isTried(region));
   }
 
   private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
@@ -327,7 +336,7 @@ public final class Regions {
     byId.remove(region.id());
     inOrder.remove(region.id());
     charges.add(region.databaseId(), -CatalogBytes.REGION);
-    unconfirmed.remove(region.id());
+    unconfirmedByTable.remove(region.tableId(), region.id());
     tried.remove(region.id());
     refile(slot, slot.region, null);
   }
@@ -336,7 +345,7 @@ public final class Regions {
   @SuppressWarnings("ReferenceEquality") // It saves reading contents that are the same object.
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
-        && isOpening(old) == isOpening(now)
+        && old.epoch() == now.epoch() && isOpening(old) == isOpening(now)
         && old.tenure().stage() == now.tenure().stage()
         && old.hidden() == now.hidden()
         && old.heir() == now.heir()
@@ -368,7 +377,11 @@ public final class Regions {
     change.in(byDisk, region -> region.contents().disks());
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
     change.in(byReplayedLease, Regions::replayedLeases);
-    forgetDisksOf(old);
+    if (old == null || now == null || old.epoch() != now.epoch() || old.lease() != now.lease() || old.tableId() != now.tableId()) {
+forgetSharesOf(old);
+forgetSharesOf(now);
+}
+forgetDisksOf(old);
     forgetDisksOf(now);
     countIfVisible(old, -1);
     countIfVisible(now, 1);
@@ -392,7 +405,13 @@ public final class Regions {
     }
   }
 
-  private void forgetDisksOf(@Nullable Region region) {
+  private void forgetSharesOf(@Nullable Region region) {
+if (region != null) {
+sharesByTable.remove(region.tableId());
+}
+}
+
+private void forgetDisksOf(@Nullable Region region) {
     if (region != null && !onDisks.isEmpty()) {
       region.contents().disks().forEach(onDisks::remove);
     }

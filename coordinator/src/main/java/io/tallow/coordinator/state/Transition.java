@@ -1,4 +1,5 @@
 package io.tallow.coordinator.state;
+import io.tallow.wire.TableOrders;
 
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
@@ -116,6 +117,9 @@ final class Transition {
         publish(region);
       }
       case Change.RegionTransferred c -> {
+if (state.awaitsTable(regions.get(c.id()))) {
+reorder(regions.get(c.id()));
+}
         Region region = regions.get(c.id());
         put(region.with(region.tenure().splittingInto(null)).hiddenIn(c.tableId()));
         callOffSplit(region);
@@ -157,7 +161,9 @@ final class Transition {
         put(region.with(region.tenure().confirm(c.status())));
         keepPromise(regions.get(region.id()));
       }
-      case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
+      case Change.RegionsReordered c -> regions.findAll(c.ids()).forEach(this::reorder);
+case Change.TableConfirmed c -> endOrders(c.id());
+case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
     }
   }
 
@@ -252,8 +258,20 @@ final class Transition {
 
   private void alter(TableSchema schema, RegionSpec.Mark mark, @Nullable ChangeScope pending) {
     catalog.put(catalog.table(schema.id()).with(schema, mark, pending));
-    regions.ofTable(schema.id()).forEach(this::reorder);
-  }
+    if (state.version() < TableOrders.SINCE) {
+regions.ofTable(schema.id()).forEach(this::reorder);
+} else if (regions.countOfTable(schema.id()) > 0) {
+// The table's orders build on those that an owner has confirmed.
+regions.unconfirmedOf(schema.id()).forEach(this::reorder);
+state.pendingTables().put(new PendingTables.Pending(schema.id(), state.index()));
+observer.touched(schema.id());
+}
+}
+
+private void endOrders(long tableId) {
+state.pendingTables().remove(tableId);
+observer.touched(tableId);
+}
 
   private void prepare(Change.RegionPrepared c) {
     state.useId(c.id());
@@ -390,6 +408,7 @@ final class Transition {
     passOnUnclaimed(table.id());
     regions.ofTable(table.id()).forEach(this::remove);
     catalog.remove(table);
+endOrders(table.id());
     observer.published(table.id());
   }
 

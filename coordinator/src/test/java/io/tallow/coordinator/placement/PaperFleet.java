@@ -226,7 +226,7 @@ void silenceDisk(int host) {
 probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
-            isSilent(to) || (host.diskIsSilent && to.host().equals("DISK"))
+            answersNothing(to) || (host.diskIsSilent && to.host().equals("DISK"))
                     || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions)
                 ? loop.sleep(timeout)
                     .thenCompose(_ ->
@@ -244,11 +244,12 @@ probes += request instanceof Probe ? 1 : 0;
 
 case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
-              new byte[0], isSilent(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
+              new byte[0], answersNothing(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
-      case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
+      case StorageRequest.ApplyTables orders -> confirm(orders);
+case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
           throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
       case RegionRequest.ReportLoad _ -> load(host);
@@ -256,7 +257,7 @@ case PeerRequest.Relay relay ->
     };
   }
 
-  private boolean isSilent(Address node) {
+  private boolean answersNothing(Address node) {
 Host host = hostAt(node);
 return host.silent || (host.storageIsSilent && node.host().equals("STORAGE"));
 }
@@ -274,7 +275,12 @@ private Probe.Cores cores(Host host) {
     return new Probe.Cores(running, 0, running / 4, 0);
   }
 
-  private static StorageRequest.RegionStatus obey(RegionSpec spec) {
+  private StorageRequest.Applied confirm(StorageRequest.ApplyTables orders) {
+return new StorageRequest.Applied(orders.tables().stream().flatMap(table -> state().regions().findAll(table.regionIds()).stream())
+.map(region -> new StorageRequest.RegionStatus(region.id(), region.epoch(), orders.index(), StorageRequest.RegionState.SERVING, 0)).toList());
+}
+
+private static StorageRequest.RegionStatus obey(RegionSpec spec) {
     var state =
         spec.goal() == RegionSpec.Goal.SERVE
             ? StorageRequest.RegionState.SERVING

@@ -19,8 +19,8 @@ class ProbesInTurnTest {
     fleet.run(3);
     assertThat((fleet.probes - before) / 3.0 / HOSTS).isBetween(3.5, 5.0);
 
-    assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(950));
-    assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1150));
+    assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(850));
+    assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1100));
     assertThat(fleet.state().regions().countOwners()).isEqualTo(HOSTS - 2 * FAULTS);
   }
 
@@ -34,7 +34,6 @@ class ProbesInTurnTest {
           () -> fleet.state().leases().findLive(lease) == null, Duration.ofSeconds(5));
       longest = Math.max(longest, fleet.world.nanoTime() - start);
     }
-    System.err.println("LONGEST " + longest);
     return Duration.ofNanos(longest);
   }
 }

@@ -1,4 +1,6 @@
 package io.tallow.storage.region;
+import io.tallow.wire.TableOrders;
+import io.tallow.wire.StorageRequest.ApplyTables;
 
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Done;
@@ -118,7 +120,21 @@ public final class Regions {
         .thenApply(_ -> new Applied(named.stream().flatMap(this::status).toList()));
   }
 
-  public void closeAll() {
+  public CompletableFuture<Applied> apply(ApplyTables command) {
+List<RegionStatus> statuses = new ArrayList<>();
+for (TableOrders table : command.tables()) {
+table.specs(command.index(), this::lastSpec).forEach(this::adopt);
+table.regionIds().forEach(id -> status(id).forEach(statuses::add));
+}
+return CompletableFuture.completedFuture(new Applied(statuses));
+}
+
+private @Nullable RegionSpec lastSpec(long regionId) {
+Region region = held.get(regionId);
+return region == null ? null : region.spec();
+}
+
+public void closeAll() {
     List<Region> dropped = List.copyOf(held.values());
     held.clear();
     dropped.forEach(this::close);

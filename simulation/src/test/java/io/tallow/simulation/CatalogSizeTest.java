@@ -1,5 +1,4 @@
 package io.tallow.simulation;
-import io.tallow.wire.StorageRequest.ApplyTables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest.ApplyRegions;
+import io.tallow.wire.StorageRequest.ApplyTables;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.node.CatalogReader;
 import io.tallow.wire.simulated.Machine;
@@ -233,9 +233,9 @@ final class CatalogSizeTest {
           if (request instanceof ApplyRegions orders
               && orders.specs().stream().anyMatch(spec -> spec.schema().id() == id)) {
             bytes.add(Layout.of(ApplyRegions.class).encode(orders).totalBytes());
-} else if (request instanceof ApplyTables orders) {
-bytes.add(Layout.of(ApplyTables.class).encode(orders).totalBytes());
-}
+          } else if (request instanceof ApplyTables orders) {
+            bytes.add(Layout.of(ApplyTables.class).encode(orders).totalBytes());
+          }
         });
     stage.consensus.delayCommits(Duration.ofMillis(200));
 

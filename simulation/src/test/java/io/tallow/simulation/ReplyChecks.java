@@ -28,16 +28,16 @@ final class ReplyChecks implements Links.Observer {
   @Override
   public void answered(Address node, Request<?> request, Object reply, Throwable failure) {
     logger.debug("{} answers {} with {}", node, request, failure == null ? reply : failure);
-    long lease = switch (request) {
-case StorageRequest.ApplyRegions command -> command.lease();
-case StorageRequest.ApplyTables command -> command.lease();
-default -> 0;
-};
-if (lease != 0 && reply instanceof StorageRequest.Applied applied) {
+    long lease =
+        switch (request) {
+          case StorageRequest.ApplyRegions command -> command.lease();
+          case StorageRequest.ApplyTables command -> command.lease();
+          default -> 0;
+        };
+    if (lease != 0 && reply instanceof StorageRequest.Applied applied) {
       for (StorageRequest.RegionStatus status : applied.regions()) {
         long newest =
-            confirmedIndexes.merge(
-                List.of(lease, status.regionId()), status.index(), Math::max);
+            confirmedIndexes.merge(List.of(lease, status.regionId()), status.index(), Math::max);
         violations.check(
             Invariant.NEWEST_COMMAND_WINS,
             status.index() == newest,

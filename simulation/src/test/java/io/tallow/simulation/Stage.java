@@ -311,7 +311,7 @@ final class Stage {
         () ->
             ledger().unfinished().isEmpty()
                 && state().regions().unconfirmed().isEmpty()
-&& state().pendingTables().ids().isEmpty()
+                && state().pendingTables().ids().isEmpty()
                 && state().catalog().tables().stream()
                     .allMatch(table -> table.dropped() == null || table.dropped().parked()));
     for (Table table : state().catalog().tables()) {

@@ -1,5 +1,4 @@
 package io.tallow.sql;
-import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -11,6 +10,7 @@ import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -55,7 +55,7 @@ import java.util.stream.IntStream;
  * the region's, and every call is recorded.
  */
 final class MemoryBackend implements Backend {
-ListingFilter lastListingFilter = ListingFilter.ALL;
+  ListingFilter lastListingFilter = ListingFilter.ALL;
 
   static final long NOW = Timestamps.parse("2024-07-01 12:00Z", ZoneOffset.UTC);
   static final Database NORTH = new Database(1, "north", Database.Options.DEFAULT);
@@ -273,7 +273,7 @@ ListingFilter lastListingFilter = ListingFilter.ALL;
 
   @Override
   public CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter) {
-lastListingFilter = filter;
+    lastListingFilter = filter;
     return completedFuture(SystemTable.ofText("node", List.of("storage-1", "disk-1")));
   }
 

@@ -115,10 +115,10 @@ final class LeaseWork {
                 lease.id(), List.of(orders.spec()), List.of(), List.of()));
       }
       case StorageRequest.ApplyTables command -> {
-requireLease(command.lease());
-yield regions.apply(command);
-}
-case StorageRequest.ApplyRegions command -> {
+        requireLease(command.lease());
+        yield regions.apply(command);
+      }
+      case StorageRequest.ApplyRegions command -> {
         requireLease(command.lease());
         handovers.logLiesIn(command.log());
         briefer.logLiesIn(command.log());

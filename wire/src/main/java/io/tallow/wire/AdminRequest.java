@@ -1,6 +1,6 @@
 package io.tallow.wire;
-import io.tallow.model.ListingFilter;
 
+import io.tallow.model.ListingFilter;
 import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +18,20 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   record RaiseVersion(int to) implements AdminRequest<VersionReport> {}
 
   /**
- * Lists or counts the visible regions of one database, or of all.
- *
- * @param filter on the columns of {@code system.regions}
- */
-record ListRegions(@Nullable String database, @Since(value = 5, hint = true) boolean countsOnly, @Since(value = 5, hint = true) @Nullable ListingFilter filter)
-implements AdminRequest<Reports.Regions> {
-public ListRegions(@Nullable String database, boolean countsOnly) {
-this(database, countsOnly, null);
-}
+   * Lists or counts the visible regions of one database, or of all.
+   *
+   * @param filter on the columns of {@code system.regions}
+   */
+  record ListRegions(
+      @Nullable String database,
+      @Since(value = 5, hint = true) boolean countsOnly,
+      @Since(value = 5, hint = true) @Nullable ListingFilter filter)
+      implements AdminRequest<Reports.Regions> {
+    public ListRegions(@Nullable String database, boolean countsOnly) {
+      this(database, countsOnly, null);
+    }
 
-public ListRegions(@Nullable String database) {
+    public ListRegions(@Nullable String database) {
       this(database, false);
     }
   }

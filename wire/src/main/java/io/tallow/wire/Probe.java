@@ -120,7 +120,7 @@ public record Probe(
       long wallNanos,
       @Since(value = 3, hint = true) @Nullable Cores cores,
       @Since(value = 4, hint = true) @Nullable NodeIdentity node,
-@Since(value = 5, hint = true) @Nullable List<Address> silentPeers) {
+      @Since(value = 5, hint = true) @Nullable List<Address> silentPeers) {
     public Reply(
         long bootId,
         long lease,
@@ -136,26 +136,77 @@ public record Probe(
 
     public Reply withSyncMillis(long millis) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, millis, busy, wallNanos, cores, node, silentPeers);
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          millis,
+          busy,
+          wallNanos,
+          cores,
+          node,
+          silentPeers);
     }
 
     public Reply with(List<Complaint> found, boolean wasBusy) {
       return new Reply(
-          bootId, lease, healthy, found, disk, syncMillis, wasBusy, wallNanos, cores, node, silentPeers);
+          bootId,
+          lease,
+          healthy,
+          found,
+          disk,
+          syncMillis,
+          wasBusy,
+          wallNanos,
+          cores,
+          node,
+          silentPeers);
     }
 
     public Reply withSilentPeers(List<Address> peers) {
-return new Reply(bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, node, peers);
-}
-
-public Reply at(long nowNanos, Cores lately) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, nowNanos, lately, node, silentPeers);
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          syncMillis,
+          busy,
+          wallNanos,
+          cores,
+          node,
+          peers);
+    }
+
+    public Reply at(long nowNanos, Cores lately) {
+      return new Reply(
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          syncMillis,
+          busy,
+          nowNanos,
+          lately,
+          node,
+          silentPeers);
     }
 
     public Reply from(@Nullable NodeIdentity self) {
       return new Reply(
-          bootId, lease, healthy, complaints, disk, syncMillis, busy, wallNanos, cores, self, silentPeers);
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          syncMillis,
+          busy,
+          wallNanos,
+          cores,
+          self,
+          silentPeers);
     }
   }
 }

@@ -62,12 +62,15 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  /** Like {@link ApplyRegions}, for regions of which only the table's mark or version has changed. */
-@Since(TableOrders.SINCE)
-record ApplyTables(long lease, long index, List<TableOrders> tables) implements StorageRequest<Applied> {}
+  /**
+   * Like {@link ApplyRegions}, for regions of which only the table's mark or version has changed.
+   */
+  @Since(TableOrders.SINCE)
+  record ApplyTables(long lease, long index, List<TableOrders> tables)
+      implements StorageRequest<Applied> {}
 
-/**
- * Tells an heir what to keep ready. It forgets a region that it has not heard of for a while.
+  /**
+   * Tells an heir what to keep ready. It forgets a region that it has not heard of for a while.
    *
    * @param urgent true before a planned move: fetch at once, and answer only then
    */

@@ -1,6 +1,4 @@
 package io.tallow.acceptance.gateway;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sizes and the traffic that the system tables report, against what was sent. */
 class UsageTablesTest {
@@ -151,16 +151,16 @@ class UsageTablesTest {
         .collect(Collectors.joining());
   }
 
-
   @ParameterizedTest
-  @ValueSource(strings = {
-    "%s r WHERE database = 'east' AND table_name IN ('a', 'none')",
-    "%s r WHERE database IN ('east', 'west') AND NOT (r.table_name = 'a' OR 'c' = table_name)",
-    "%s r WHERE database = 'east' OR table_name = 'c'",
-    "%s r (table_name, database) WHERE table_name = 'west'",
-    "(VALUES ('a'), ('c')) v (t) LEFT JOIN %s r ON t = table_name WHERE r.database <> 'east'",
-    "%1$s r JOIN %1$s s USING (table_name) WHERE r.database = 'east' AND s.database = 'west'"
-  })
+  @ValueSource(
+      strings = {
+        "%s r WHERE database = 'east' AND table_name IN ('a', 'none')",
+        "%s r WHERE database IN ('east', 'west') AND NOT (r.table_name = 'a' OR 'c' = table_name)",
+        "%s r WHERE database = 'east' OR table_name = 'c'",
+        "%s r (table_name, database) WHERE table_name = 'west'",
+        "(VALUES ('a'), ('c')) v (t) LEFT JOIN %s r ON t = table_name WHERE r.database <> 'east'",
+        "%1$s r JOIN %1$s s USING (table_name) WHERE r.database = 'east' AND s.database = 'west'"
+      })
   void aNarrowedListingGivesWhatTheWholeOneWould(String from) throws IOException {
     root.execute(null, "CREATE DATABASE IF NOT EXISTS east WITH (regions = 2)");
     root.execute(null, "CREATE DATABASE IF NOT EXISTS west WITH (regions = 3)");
@@ -169,8 +169,8 @@ class UsageTablesTest {
     for (String table : List.of("system.regions", "system.tables")) {
       assertThat(figure("SELECT count(*) FROM " + from.formatted(table)))
           .isPositive()
-          .isEqualTo(figure("SELECT count(*) FROM " + from.formatted("(SELECT * FROM " + table + ")")));
+          .isEqualTo(
+              figure("SELECT count(*) FROM " + from.formatted("(SELECT * FROM " + table + ")")));
     }
   }
-
 }

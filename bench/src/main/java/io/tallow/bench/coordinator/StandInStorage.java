@@ -1,5 +1,4 @@
 package io.tallow.bench.coordinator;
-import io.tallow.wire.TableOrders;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -13,6 +12,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Request;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
@@ -39,9 +39,9 @@ final class StandInStorage extends StandIn {
   private static final Duration REQUEST_GAP = Duration.ofMillis(100);
 
   /** A region's last orders, and the manifest that it has committed since. */
-private record Held(RegionSpec spec, @Nullable ObjectName manifest) {}
+  private record Held(RegionSpec spec, @Nullable ObjectName manifest) {}
 
-private final Map<Long, Held> regions = new HashMap<>();
+  private final Map<Long, Held> regions = new HashMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Map<Long, CoordinatorRequest.TableVersion> marked = new HashMap<>();
   private final Set<CoordinatorRequest.TableVersion> nextTables = new HashSet<>();
@@ -90,13 +90,15 @@ private final Map<Long, Held> regions = new HashMap<>();
     return switch (request) {
       case StorageRequest.ApplyRegions orders -> apply(orders);
       case StorageRequest.ApplyTables orders -> apply(orders);
-case RegionRequest.WarmUp _ -> Done.DONE;
+      case RegionRequest.WarmUp _ -> Done.DONE;
       case RegionRequest.HandDown _ -> new RegionRequest.HandedDown(0, null, true, 0L);
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.ReportLoad _ ->
           new RegionRequest.Load(
               regions.entrySet().stream()
-                  .map(r -> new RegionRequest.RegionLoad(r.getKey(), r.getValue().spec().epoch(), 0, 0, 0))
+                  .map(r ->
+                      new RegionRequest.RegionLoad(
+                          r.getKey(), r.getValue().spec().epoch(), 0, 0, 0))
                   .toList());
       default -> throw new TallowException(ErrorCode.NOT_SUPPORTED, "this is a stand-in");
     };
@@ -111,38 +113,62 @@ case RegionRequest.WarmUp _ -> Done.DONE;
         closedAt.put(closure.regionId(), closure.index());
       }
     }
-    return adopt(orders.specs().stream().filter(spec -> canComplete(spec, orders.revisions())).toList());
-}
+    return adopt(
+        orders.specs().stream().filter(spec -> canComplete(spec, orders.revisions())).toList());
+  }
 
-/** It keeps only the outlines of schemas, as {@link #canComplete} explains. */
-private StorageRequest.Applied apply(StorageRequest.ApplyTables orders) {
-List<RegionSpec> specs = new ArrayList<>();
-for (TableOrders table : orders.tables()) {
-var outline = new TableRevision(table.revision().baseVersion(), table.revision().outline(), 0, 0);
-specs.addAll(new TableOrders(table.regionIds(), outline, table.mark(), table.pending(), table.undropWindowNanos())
-.specs(orders.index(), id -> regions.get(id) instanceof Held held ? held.spec() : null));
-}
-return adopt(specs);
-}
+  /** It keeps only the outlines of schemas, as {@link #canComplete} explains. */
+  private StorageRequest.Applied apply(StorageRequest.ApplyTables orders) {
+    List<RegionSpec> specs = new ArrayList<>();
+    for (TableOrders table : orders.tables()) {
+      var outline =
+          new TableRevision(table.revision().baseVersion(), table.revision().outline(), 0, 0);
+      specs.addAll(
+          new TableOrders(
+                  table.regionIds(),
+                  outline,
+                  table.mark(),
+                  table.pending(),
+                  table.undropWindowNanos())
+              .specs(orders.index(), this::lastSpec));
+    }
+    return adopt(specs);
+  }
 
-private StorageRequest.Applied adopt(List<RegionSpec> specs) {
-List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
-for (RegionSpec spec : specs) {
-if (isNews(spec.regionId(), spec.index())) {
-Held held = regions.get(spec.regionId());
-ObjectName manifest = held == null || held.spec().epoch() != spec.epoch() ? spec.manifest() : held.manifest();
-regions.put(spec.regionId(), new Held(spec, manifest));
-noteMark(spec);
-events.opened(identity.name(), spec.regionId(), spec.epoch(), spec.schema().version(), spec.heir() != null);
-StorageRequest.RegionState state = spec.goal() == RegionSpec.Goal.SERVE ? StorageRequest.RegionState.SERVING : StorageRequest.RegionState.RELEASED;
-statuses.add(new StorageRequest.RegionStatus(spec.regionId(), spec.epoch(), spec.index(), state, entries));
-}
-}
-events.flush();
-return new StorageRequest.Applied(statuses);
-}
+  private @Nullable RegionSpec lastSpec(long regionId) {
+    Held held = regions.get(regionId);
+    return held == null ? null : held.spec();
+  }
 
-/**
+  private StorageRequest.Applied adopt(List<RegionSpec> specs) {
+    List<StorageRequest.RegionStatus> statuses = new ArrayList<>();
+    for (RegionSpec spec : specs) {
+      if (isNews(spec.regionId(), spec.index())) {
+        Held held = regions.get(spec.regionId());
+        ObjectName manifest =
+            held == null || held.spec().epoch() != spec.epoch() ? spec.manifest() : held.manifest();
+        regions.put(spec.regionId(), new Held(spec, manifest));
+        noteMark(spec);
+        events.opened(
+            identity.name(),
+            spec.regionId(),
+            spec.epoch(),
+            spec.schema().version(),
+            spec.heir() != null);
+        StorageRequest.RegionState state =
+            spec.goal() == RegionSpec.Goal.SERVE
+                ? StorageRequest.RegionState.SERVING
+                : StorageRequest.RegionState.RELEASED;
+        statuses.add(
+            new StorageRequest.RegionStatus(
+                spec.regionId(), spec.epoch(), spec.index(), state, entries));
+      }
+    }
+    events.flush();
+    return new StorageRequest.Applied(statuses);
+  }
+
+  /**
    * Like a real node, it ignores a revision of a version that it lacks (S2). It does not apply the
    * others, since a few cores cannot do that for thousands of nodes.
    */
@@ -151,7 +177,8 @@ return new StorageRequest.Applied(statuses);
     return revisions == null
         || revisions.stream()
             .filter(revision -> revision.outline().id() == spec.schema().id())
-            .allMatch(revision -> held != null && held.spec().schema().version() >= revision.baseVersion());
+            .allMatch(revision ->
+                held != null && held.spec().schema().version() >= revision.baseVersion());
   }
 
   private void noteMark(RegionSpec spec) {
@@ -216,15 +243,23 @@ return new StorageRequest.Applied(statuses);
 
   private void flush(long id, Held held) {
     long epoch = held.spec().epoch();
-ObjectName manifest = new ObjectName(epoch, entries);
-var commit = new CoordinatorRequest.CommitManifest(lease, id, epoch, held.spec().placement().version(), held.manifest(), manifest, entries);
-ask(new CoordinatorRequest.BeginRewrite(lease, id, true))
-.thenCompose(_ -> insist(commit))
-.thenAccept(committed -> {
-if (committed.accepted()) {
-regions.computeIfPresent(id, (_, now) -> now.spec().epoch() == epoch ? new Held(now.spec(), manifest) : now);
-}
-});
-}
-
+    ObjectName manifest = new ObjectName(epoch, entries);
+    var commit =
+        new CoordinatorRequest.CommitManifest(
+            lease,
+            id,
+            epoch,
+            held.spec().placement().version(),
+            held.manifest(),
+            manifest,
+            entries);
+    ask(new CoordinatorRequest.BeginRewrite(lease, id, true))
+        .thenCompose(_ -> insist(commit))
+        .thenAccept(committed -> {
+          if (committed.accepted()) {
+            regions.computeIfPresent(
+                id, (_, now) -> now.spec().epoch() == epoch ? new Held(now.spec(), manifest) : now);
+          }
+        });
+  }
 }

@@ -151,14 +151,14 @@ final class Health {
   }
 
   /** The node has been asked to answer at once. */
-void dueNow(NodeWatch node) {
-node.dueAt = now;
-node.silentFrom = now;
-node.dueAtUptime = uptime;
-node.vouchedUntil = Math.min(node.vouchedUntil, uptime);
-}
+  void dueNow(NodeWatch node) {
+    node.dueAt = now;
+    node.silentFrom = now;
+    node.dueAtUptime = uptime;
+    node.vouchedUntil = Math.min(node.vouchedUntil, uptime);
+  }
 
-/** An observer has reached the node, or its process has said that it runs. */
+  /** An observer has reached the node, or its process has said that it runs. */
   void seen(String name) {
     note(name, node -> showedLife(node, 0));
   }

@@ -54,7 +54,8 @@ final class ProbeHolds {
       return HOST_MILLIS;
     }
     int hold =
-        Math.max(node.host.nodes.size() * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);
+        Math.max(
+            node.host.nodes.size() * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);
     // The random part keeps a host's nodes from answering together.
     return Math.clamp(hold, SHORTEST_MILLIS, HOST_MILLIS) - random.nextInt(FIRST_MILLIS);
   }

@@ -1,5 +1,5 @@
 package io.tallow.coordinator.health;
-import java.util.List;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallow.coordinator.CoordinatorConfig;
@@ -14,9 +14,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +34,7 @@ public final class Prober {
     void becameUsable();
   }
 
-  
-
-private static final Duration QUICK_RETRY = Duration.ofMillis(2);
+  private static final Duration QUICK_RETRY = Duration.ofMillis(2);
   private static final int CONNECTIONS_AT_ONCE = 128;
   private static final Duration CONNECTION_PAUSE = Duration.ofMillis(10);
   private static final int QUICK_RETRIES = 5;
@@ -53,11 +51,12 @@ private static final Duration QUICK_RETRY = Duration.ofMillis(2);
   private static final class Line {
     final String node;
     final NodeWatch watch;
-    /** Only the answer to the latest counts. */
-int probes;
 
-long hurriedAt = Health.NEVER;
-int failuresInARow;
+    /** Only the answer to the latest counts. */
+    int probes;
+
+    long hurriedAt = Health.NEVER;
+    int failuresInARow;
     boolean ended;
 
     /** The node and its live lease, as they were committed at this topology. */
@@ -78,7 +77,7 @@ int failuresInARow;
   private final Liveness liveness;
   private final Health health;
   private final Advisor advisor;
-private final ProbeHolds holds;
+  private final ProbeHolds holds;
   private final Listener listener;
   private final Map<String, Line> lines = new HashMap<>();
 
@@ -95,7 +94,7 @@ private final ProbeHolds holds;
     this.liveness = liveness;
     this.listener = listener;
     health = liveness.health;
-holds = new ProbeHolds(health, config.self().name(), term.random());
+    holds = new ProbeHolds(health, config.self().name(), term.random());
     advisor = new Advisor(committed, liveness, config.self());
   }
 
@@ -199,12 +198,13 @@ holds = new ProbeHolds(health, config.self().name(), term.random());
             advisor.adviceFor(node.identity()),
             committed.version());
     int number = ++line.probes;
-term.call(
+    term.call(
         node.identity().address(),
         probe,
         // Long enough to outlast a pause that is forgiven.
-        config.silence().plusMillis(holdMillis + ProbeHolds.HOST_MILLIS), (reply, failure) -> {
-if (!isCurrent(line) || number != line.probes) {
+        config.silence().plusMillis(holdMillis + ProbeHolds.HOST_MILLIS),
+        (reply, failure) -> {
+          if (!isCurrent(line) || number != line.probes) {
             return;
           }
           if (reply == null) {
@@ -216,7 +216,9 @@ if (!isCurrent(line) || number != line.probes) {
             answered(node, line, probe, reply);
           } else {
             // A new lease is of no use until its node has confirmed it.
-            probe(line, line.watch.reply == null ? ProbeHolds.FIRST_MILLIS : holds.millisFor(line.watch));
+            probe(
+                line,
+                line.watch.reply == null ? ProbeHolds.FIRST_MILLIS : holds.millisFor(line.watch));
           }
         });
   }
@@ -236,29 +238,30 @@ if (!isCurrent(line) || number != line.probes) {
   }
 
   /** Call it on each tick of the watchdog. */
-public void hurryLateHosts() {
-if (holds.areInTurns()) {
-for (HostWatch host : List.copyOf(health.hosts())) {
-if (health.now - host.silentFrom > health.inquiry / 2) {
-List.copyOf(host.nodes).forEach(this::hurry);
-}
-}
-}
-}
+  public void hurryLateHosts() {
+    if (holds.areInTurns()) {
+      for (HostWatch host : List.copyOf(health.hosts())) {
+        if (health.now - host.silentFrom > health.inquiry / 2) {
+          List.copyOf(host.nodes).forEach(this::hurry);
+        }
+      }
+    }
+  }
 
-/** Asks a node to answer now, in place of a probe that it would keep for long yet. */
-private void hurry(@Nullable NodeWatch watch) {
-Line line = watch == null ? null : lines.get(watch.identity.name());
-if (line != null && line.watch.reply != null
-&& line.watch.dueAt - health.now > MILLISECONDS.toNanos(ProbeHolds.SHORTEST_MILLIS)
-&& health.now - line.hurriedAt > MILLISECONDS.toNanos(2 * ProbeHolds.HOST_MILLIS)) {
-line.hurriedAt = health.now;
-health.dueNow(line.watch);
-probe(line, 0);
-}
-}
+  /** Asks a node to answer now, in place of a probe that it would keep for long yet. */
+  private void hurry(@Nullable NodeWatch watch) {
+    Line line = watch == null ? null : lines.get(watch.identity.name());
+    if (line != null
+        && line.watch.reply != null
+        && line.watch.dueAt - health.now > MILLISECONDS.toNanos(ProbeHolds.SHORTEST_MILLIS)
+        && health.now - line.hurriedAt > MILLISECONDS.toNanos(2 * ProbeHolds.HOST_MILLIS)) {
+      line.hurriedAt = health.now;
+      health.dueNow(line.watch);
+      probe(line, 0);
+    }
+  }
 
-/** A new process at a node's address is that node only if it says so. */
+  /** A new process at a node's address is that node only if it says so. */
   private static boolean isStranger(Node node, Probe.Reply reply) {
     return node.role() != Role.STORAGE
         && reply.bootId() != node.identity().bootId()
@@ -298,9 +301,9 @@ probe(line, 0);
       listener.becameUsable();
     }
     probe(line, hold);
-if (reply.silentPeers() != null && holds.areInTurns()) {
-reply.silentPeers().forEach(peer -> hurry(health.byAddress.get(peer)));
-}
+    if (reply.silentPeers() != null && holds.areInTurns()) {
+      reply.silentPeers().forEach(peer -> hurry(health.byAddress.get(peer)));
+    }
   }
 
   private void failed(Node node, Line line, @Nullable Throwable failure) {

@@ -52,10 +52,12 @@ public final class Watchdog {
   }
 
   public void start(Runnable afterEachTick) {
-term.every(Health.REVIEW_PERIOD, () -> {
-tick();
-afterEachTick.run();
-});
+    term.every(
+        Health.REVIEW_PERIOD,
+        () -> {
+          tick();
+          afterEachTick.run();
+        });
   }
 
   /** The last leader's host has waited for an election, and should not wait for a review too. */

@@ -89,8 +89,8 @@ final class EntryWriter {
   }
 
   /** Counts the regions or leases that a change has affected. */
-void touched(int count) {
-open.touched += count;
+  void touched(int count) {
+    open.touched += count;
   }
 
   /**

@@ -7,7 +7,6 @@ import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
@@ -23,7 +22,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It and its {@link TableRounds} are the only senders of orders: procedures change the state, and wait for the confirmations.
+ * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It
+ * and its {@link TableRounds} are the only senders of orders: procedures change the state, and wait
+ * for the confirmations.
  */
 final class Reconciler {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -40,7 +41,7 @@ final class Reconciler {
   private final Workspace workspace;
   private final Membership membership;
   private final Term term;
-private final TableRounds tables;
+  private final TableRounds tables;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -51,7 +52,7 @@ private final TableRounds tables;
     this.workspace = workspace;
     this.membership = membership;
     term = workspace.term();
-tables = new TableRounds(workspace);
+    tables = new TableRounds(workspace);
     committed = workspace.committed().cluster();
   }
 
@@ -59,17 +60,19 @@ tables = new TableRounds(workspace);
     committed.regions().unconfirmed().forEach(region -> changed.add(region.id()));
     committed.leases().closures().forEach(closure -> changed.add(closure.lease()));
     sendOrders();
-tables.start();
-}
+    tables.start();
+  }
 
   void touched(long id) {
     Region region = committed.regions().find(id);
     if (region == null && committed.pendingTables().orderedAt(id) != 0) {
-tables.ordered(id);
-} else if (region == null && committed.leases().find(id) instanceof Lease lease && !lease.isLive()) {
-tables.leaseEnded();
-}
-if (region == null || !region.tenure().isConfirmed()) {
+      tables.ordered(id);
+    } else if (region == null
+        && committed.leases().find(id) != null
+        && committed.leases().findLive(id) == null) {
+      tables.leaseEnded();
+    }
+    if (region == null || !region.tenure().isConfirmed()) {
       changed.add(id);
     }
     if (region == null || region.tenure().confirmedAt() != 0) {
@@ -100,8 +103,8 @@ if (region == null || !region.tenure().isConfirmed()) {
         send(lease, regions.subList(from, to), from == 0, true, now);
         from = to;
       } while (from < regions.size());
-});
-tables.sendOrders();
+    });
+    tables.sendOrders();
   }
 
   private int endOfCall(List<Region> regions, int from) {
@@ -117,16 +120,15 @@ tables.sendOrders();
   /** By table. An owner that has confirmed a region has its schema, or the one before. */
   private Map<Long, TableRevision> revisionsFor(List<Region> regions) {
     Map<Long, TableRevision> revisions = new TreeMap<>();
-    regions.forEach(region -> revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
+    regions.forEach(region ->
+        revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
     regions.stream()
         .filter(region -> region.tenure().confirmedAt() == 0)
         .forEach(region -> revisions.remove(region.tableId()));
     return revisions;
   }
 
-  
-
-private void send(
+  private void send(
       long leaseId, List<Region> regions, boolean withClosures, boolean abridge, long firstTry) {
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();

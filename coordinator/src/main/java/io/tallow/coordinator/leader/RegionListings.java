@@ -1,7 +1,4 @@
 package io.tallow.coordinator.leader;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.tallow.model.ListingFilter;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
@@ -10,6 +7,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.Database;
+import io.tallow.model.ListingFilter;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
@@ -20,12 +18,13 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ final class RegionListings {
       List.of("open", "opening", "releasing", "failing_over", "unavailable");
 
   private static final int MOST_PICKED = 10_000;
-private static final int OWNER_CHECKS = 20;
+  private static final int OWNER_CHECKS = 20;
   private static final Duration OWNER_CHECK_PAUSE = Duration.ofMillis(25);
 
   /** A lease as its regions show it. It has no node once it has been revoked. */
@@ -129,13 +128,21 @@ private static final int OWNER_CHECKS = 20;
     for (Database database : databases) {
       for (Table table : state.catalog().tablesOf(database.id())) {
         if (filter.admits("table_name", table.schema().name())) {
-          List<Region> regions = picked == null ? state.regions().ofTable(table.id()) : picked.getOrDefault(table.id(), List.of());
-          tables.add(new Listed(database.name(), table, state.pendingTables().orderedAt(table.id()) != 0, regions));
+          List<Region> regions =
+              picked == null
+                  ? state.regions().ofTable(table.id())
+                  : picked.getOrDefault(table.id(), List.of());
+          tables.add(
+              new Listed(
+                  database.name(),
+                  table,
+                  state.pendingTables().orderedAt(table.id()) != 0,
+                  regions));
         }
       }
     }
 
-Loop loop = workspace.term().environment().loop();
+    Loop loop = workspace.term().environment().loop();
     return loop.adopt(
         CompletableFuture.supplyAsync(
             () -> {
@@ -162,7 +169,9 @@ Loop loop = workspace.term().environment().loop();
   private boolean mayMatch(long lease, Owner owner, ListingFilter filter) {
     return filter.admits("node", owner.node())
         && Stream.of(Tenure.Stage.values())
-            .anyMatch(stage -> filter.admits("state", owner.stateOf(stage)) && state.regions().countVisible(lease, stage) > 0);
+            .anyMatch(stage ->
+                filter.admits("state", owner.stateOf(stage))
+                    && state.regions().countVisible(lease, stage) > 0);
   }
 
   /** By table, the regions that the filter names by id or by owner. Null if they are many. */
@@ -176,8 +185,13 @@ Loop loop = workspace.term().environment().loop();
             ? owners.keySet().stream().flatMap(lease -> state.regions().ownedBy(lease).stream())
             : state.regions().findAll(ids.stream().map(Long::valueOf).toList()).stream();
     // Going by table is quicker for most of the cluster, since the loop then reads no region.
-    long owned = ids != null ? 0 : owners.keySet().stream().mapToLong(state.regions()::countOwnedBy).sum();
-    return owned > MOST_PICKED ? null : regions.sorted(Comparator.comparingLong(Region::id)).collect(Collectors.groupingBy(Region::tableId));
+    long owned =
+        ids != null ? 0 : owners.keySet().stream().mapToLong(state.regions()::countOwnedBy).sum();
+    return owned > MOST_PICKED
+        ? null
+        : regions
+            .sorted(Comparator.comparingLong(Region::id))
+            .collect(Collectors.groupingBy(Region::tableId));
   }
 
   private void awaitOwners(CompletableFuture<Done> heard, int checksLeft) {

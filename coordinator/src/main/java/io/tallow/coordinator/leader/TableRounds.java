@@ -14,7 +14,6 @@ import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -139,7 +138,8 @@ final class TableRounds {
             call.lease.node().address(),
             new ApplyTables(call.lease.id(), committed.index(), call.orders),
             Reconciler.CALL_TIMEOUT,
-            (Applied reply, Throwable _) -> ended(call, reply == null ? List.of() : reply.regions()));
+            (Applied reply, Throwable _) ->
+                ended(call, reply == null ? List.of() : reply.regions()));
   }
 
   /** The statuses are in the order in which the regions were named, unless some are missing. */

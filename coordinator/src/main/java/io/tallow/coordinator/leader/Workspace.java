@@ -81,10 +81,10 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   private int regionsAffected(long id) {
-return state.pendingTables().orderedAt(id) == 0 ? 1 : state.regions().countOfTable(id);
-}
+    return state.pendingTables().orderedAt(id) == 0 ? 1 : state.regions().countOfTable(id);
+  }
 
-public Term term() {
+  public Term term() {
     return term;
   }
 

@@ -238,10 +238,12 @@ public final class Context {
         String node = lease.node().name();
         String where = lease.isLive() ? " on " + node : " (failing over from " + node + ")";
         return waitOn(region.id(), "region " + region.id() + where);
-}
-if (state.awaitsTable(region)) {
-return waitOn(region.tableId(), "the owners of table " + catalog().table(region.tableId()).schema().name());
-}
+      }
+      if (state.awaitsTable(region)) {
+        return waitOn(
+            region.tableId(),
+            "the owners of table " + catalog().table(region.tableId()).schema().name());
+      }
     }
     return then.get();
   }

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.state;
-import io.tallow.wire.RegionSpec;
 
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -7,6 +6,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.draft.StagedName;
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
+import io.tallow.wire.RegionSpec;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.Collection;
@@ -111,14 +111,16 @@ public final class Catalog {
   }
 
   /** A table's version, for an owner that has confirmed its orders before the last. */
-public TableRevision revisionForOwners(long tableId) {
-Table table = table(tableId);
-TableRevision last = lastRevision(tableId);
-// A change is marked only after the one before it has been published.
-return last == null || table.mark() != RegionSpec.Mark.NONE ? TableRevision.none(table.schema()) : last;
-}
+  public TableRevision revisionForOwners(long tableId) {
+    Table table = table(tableId);
+    TableRevision last = lastRevision(tableId);
+    // A change is marked only after the one before it has been published.
+    return last == null || table.mark() != RegionSpec.Mark.NONE
+        ? TableRevision.none(table.schema())
+        : last;
+  }
 
-public Collection<Token> tokens() {
+  public Collection<Token> tokens() {
     return Collections.unmodifiableCollection(tokens.values());
   }
 

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.state;
-import io.tallow.wire.TableOrders;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.ChangeScope;
@@ -15,6 +14,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
+import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.List;
@@ -196,12 +196,14 @@ public sealed interface Change {
   record RegionConfirmed(StorageRequest.RegionStatus status) implements Change {}
 
   /** Gives regions their present orders anew, since they have not confirmed their table's. */
-@Since(TableOrders.SINCE)
-record RegionsReordered(List<Long> ids) implements Change {}
+  @Since(TableOrders.SINCE)
+  record RegionsReordered(List<Long> ids) implements Change {}
 
-/** Each region has confirmed the table's mark and version, or has later orders of its own (S7). */
-@Since(TableOrders.SINCE)
-record TableConfirmed(long id) implements Change {}
+  /**
+   * Each region has confirmed the table's mark and version, or has later orders of its own (S7).
+   */
+  @Since(TableOrders.SINCE)
+  record TableConfirmed(long id) implements Change {}
 
-record ClosureConfirmed(long lease, long regionId) implements Change {}
+  record ClosureConfirmed(long lease, long regionId) implements Change {}
 }

@@ -48,7 +48,7 @@ public final class ClusterState {
       @Since(5) @Nullable List<SpentKeys.Image> spentKeys,
       @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
       @Since(5) @Nullable List<RecordedChange> history,
-@Since(5) @Nullable List<PendingTables.Pending> pendingTables) {
+      @Since(5) @Nullable List<PendingTables.Pending> pendingTables) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
@@ -71,7 +71,7 @@ public final class ClusterState {
   private final SpentKeys spentKeys;
   private final LockTable sessionLocks;
   private final ChangeHistory history;
-private final PendingTables pendingTables;
+  private final PendingTables pendingTables;
   private final Sites sites = new Sites();
   private final TopologyMemo<LongSummaryStatistics> capacities =
       new TopologyMemo<>(
@@ -92,7 +92,7 @@ private final PendingTables pendingTables;
     spentKeys = new SpentKeys(image.spentKeys());
     sessionLocks = new LockTable(image.sessionLocks());
     history = new ChangeHistory(image.history());
-pendingTables = new PendingTables(image.pendingTables());
+    pendingTables = new PendingTables(image.pendingTables());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -124,7 +124,7 @@ pendingTables = new PendingTables(image.pendingTables());
         spentKeys.image(),
         sessionLocks.image(),
         history.image(),
-pendingTables.image());
+        pendingTables.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -205,19 +205,20 @@ pendingTables.image());
   }
 
   public PendingTables pendingTables() {
-return pendingTables;
-}
+    return pendingTables;
+  }
 
-/** Whether a region's owner has yet to confirm the latest change of its table. */
-public boolean awaitsTable(Region region) {
-return region.lease() != Tenure.NO_OWNER && region.tenure().confirmedAt() < pendingTables.orderedAt(region.tableId());
-}
+  /** Whether a region's owner has yet to confirm the latest change of its table. */
+  public boolean awaitsTable(Region region) {
+    return region.lease() != Tenure.NO_OWNER
+        && region.tenure().confirmedAt() < pendingTables.orderedAt(region.tableId());
+  }
 
-public long undropWindowNanos(Table table) {
-return catalog.database(table.schema().databaseId()).options().undropWindow().toNanos();
-}
+  public long undropWindowNanos(Table table) {
+    return catalog.database(table.schema().databaseId()).options().undropWindow().toNanos();
+  }
 
-public Leases leases() {
+  public Leases leases() {
     return leases;
   }
 

@@ -61,7 +61,7 @@ public final class Regions {
   private final OwnerIndex<Region.Group> ownersByGroup = new OwnerIndex<>();
   private final OwnerIndex<Long> ownersByDatabase = new OwnerIndex<>();
   private final IdIndex<Long, Slot> unconfirmedByTable = new IdIndex<>();
-private final Map<Long, List<TableShare>> sharesByTable = new HashMap<>();
+  private final Map<Long, List<TableShare>> sharesByTable = new HashMap<>();
   private final Map<Standing, Integer> visible = new HashMap<>();
   private final Map<String, OnDisk> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
@@ -251,19 +251,23 @@ private final Map<Long, List<TableShare>> sharesByTable = new HashMap<>();
 
   /** Those whose owners have yet to confirm their current orders. */
   public List<Region> unconfirmed() {
-    return unconfirmedByTable.keys().stream().sorted().flatMap(unconfirmedByTable::stream).map(Slot::region).toList();
-}
+    return unconfirmedByTable.keys().stream()
+        .sorted()
+        .flatMap(unconfirmedByTable::stream)
+        .map(Slot::region)
+        .toList();
+  }
 
-public List<Region> unconfirmedOf(long tableId) {
-return unconfirmedByTable.list(tableId, Slot::region);
-}
+  public List<Region> unconfirmedOf(long tableId) {
+    return unconfirmedByTable.list(tableId, Slot::region);
+  }
 
-/** A table's other regions, by owner. They are kept until one of them is refiled. */
-public List<TableShare> confirmedSharesOf(long tableId) {
-return unconfirmedByTable.count(tableId) == 0
-? sharesByTable.computeIfAbsent(tableId, _ -> TableShare.of(ofTable(tableId).stream()))
-: TableShare.of(ofTable(tableId).stream().filter(region -> region.tenure().isConfirmed()));
-}
+  /** A table's other regions, by owner. They are kept until one of them is refiled. */
+  public List<TableShare> confirmedSharesOf(long tableId) {
+    return unconfirmedByTable.count(tableId) == 0
+        ? sharesByTable.computeIfAbsent(tableId, _ -> TableShare.of(ofTable(tableId).stream()))
+        : TableShare.of(ofTable(tableId).stream().filter(region -> region.tenure().isConfirmed()));
+  }
 
   /** Those that a lease has been given, and has yet to confirm for the first time. */
   public List<Region> openingOn(long lease) {
@@ -314,9 +318,12 @@ return unconfirmedByTable.count(tableId) == 0
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
-    new Refiling(slot, old, region).in(unconfirmedByTable, each -> each.tenure().isConfirmed() ? List.of() : List.of(each.tableId()));
+    new Refiling(slot, old, region)
+        .in(
+            unconfirmedByTable,
+            each -> each.tenure().isConfirmed() ? List.of() : List.of(each.tableId()));
 
-file(slot, tried, old != null && isTried(old), isTried(region));
+    file(slot, tried, old != null && isTried(old), isTried(region));
   }
 
   private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
@@ -345,7 +352,8 @@ file(slot, tried, old != null && isTried(old), isTried(region));
   @SuppressWarnings("ReferenceEquality") // It saves reading contents that are the same object.
   private static boolean isFiledAlike(Region old, Region now) {
     return old.lease() == now.lease()
-        && old.epoch() == now.epoch() && isOpening(old) == isOpening(now)
+        && old.epoch() == now.epoch()
+        && isOpening(old) == isOpening(now)
         && old.tenure().stage() == now.tenure().stage()
         && old.hidden() == now.hidden()
         && old.heir() == now.heir()
@@ -377,11 +385,15 @@ file(slot, tried, old != null && isTried(old), isTried(region));
     change.in(byDisk, region -> region.contents().disks());
     change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
     change.in(byReplayedLease, Regions::replayedLeases);
-    if (old == null || now == null || old.epoch() != now.epoch() || old.lease() != now.lease() || old.tableId() != now.tableId()) {
-forgetSharesOf(old);
-forgetSharesOf(now);
-}
-forgetDisksOf(old);
+    if (old == null
+        || now == null
+        || old.epoch() != now.epoch()
+        || old.lease() != now.lease()
+        || old.tableId() != now.tableId()) {
+      forgetSharesOf(old);
+      forgetSharesOf(now);
+    }
+    forgetDisksOf(old);
     forgetDisksOf(now);
     countIfVisible(old, -1);
     countIfVisible(now, 1);
@@ -406,12 +418,12 @@ forgetDisksOf(old);
   }
 
   private void forgetSharesOf(@Nullable Region region) {
-if (region != null) {
-sharesByTable.remove(region.tableId());
-}
-}
+    if (region != null) {
+      sharesByTable.remove(region.tableId());
+    }
+  }
 
-private void forgetDisksOf(@Nullable Region region) {
+  private void forgetDisksOf(@Nullable Region region) {
     if (region != null && !onDisks.isEmpty()) {
       region.contents().disks().forEach(onDisks::remove);
     }

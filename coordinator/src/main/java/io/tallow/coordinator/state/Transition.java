@@ -1,5 +1,4 @@
 package io.tallow.coordinator.state;
-import io.tallow.wire.TableOrders;
 
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
@@ -8,6 +7,7 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
 import io.tallow.wire.Token;
 import java.util.ArrayList;
@@ -117,9 +117,9 @@ final class Transition {
         publish(region);
       }
       case Change.RegionTransferred c -> {
-if (state.awaitsTable(regions.get(c.id()))) {
-reorder(regions.get(c.id()));
-}
+        if (state.awaitsTable(regions.get(c.id()))) {
+          reorder(regions.get(c.id()));
+        }
         Region region = regions.get(c.id());
         put(region.with(region.tenure().splittingInto(null)).hiddenIn(c.tableId()));
         callOffSplit(region);
@@ -162,8 +162,8 @@ reorder(regions.get(c.id()));
         keepPromise(regions.get(region.id()));
       }
       case Change.RegionsReordered c -> regions.findAll(c.ids()).forEach(this::reorder);
-case Change.TableConfirmed c -> endOrders(c.id());
-case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
+      case Change.TableConfirmed c -> endOrders(c.id());
+      case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
     }
   }
 
@@ -259,19 +259,19 @@ case Change.ClosureConfirmed c -> leases.removeClosure(c.lease(), c.regionId());
   private void alter(TableSchema schema, RegionSpec.Mark mark, @Nullable ChangeScope pending) {
     catalog.put(catalog.table(schema.id()).with(schema, mark, pending));
     if (state.version() < TableOrders.SINCE) {
-regions.ofTable(schema.id()).forEach(this::reorder);
-} else if (regions.countOfTable(schema.id()) > 0) {
-// The table's orders build on those that an owner has confirmed.
-regions.unconfirmedOf(schema.id()).forEach(this::reorder);
-state.pendingTables().put(new PendingTables.Pending(schema.id(), state.index()));
-observer.touched(schema.id());
-}
-}
+      regions.ofTable(schema.id()).forEach(this::reorder);
+    } else if (regions.countOfTable(schema.id()) > 0) {
+      // The table's orders build on those that an owner has confirmed.
+      regions.unconfirmedOf(schema.id()).forEach(this::reorder);
+      state.pendingTables().put(new PendingTables.Pending(schema.id(), state.index()));
+      observer.touched(schema.id());
+    }
+  }
 
-private void endOrders(long tableId) {
-state.pendingTables().remove(tableId);
-observer.touched(tableId);
-}
+  private void endOrders(long tableId) {
+    state.pendingTables().remove(tableId);
+    observer.touched(tableId);
+  }
 
   private void prepare(Change.RegionPrepared c) {
     state.useId(c.id());
@@ -408,7 +408,7 @@ observer.touched(tableId);
     passOnUnclaimed(table.id());
     regions.ofTable(table.id()).forEach(this::remove);
     catalog.remove(table);
-endOrders(table.id());
+    endOrders(table.id());
     observer.published(table.id());
   }
 

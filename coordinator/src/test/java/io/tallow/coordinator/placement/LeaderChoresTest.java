@@ -1,10 +1,8 @@
 package io.tallow.coordinator.placement;
-import java.util.function.Function;
-import java.util.Map;
-import io.tallow.model.ListingFilter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
@@ -14,7 +12,9 @@ import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class LeaderChoresTest {
@@ -93,8 +93,15 @@ class LeaderChoresTest {
     fleet.addTable("other", "second", 20);
     List<Reports.Region> all = fleet.await(new AdminRequest.ListRegions(null)).regions();
     Map<String, Function<Reports.Region, String>> columns =
-        Map.of("database", Reports.Region::database, "table_name", Reports.Region::table, "node", Reports.Region::node,
-            "region_id", region -> Long.toString(region.regionId()));
+        Map.of(
+            "database",
+            Reports.Region::database,
+            "table_name",
+            Reports.Region::table,
+            "node",
+            Reports.Region::node,
+            "region_id",
+            region -> Long.toString(region.regionId()));
 
     columns.forEach((column, valueOf) -> {
       String value = valueOf.apply(all.getLast());
@@ -103,12 +110,15 @@ class LeaderChoresTest {
           .hasSizeLessThan(all.size())
           .isEqualTo(all.stream().filter(region -> valueOf.apply(region).equals(value)).toList());
     });
-    assertThat(listed(fleet, new ListingFilter.Term("state", List.of("open"), false))).isEqualTo(all);
+    assertThat(listed(fleet, new ListingFilter.Term("state", List.of("open"), false)))
+        .isEqualTo(all);
     assertThat(listed(fleet, new ListingFilter.Term("state", List.of("open"), true))).isEmpty();
   }
 
   private static List<Reports.Region> listed(PaperFleet fleet, ListingFilter.Term term) {
-    return fleet.await(new AdminRequest.ListRegions(null, false, new ListingFilter(List.of(term)))).regions();
+    return fleet
+        .await(new AdminRequest.ListRegions(null, false, new ListingFilter(List.of(term))))
+        .regions();
   }
 
   private static DiskDuties fetch(PaperFleet fleet, RegionDuties last) {

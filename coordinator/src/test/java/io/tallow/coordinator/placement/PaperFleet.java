@@ -70,7 +70,7 @@ final class PaperFleet implements Network {
     long surveyedAt;
     boolean silent;
     boolean diskIsSilent;
-boolean storageIsSilent;
+    boolean storageIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
     @Nullable String rack;
     List<DiskDuties.LogDuty> logs = List.of();
@@ -84,7 +84,7 @@ boolean storageIsSilent;
   boolean hostsTellTime;
   boolean copiesNeverEnd;
   long storedBytesARegion;
-long probes;
+  long probes;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -167,11 +167,11 @@ long probes;
   }
 
   /** The next host's nodes call it, and so find it silent. */
-void silenceStorage(int host) {
-hosts.get(host).storageIsSilent = true;
-}
+  void silenceStorage(int host) {
+    hosts.get(host).storageIsSilent = true;
+  }
 
-void silenceDisk(int host) {
+  void silenceDisk(int host) {
     hosts.get(host).diskIsSilent = true;
   }
 
@@ -223,10 +223,11 @@ void silenceDisk(int host) {
   @SuppressWarnings("unchecked") // The request's type determines its reply's.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     Host host = hostAt(to);
-probes += request instanceof Probe ? 1 : 0;
+    probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
-            answersNothing(to) || (host.diskIsSilent && to.host().equals("DISK"))
+            answersNothing(to)
+                    || (host.diskIsSilent && to.host().equals("DISK"))
                     || (copiesNeverEnd && request instanceof DiskRequest.RestoreRegions)
                 ? loop.sleep(timeout)
                     .thenCompose(_ ->
@@ -242,14 +243,14 @@ probes += request instanceof Probe ? 1 : 0;
     return switch (request) {
       case Probe _ -> report(host, to);
 
-case PeerRequest.Relay relay ->
+      case PeerRequest.Relay relay ->
           new PeerRequest.Relayed(
               new byte[0], answersNothing(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
           new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
       case StorageRequest.ApplyTables orders -> confirm(orders);
-case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
+      case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
           throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
       case RegionRequest.ReportLoad _ -> load(host);
@@ -258,29 +259,43 @@ case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
   }
 
   private boolean answersNothing(Address node) {
-Host host = hostAt(node);
-return host.silent || (host.storageIsSilent && node.host().equals("STORAGE"));
-}
+    Host host = hostAt(node);
+    return host.silent || (host.storageIsSilent && node.host().equals("STORAGE"));
+  }
 
-private Probe.Reply report(Host host, Address node) {
-Probe.Reply reply = node.host().equals("DISK") ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
-: new Probe.Reply(host.bootId, host.lease, true, List.of()).at(hostsTellTime ? world.wallNanos() : Probe.UNKNOWN_TIME, cores(host));
-Host before = host.number > 0 ? hosts.get(host.number - 1) : host;
-return before.storageIsSilent ? reply.withSilentPeers(List.of(identity(Role.STORAGE, before).address())) : reply;
-}
+  private Probe.Reply report(Host host, Address node) {
+    Probe.Reply reply =
+        node.host().equals("DISK")
+            ? new Probe.Reply(host.bootId, 0, true, List.of(), SOUND)
+            : new Probe.Reply(host.bootId, host.lease, true, List.of())
+                .at(hostsTellTime ? world.wallNanos() : Probe.UNKNOWN_TIME, cores(host));
+    Host before = host.number > 0 ? hosts.get(host.number - 1) : host;
+    return before.storageIsSilent
+        ? reply.withSilentPeers(List.of(identity(Role.STORAGE, before).address()))
+        : reply;
+  }
 
-private Probe.Cores cores(Host host) {
+  private Probe.Cores cores(Host host) {
     int regions = state().regions().countOwnedBy(host.lease);
     int running = Math.min(100, 100 * regions / host.regionsThatSaturate);
     return new Probe.Cores(running, 0, running / 4, 0);
   }
 
   private StorageRequest.Applied confirm(StorageRequest.ApplyTables orders) {
-return new StorageRequest.Applied(orders.tables().stream().flatMap(table -> state().regions().findAll(table.regionIds()).stream())
-.map(region -> new StorageRequest.RegionStatus(region.id(), region.epoch(), orders.index(), StorageRequest.RegionState.SERVING, 0)).toList());
-}
+    return new StorageRequest.Applied(
+        orders.tables().stream()
+            .flatMap(table -> state().regions().findAll(table.regionIds()).stream())
+            .map(region ->
+                new StorageRequest.RegionStatus(
+                    region.id(),
+                    region.epoch(),
+                    orders.index(),
+                    StorageRequest.RegionState.SERVING,
+                    0))
+            .toList());
+  }
 
-private static StorageRequest.RegionStatus obey(RegionSpec spec) {
+  private static StorageRequest.RegionStatus obey(RegionSpec spec) {
     var state =
         spec.goal() == RegionSpec.Goal.SERVE
             ? StorageRequest.RegionState.SERVING

@@ -1,5 +1,4 @@
 package io.tallow.gateway.query;
-import io.tallow.model.ListingFilter;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -18,6 +17,7 @@ import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;

@@ -1,5 +1,4 @@
 package io.tallow.gateway.query;
-import io.tallow.model.ListingFilter;
 
 import static io.tallow.model.expression.ValueType.BIGINT;
 import static io.tallow.model.expression.ValueType.BOOLEAN;
@@ -14,6 +13,7 @@ import io.tallow.gateway.query.TableSizes.TableSize;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.ResultColumn;
@@ -188,7 +188,9 @@ final class SystemTables {
               .failovers()
               .thenApply(all -> tabulate(failoverFields(all.nowMillis()), all.failovers()));
       case "tables" ->
-          new TableSizes(router, principal, filter).read().thenApply(rows -> tabulate(TABLES, rows));
+          new TableSizes(router, principal, filter)
+              .read()
+              .thenApply(rows -> tabulate(TABLES, rows));
       case "traffic" ->
           statements.traffic(principal, false).thenApply(all -> tabulate(TRAFFIC, all.moments()));
       case "tenants" ->

@@ -1,11 +1,10 @@
 package io.tallow.gateway.query;
-import java.util.stream.Stream;
-import io.tallow.model.ListingFilter;
 
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.ListingFilter;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the storage nodes how large the tables are that one client may see. */
@@ -38,11 +38,11 @@ final class TableSizes {
 
   private final Router router;
   private final Principal principal;
-private final ListingFilter filter;
+  private final ListingFilter filter;
   private final Map<Owned, Size> sizes = new HashMap<>();
 
   TableSizes(Router router, Principal principal, ListingFilter filter) {
-this.filter = filter;
+    this.filter = filter;
     this.router = router;
     this.principal = principal;
   }
@@ -63,9 +63,15 @@ this.filter = filter;
   }
 
   private CompletableFuture<List<TableSize>> measure(List<DatabaseView> readable) {
-List<DatabaseView> databases = readable.stream().filter(view -> filter.admits("database", view.database().name())).toList();
-long databaseId = databases.size() == 1 ? databases.getFirst().database().id() : principal.token().databaseId();
-var request = new Measure(databaseId, principal.tenant(null));
+    List<DatabaseView> databases =
+        readable.stream()
+            .filter(view -> filter.admits("database", view.database().name()))
+            .toList();
+    long databaseId =
+        databases.size() == 1
+            ? databases.getFirst().database().id()
+            : principal.token().databaseId();
+    var request = new Measure(databaseId, principal.tenant(null));
     CompletableFuture<?>[] answers =
         databases.stream()
             .flatMap(this::tablesOf)
@@ -89,13 +95,14 @@ var request = new Measure(databaseId, principal.tenant(null));
   }
 
   private Stream<TableView> tablesOf(DatabaseView database) {
-return database.tables().values().stream().filter(table -> !table.schema().isView() && filter.admits("table_name", table.schema().name()));
-}
+    return database.tables().values().stream()
+        .filter(table ->
+            !table.schema().isView() && filter.admits("table_name", table.schema().name()));
+  }
 
-private List<TableSize> sizesOf(DatabaseView database) {
-return tablesOf(database)
-
-.map(table ->
+  private List<TableSize> sizesOf(DatabaseView database) {
+    return tablesOf(database)
+        .map(table ->
             new TableSize(
                 database.database().name(),
                 table.schema().name(),

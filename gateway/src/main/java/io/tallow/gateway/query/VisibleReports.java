@@ -1,11 +1,11 @@
 package io.tallow.gateway.query;
-import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
+import io.tallow.model.ListingFilter;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Reports;
@@ -32,7 +32,7 @@ public record VisibleReports(Router router, Principal principal) {
   }
 
   public CompletableFuture<List<Reports.Region>> regions(ListingFilter filter) {
-return list(new AdminRequest.ListRegions(principal.ownDatabase(), false, filter))
+    return list(new AdminRequest.ListRegions(principal.ownDatabase(), false, filter))
         .thenApply(all -> all.regions().stream().filter(r -> sees(r.database())).toList());
   }
 

@@ -1,10 +1,10 @@
 package io.tallow.gateway.postgres;
-import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;

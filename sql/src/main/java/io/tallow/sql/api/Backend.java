@@ -1,9 +1,9 @@
 package io.tallow.sql.api;
-import io.tallow.model.ListingFilter;
 
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -137,8 +137,11 @@ public interface Backend {
   /** The record of one try at a statement that writes rows. */
   KeyedTry newTry(String database, String idempotencyKey);
 
-  /** What the client may see of {@code system.NAME}, perhaps without the rows that the filter rejects. Fails with UNKNOWN_TABLE for other names. */
-CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter);
+  /**
+   * What the client may see of {@code system.NAME}, perhaps without the rows that the filter
+   * rejects. Fails with UNKNOWN_TABLE for other names.
+   */
+  CompletableFuture<SystemTable> systemTable(String name, ListingFilter filter);
 
   /**
    * Reserves memory for this many values at once, or throws. The most that was asked for stays

@@ -1,7 +1,7 @@
 package io.tallow.sql.api;
-import io.tallow.model.ListingFilter;
 
 import io.tallow.model.Database;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;

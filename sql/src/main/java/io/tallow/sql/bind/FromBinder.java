@@ -1,9 +1,8 @@
 package io.tallow.sql.bind;
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.ListingFilter;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.ListingFilter;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
@@ -17,18 +16,20 @@ import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds FROM. */
 final class FromBinder {
   private FromBinder() {}
 
   static Relation bind(Scope scope, From from, @Nullable Syntax where) {
-return bind(scope, scope, from, new ListingConditions(where, false, null, scope.context().arguments()));
+    return bind(
+        scope, scope, from, new ListingConditions(where, false, null, scope.context().arguments()));
   }
 
   /** {@code lateral} also sees the items before this one. */
   private static Relation bind(Scope scope, Scope lateral, From from, ListingConditions where) {
-return new SentTimes(scope).noted(item(scope, lateral, from, where));
+    return new SentTimes(scope).noted(item(scope, lateral, from, where));
   }
 
   private static Relation item(Scope scope, Scope lateral, From from, ListingConditions where) {
@@ -45,21 +46,28 @@ return new SentTimes(scope).noted(item(scope, lateral, from, where));
         Relation rows =
             inner instanceof From.Function function
                 ? function(lateral, function, alias)
-                : bind(scope, lateral, inner, inner instanceof From.Table && columns.isEmpty() ? where.forAlias(alias) : ListingConditions.NONE);
+                : bind(
+                    scope,
+                    lateral,
+                    inner,
+                    inner instanceof From.Table && columns.isEmpty()
+                        ? where.forAlias(alias)
+                        : ListingConditions.NONE);
         yield rows.as(new TableName(null, alias), columns);
       }
       case From.Join join -> {
         // With fewer rows, another might be the nearest.
-ListingConditions onSides = join.asOf() ? ListingConditions.NONE : where.forJoin();
-Relation left = bind(scope, lateral, join.left(), onSides);
+        ListingConditions onSides = join.asOf() ? ListingConditions.NONE : where.forJoin();
+        Relation left = bind(scope, lateral, join.left(), onSides);
         Relation right = bind(scope, lateral.inner(left), join.right(), onSides);
         yield new JoinBinder(scope, join, left, right).bind();
       }
     };
   }
 
-  private static Relation table(Scope scope, TableName name, boolean qualified, ListingFilter filter) {
-WithQuery with = scope.withQuery(name);
+  private static Relation table(
+      Scope scope, TableName name, boolean qualified, ListingFilter filter) {
+    WithQuery with = scope.withQuery(name);
     ViewBinder view = scope.context().view();
     // A view that an earlier release made may have taken public.t for the query t, and keeps that
     // meaning.
@@ -73,7 +81,9 @@ WithQuery with = scope.withQuery(name);
         ? view.source(scope, name)
         : rowsOf(
             scope,
-            scope.context().lookUp(requireNonNull(scope.tables()), tables -> tables.find(name, filter)));
+            scope
+                .context()
+                .lookUp(requireNonNull(scope.tables()), tables -> tables.find(name, filter)));
   }
 
   static Relation rowsOf(Scope scope, Tables.Found found) {
@@ -90,7 +100,9 @@ WithQuery with = scope.withQuery(name);
     if (function.call().name().equals("pg_get_keywords")) {
       return table(
               lateral,
-              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)), true, ListingFilter.ALL)
+              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)),
+              true,
+              ListingFilter.ALL)
           .as(new TableName(null, alias), List.of());
     }
     Clause clause = new Clause(lateral.inner(Relation.oneRow()));

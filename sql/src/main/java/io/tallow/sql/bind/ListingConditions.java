@@ -1,5 +1,4 @@
 package io.tallow.sql.bind;
-import io.tallow.sql.syntax.TableName;
 
 import io.tallow.model.ListingFilter;
 import io.tallow.model.ListingFilter.Term;
@@ -7,6 +6,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inJoin whether a column must name its table to be known as that table's
  */
-record ListingConditions(@Nullable Syntax where, boolean inJoin, @Nullable Name alias, List<Argument> arguments) {
+record ListingConditions(
+    @Nullable Syntax where, boolean inJoin, @Nullable Name alias, List<Argument> arguments) {
   static final ListingConditions NONE = new ListingConditions(null, false, null, List.of());
 
   /** The leader compares each with every table or node. */
@@ -30,27 +31,27 @@ record ListingConditions(@Nullable Syntax where, boolean inJoin, @Nullable Name 
   private static final int LONGEST_VALUE = 256;
   private static final Pattern SHORTEST_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
   private static final Set<String> TABLES = Set.of("regions", "tables");
-private static final Set<String> TEXT_COLUMNS = Set.of("database", "table_name", "node", "state");
+  private static final Set<String> TEXT_COLUMNS = Set.of("database", "table_name", "node", "state");
   private static final String NUMBER_COLUMN = "region_id";
 
   ListingConditions forJoin() {
-return new ListingConditions(where, true, null, arguments);
-}
+    return new ListingConditions(where, true, null, arguments);
+  }
 
-ListingConditions forAlias(Name name) {
-return new ListingConditions(where, inJoin, name, arguments);
-}
+  ListingConditions forAlias(Name name) {
+    return new ListingConditions(where, inJoin, name, arguments);
+  }
 
-ListingFilter on(TableName table) {
-if (where == null || !table.isIn("system") || !TABLES.contains(table.name().text())) {
-return ListingFilter.ALL;
-}
-List<Term> terms = new ArrayList<>();
-collect(where, alias == null ? table.name() : alias, terms);
-return new ListingFilter(terms);
-}
+  ListingFilter on(TableName table) {
+    if (where == null || !table.isIn("system") || !TABLES.contains(table.name().text())) {
+      return ListingFilter.ALL;
+    }
+    List<Term> terms = new ArrayList<>();
+    collect(where, alias == null ? table.name() : alias, terms);
+    return new ListingFilter(terms);
+  }
 
-private void collect(Syntax condition, Name table, List<Term> terms) {
+  private void collect(Syntax condition, Name table, List<Term> terms) {
     if (condition instanceof Syntax.Operator(String symbol, var operands) && symbol.equals("and")) {
       operands.forEach(operand -> collect(operand, table, terms));
       return;
@@ -83,7 +84,9 @@ private void collect(Syntax condition, Name table, List<Term> terms) {
   /** The operands are a column and its values. */
   private @Nullable Term oneOf(List<Syntax> operands, Name table) {
     if (!(operands.getFirst() instanceof Syntax.ColumnName(var of, Name column))
-        || (of == null ? inJoin : of.qualifier() != null || !of.name().text().equals(table.text()))) {
+        || (of == null
+            ? inJoin
+            : of.qualifier() != null || !of.name().text().equals(table.text()))) {
       return null;
     }
     Set<String> values = new LinkedHashSet<>();

@@ -66,7 +66,9 @@ public final class QueryBinder {
 
   private static SelectBinder selectBinder(Scope scope, Body.Select select) {
     Relation input =
-        select.from() == null ? Relation.oneRow() : FromBinder.bind(scope, select.from(), select.where());
+        select.from() == null
+            ? Relation.oneRow()
+            : FromBinder.bind(scope, select.from(), select.where());
     // A grouping set turns one key to null, even if another column has the same value.
     Relation rows = select.groupingSets().size() > 1 ? input.apart(scope.ids()) : input;
     return new SelectBinder(scope.inner(rows), select);

@@ -1,5 +1,4 @@
 package io.tallow.sql.catalog;
-import io.tallow.model.ListingFilter;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -7,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.ListingFilter;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
@@ -59,8 +59,8 @@ public final class Tables {
 
   private record Listing(TableName name, ListingFilter filter) {}
 
-private static final int MOST_FILTERED_LISTINGS = 4;
-private static final int MOST_VIEW_USES = 256;
+  private static final int MOST_FILTERED_LISTINGS = 4;
+  private static final int MOST_VIEW_USES = 256;
 
   private final Session session;
   private final Backend backend;
@@ -83,37 +83,40 @@ private static final int MOST_VIEW_USES = 256;
 
   /** Rows to read. */
   public Found find(TableName name) {
-return find(name, ListingFilter.ALL);
-}
+    return find(name, ListingFilter.ALL);
+  }
 
-/** The same, but a system table may lack the rows that the filter rejects. */
-public Found find(TableName name, ListingFilter filter) {
-Listed rows = listed(name, filter);
+  /** The same, but a system table may lack the rows that the filter rejects. */
+  public Found find(TableName name, ListingFilter filter) {
+    Listed rows = listed(name, filter);
     return rows != null ? rows : found(resolve(name, Backend.Access.READ));
   }
 
   /** Null unless the name is that of a system table. */
   @Nullable Listed listed(TableName name) {
     return listed(name, ListingFilter.ALL);
-}
+  }
 
-private @Nullable Listed listed(TableName name, ListingFilter filter) {
-var asked = new Listing(name, filter);
-// Each is fetched in turn, so a statement with many shares one whole listing among the rest.
-Listing wanted = listed.size() < MOST_FILTERED_LISTINGS || listed.containsKey(asked) ? asked : new Listing(name, ListingFilter.ALL);
-Listed known = listed.get(wanted);
-CompletableFuture<Listed> listing = known == null ? list(name, wanted.filter()) : null;
-if (listing != null) {
-throw new Pending(listing.thenAccept(rows -> listed.put(wanted, rows)));
-}
-return known;
-}
+  private @Nullable Listed listed(TableName name, ListingFilter filter) {
+    var asked = new Listing(name, filter);
+    // Each is fetched in turn, so a statement with many shares one whole listing among the rest.
+    Listing wanted =
+        listed.size() < MOST_FILTERED_LISTINGS || listed.containsKey(asked)
+            ? asked
+            : new Listing(name, ListingFilter.ALL);
+    Listed known = listed.get(wanted);
+    CompletableFuture<Listed> listing = known == null ? list(name, wanted.filter()) : null;
+    if (listing != null) {
+      throw new Pending(listing.thenAccept(rows -> listed.put(wanted, rows)));
+    }
+    return known;
+  }
 
-private @Nullable CompletableFuture<Listed> list(TableName name, ListingFilter filter) {
-if (name.isIn("system")) {
-return backend.systemTable(name.name().text(), filter)
-
-.thenApply(table -> new Listed(table.columns(), table.toPage(), null));
+  private @Nullable CompletableFuture<Listed> list(TableName name, ListingFilter filter) {
+    if (name.isIn("system")) {
+      return backend
+          .systemTable(name.name().text(), filter)
+          .thenApply(table -> new Listed(table.columns(), table.toPage(), null));
     }
     CatalogTable table = catalog.catalogTable(name);
     if (table == null) {

@@ -1,16 +1,16 @@
 package io.tallow.storage.region;
-import io.tallow.wire.TableOrders;
-import io.tallow.wire.StorageRequest.ApplyTables;
 
 import io.tallow.model.TableSchema;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.ApplyRegions;
+import io.tallow.wire.StorageRequest.ApplyTables;
 import io.tallow.wire.StorageRequest.Closure;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.StorageRequest.Target;
+import io.tallow.wire.TableOrders;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,20 +121,20 @@ public final class Regions {
   }
 
   public CompletableFuture<Applied> apply(ApplyTables command) {
-List<RegionStatus> statuses = new ArrayList<>();
-for (TableOrders table : command.tables()) {
-table.specs(command.index(), this::lastSpec).forEach(this::adopt);
-table.regionIds().forEach(id -> status(id).forEach(statuses::add));
-}
-return CompletableFuture.completedFuture(new Applied(statuses));
-}
+    List<RegionStatus> statuses = new ArrayList<>();
+    for (TableOrders table : command.tables()) {
+      table.specs(command.index(), this::lastSpec).forEach(this::adopt);
+      table.regionIds().forEach(id -> status(id).forEach(statuses::add));
+    }
+    return CompletableFuture.completedFuture(new Applied(statuses));
+  }
 
-private @Nullable RegionSpec lastSpec(long regionId) {
-Region region = held.get(regionId);
-return region == null ? null : region.spec();
-}
+  private @Nullable RegionSpec lastSpec(long regionId) {
+    Region region = held.get(regionId);
+    return region == null ? null : region.spec();
+  }
 
-public void closeAll() {
+  public void closeAll() {
     List<Region> dropped = List.copyOf(held.values());
     held.clear();
     dropped.forEach(this::close);

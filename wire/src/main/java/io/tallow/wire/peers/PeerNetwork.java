@@ -36,7 +36,7 @@ public final class PeerNetwork implements Network {
   private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
   private final List<Address> silentPeers = new ArrayList<>();
-private List<Probe.Complaint> complaints = List.of();
+  private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
   private List<Address> suggestedRelays = List.of();
   private volatile @Nullable Address leader;
@@ -125,7 +125,7 @@ private List<Probe.Complaint> complaints = List.of();
   private Probe.Reply amend(Probe.Reply reply) {
     shortOfCores = reply.cores() != null && reply.cores().areScarce();
     Probe.Reply amended = reply.with(complaints, busy.getAndSet(false));
-return silentPeers.isEmpty() ? amended : amended.withSilentPeers(List.copyOf(silentPeers));
+    return silentPeers.isEmpty() ? amended : amended.withSilentPeers(List.copyOf(silentPeers));
   }
 
   private Peer peer(Address address) {
@@ -144,7 +144,7 @@ return silentPeers.isEmpty() ? amended : amended.withSilentPeers(List.copyOf(sil
     boolean attentive = now - lastTick < 2 * TICK.toNanos();
     lastTick = now;
     possibleRelays = null;
-silentPeers.clear();
+    silentPeers.clear();
     peers.values().removeIf(peer -> peer.isForgotten(now));
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
@@ -157,9 +157,9 @@ silentPeers.clear();
         allowance--;
       }
       if (peer.hasMissedPing() && silentPeers.size() < MOST_COMPLAINTS) {
-silentPeers.add(peer.address);
-}
-if (peer.relay() != null) {
+        silentPeers.add(peer.address);
+      }
+      if (peer.relay() != null) {
         provenRelay = peer.relay();
       }
       late += peer.punctuality.wasLateLately() ? 1 : 0;

@@ -215,6 +215,9 @@ public final class Prober {
           } else if (confirms(node, probe, reply)) {
             answered(node, line, probe, reply);
           } else {
+            if (reply.bootId() == node.identity().bootId()) {
+              health.seen(node.name());
+            }
             // A new lease is of no use until its node has confirmed it.
             probe(
                 line,

@@ -7,7 +7,6 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.TableShare;
 import io.tallow.coordinator.state.Tenure;
-import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.ApplyTables;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
@@ -138,8 +137,7 @@ final class TableRounds {
             call.lease.node().address(),
             new ApplyTables(call.lease.id(), committed.index(), call.orders),
             Reconciler.CALL_TIMEOUT,
-            (Applied reply, Throwable _) ->
-                ended(call, reply == null ? List.of() : reply.regions()));
+            (reply, _) -> ended(call, reply == null ? List.of() : reply.regions()));
   }
 
   /** The statuses are in the order in which the regions were named, unless some are missing. */

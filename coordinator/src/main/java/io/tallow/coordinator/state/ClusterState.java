@@ -374,7 +374,8 @@ public final class ClusterState {
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),
-        table.pending(), undropWindowNanos(table),
+        table.pending(),
+        undropWindowNanos(table),
         region.tenure().isPromised() ? successionOf(region) : null);
   }
 

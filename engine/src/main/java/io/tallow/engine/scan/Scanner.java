@@ -21,6 +21,9 @@ public final class Scanner {
   /** With the tags of its series. */
   private static final long BYTES_PER_SAMPLE = 128;
 
+  /** Each value of a tag filter is hashed and sorted before any row is read. */
+  private static final int MOST_TAG_VALUES_ON_CALLER = 256;
+
   private final int parallelism;
   private final MinuteSummaries summaries;
   private final LatestIndex latest;
@@ -45,7 +48,14 @@ public final class Scanner {
       ScanPlan plan, List<RegionView> views, Allotment allotment) {
     Reservation memory = allotment.memory();
     long before = memory.held();
-    return attempt(plan, views, allotment)
+    int tagValues = 0;
+    for (ScanPlan.TagFilter filter : plan.tagFilters()) {
+      tagValues += filter.values().size();
+    }
+    return completedFuture(plan)
+        .thenComposeAsync(
+            _ -> attempt(plan, views, allotment),
+            tagValues > MOST_TAG_VALUES_ON_CALLER ? allotment.turns() : Runnable::run)
         .exceptionallyCompose(failure -> {
           long answerBytes = memory.held() - before;
           boolean isAnswerTooLarge = !Scan.isPaged(plan) && answerBytes > memory.largest() / 2;

@@ -44,6 +44,15 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
 
   private CompletableFuture<RowChanges.Count> run(
       TableSchema table, @Nullable Correction correction, long rows, @Nullable String key) {
+    return correction instanceof Correction.Listed
+        ? statement
+            .compute(() -> Corrections.encode(table, correction))
+            .thenCompose(encoded -> send(table, encoded, rows, key))
+        : send(table, Corrections.encode(table, correction), rows, key);
+  }
+
+  private CompletableFuture<RowChanges.Count> send(
+      TableSchema table, Corrections.Encoded correction, long rows, @Nullable String key) {
     String database = router.mirror().current().databaseNames().get(table.databaseId());
     if (database == null) {
       throw new StaleSchemaException();

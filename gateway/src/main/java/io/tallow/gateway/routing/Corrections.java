@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Takes deletes and updates to the leader, and tells it whether their clients still wait (S20). */
 public final class Corrections {
   /** It is held in the coordinators' log and memory, and sent to each region. */
   private static final int MOST_BYTES = 8 << 20;
+
+  private static final int MOST_KEY_RANGES = 1024;
 
   private final Router router;
   private final Map<Long, Run> awaited = new HashMap<>();
@@ -50,9 +53,11 @@ public final class Corrections {
             reply -> reply.finished() ? OptionalLong.of(reply.rows()) : OptionalLong.empty());
   }
 
-  /** See {@link CorrectionOrder}. The reply is a finished one. */
-  public CompletableFuture<Corrected> run(
-      Client client, TableSchema table, @Nullable Correction correction, long countedRows) {
+  /** A correction as it is sent, and the keys that it may change. */
+  public record Encoded(byte @Nullable [] correction, List<KeyRange> keys) {}
+
+  /** A long list of rows takes a while, so call it off the loop. */
+  public static Encoded encode(TableSchema table, @Nullable Correction correction) {
     byte[] encoded = correction == null ? null : Codec.encode(correction);
     if (encoded != null && encoded.length > MOST_BYTES) {
       throw new TallowException(
@@ -65,6 +70,18 @@ public final class Corrections {
         correction == null
             ? List.of(KeyRange.ALL)
             : correction.where().scanOf(table).keyRanges(KeyRange.ALL);
+    // They only choose the regions, so neighbours can be joined.
+    return new Encoded(
+        encoded,
+        keys.stream()
+            .gather(Gatherers.windowFixed(1 + keys.size() / MOST_KEY_RANGES))
+            .map(some -> new KeyRange(some.getFirst().first(), some.getLast().last()))
+            .toList());
+  }
+
+  /** See {@link CorrectionOrder}. The reply is a finished one. */
+  public CompletableFuture<Corrected> run(
+      Client client, TableSchema table, Encoded encoded, long countedRows) {
     Run run = new Run(client);
     var sender = new CorrectionOrder.Sender(router.self().address(), run.statement);
     return run.start(
@@ -73,8 +90,8 @@ public final class Corrections {
             table.name(),
             table.id(),
             table.version(),
-            keys,
-            encoded,
+            encoded.keys(),
+            encoded.correction(),
             countedRows,
             sender));
   }

@@ -24,7 +24,10 @@ import java.util.function.Function;
  * so one that has too many rows to list is stored in pieces, as any large load is.
  */
 final class Backfill {
-  private static final int VALUES_IN_A_PIECE = Edits.MOST_VALUES / 3;
+  /**
+   * A piece's keys pass the loops of a gateway, an owner and the leader, and must not hold them up.
+   */
+  private static final int VALUES_IN_A_PIECE = Edits.MOST_VALUES / 15;
 
   private final Session session;
   private final Function<List<List<Constant>>, CompletableFuture<Effect>> effects;

@@ -179,17 +179,21 @@ public final class Corrector {
       if (prepared == null
           || (prepared.isCompletedExceptionally()
               && isWorthRepeating(TallowException.of(prepared.exceptionNow())))) {
-        Correction correction = Codec.decode(request.correction(), Correction.class);
-        region.deletions().preparationBegan(id, correction);
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
         housekeeper.rewriterOf(region).hurry();
+        CompletableFuture<Correction> correction =
+            CompletableFuture.supplyAsync(
+                () -> Codec.decode(request.correction(), Correction.class),
+                services.workers().of(job));
         // A write that failed for its client may still wait in the log, and counts as earlier (S9).
         prepared =
-            idle.thenCompose(_ -> services.loop().adopt(region.writesApplied()))
+            idle.thenCompose(_ -> services.loop().adopt(correction))
+                .thenAccept(decoded -> region.deletions().preparationBegan(id, decoded))
+                .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
                 .thenCompose(
                     _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
-                .thenCompose(_ -> rewrite(region, () -> open(request, correction, job)))
+                .thenCompose(_ -> rewrite(region, () -> open(request, correction.join(), job)))
                 .thenCompose(_ -> stageAll(requireNonNull(preparation)))
                 .whenComplete((_, _) -> {
                   job.close();

@@ -66,7 +66,7 @@ final class SessionCommands {
       case SessionCommand.Fetch fetch -> Result.done(fetch.move() ? "MOVE" : "FETCH");
       case SessionCommand.Close close ->
           Result.done(close.cursor() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
-      case SessionCommand.Unlisten _ -> Result.done("UNLISTEN");
+      case SessionCommand.NothingToClear(String name) -> Result.done(name);
       case SessionCommand.Begin begin -> {
         transaction.begin(begin.modes());
         yield Result.done(begin.spelling());

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the functions that act on the cluster, as columns of the outermost SELECT. Expressions
+ * Runs the functions that act on the cluster or the session, as columns of the outermost SELECT. Expressions
  * cannot wait for other nodes, and may be computed any number of times. So the query selects each
  * call's arguments as one text, which is then replaced by the call's result, row by row.
  *
@@ -49,9 +49,11 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
     for (int i = 0; i < items.size() && !(items.get(i).value() instanceof Syntax.Star); i++) {
       if (items.get(i).value() instanceof Syntax.Call call && !call.hasAggregateClause()) {
         Syntax argument =
-            call.name().equals(CANCEL) && call.arguments().size() == 1
-                ? digitsOf(call.argument(0), "int8")
-                : AdvisoryLocks.keyOf(call);
+            switch (call.name()) {
+              case CANCEL -> call.arguments().size() == 1 ? digitsOf(call.argument(0), "int8") : null;
+              case SetConfig.NAME -> SetConfig.argumentsOf(call);
+              default -> AdvisoryLocks.keyOf(call);
+            };
         if (argument != null) {
           functions.put(i, call.name());
           items.set(
@@ -79,7 +81,11 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
   }
 
   private static ValueType typeOf(String function) {
-    return function.equals(CANCEL) ? ValueType.BOOLEAN : AdvisoryLocks.typeOf(function);
+    return switch (function) {
+      case CANCEL -> ValueType.BOOLEAN;
+      case SetConfig.NAME -> ValueType.TEXT;
+      default -> AdvisoryLocks.typeOf(function);
+    };
   }
 
   CompletableFuture<Result> run(Session session, Result arguments) {
@@ -127,6 +133,9 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
       Session session, String function, Constant argument) {
     if (!argument.hasValue()) {
       return completedFuture(Constant.nullOf(typeOf(function)));
+    }
+    if (function.equals(SetConfig.NAME)) {
+      return completedFuture(Constant.of(SetConfig.call(session, argument.asText())));
     }
     CompletableFuture<Boolean> succeeded =
         function.equals(CANCEL)

@@ -117,3 +117,9 @@ SELECT count(*) FROM (SELECT has_table_privilege('none', 'select') AS may FROM p
 SELECT bool_and(has_table_privilege('none', 'select')) FROM pg_tables WHERE tablename = 'none';
 SELECT count(*) FROM assets WHERE to_regclass('none') IS NOT NULL AND has_table_privilege('none', 'select');
 SELECT count(*) FROM assets WHERE CASE WHEN rated < -1 THEN has_table_privilege('none', 'select') ELSE true END;
+
+-- Npgsql tells arrays by their receiving function, and Sequelize collects the names of columns.
+SELECT p.proname FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive WHERE t.typname = '_text';
+SELECT array_agg(attname ORDER BY attnum), array_agg(attname ORDER BY attnum)::text, 'ok' = ANY (array_agg(attname))
+FROM pg_attribute WHERE attrelid = '"Odd.one"'::regclass AND attnum > 0;
+SELECT character_set_name FROM information_schema.character_sets;

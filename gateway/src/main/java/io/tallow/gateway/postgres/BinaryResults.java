@@ -114,8 +114,15 @@ final class BinaryResults {
     return bytes.array();
   }
 
+  /** Encodes a vector, or an array of names, which a result holds as text. */
+  static byte[] encodeOfCatalog(PgType type, Object value) {
+    return type == PgType.NAME
+        ? ByteBuffer.wrap(encode(ValueType.TEXT_ARRAY, value)).putInt(2 * Integer.BYTES, type.oid).array()
+        : encodeVector(type, (String) value);
+  }
+
   /** A vector of the catalog is an array whose first index is 0. */
-  static byte[] encodeVector(PgType vector, String text) {
+  private static byte[] encodeVector(PgType vector, String text) {
     List<Long> numbers =
         text.isEmpty() ? List.of() : Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
     byte[] array =

@@ -108,6 +108,7 @@ final class Login implements Stage {
     channel.closeFuture().addListener(_ -> conversation.disconnected());
     long key = server.keys.add(conversation::cancel);
     channel.closeFuture().addListener(_ -> server.keys.remove(key));
+    session.settings().setProcessId((int) (key >> Integer.SIZE));
     replies.authenticated(key);
     conversation.ready();
     return conversation;

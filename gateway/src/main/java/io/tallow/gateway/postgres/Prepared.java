@@ -75,8 +75,7 @@ final class Prepared {
       case Statement.Insert _,
           Statement.InsertQuery _,
           Statement.CopyIn _,
-          Statement.CopyOut _,
-          Definition _,
+          Statement.CopyOut _, Statement.Upkeep _, Definition _,
           SessionCommand _ ->
           false;
     };

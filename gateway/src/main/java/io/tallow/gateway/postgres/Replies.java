@@ -103,7 +103,7 @@ final class Replies {
           for (int i = 0; i < columns.size(); i++) {
             PgType type =
                 Objects.requireNonNullElse(
-                    PgType.withOid(columns.get(i).vectorOid()), PgType.of(columns.get(i).type()));
+                    PgType.withOid(columns.get(i).catalogOid()), PgType.of(columns.get(i).type()));
             // No table is named: pgjdbc would look it up, which fails while the coordinators are
             // away.
             writeText(body, columns.get(i).name()).writeInt(0).writeShort(0);

@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import java.util.Objects;
 import io.tallow.gateway.results.Digits;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
@@ -25,7 +26,7 @@ final class RowEncoder implements RowWriter {
 
   private final ValueType[] types;
   private final boolean[] binary;
-  private final @Nullable PgType[] binaryVectors;
+  private final @Nullable PgType[] binaryCatalogTypes;
   private final @Nullable TimeWriter[] times;
   private final ZoneId zone;
 
@@ -40,11 +41,11 @@ final class RowEncoder implements RowWriter {
     this.lastText = new String[types.length];
     this.lastBytes = new byte[types.length][];
     this.zone = zone;
-    binaryVectors = new @Nullable PgType[types.length];
+    binaryCatalogTypes = new @Nullable PgType[types.length];
     times = new @Nullable TimeWriter[types.length];
     for (int i = 0; i < binary.length; i++) {
-      binaryVectors[i] =
-          Message.isBinary(formats, i) ? PgType.withOid(columns.get(i).vectorOid()) : null;
+      binaryCatalogTypes[i] =
+          Message.isBinary(formats, i) ? PgType.withOid(columns.get(i).catalogOid()) : null;
       times[i] = types[i] == ValueType.TIMESTAMP ? new TimeWriter(zone) : null;
       // Text is the same in both formats.
       binary[i] =
@@ -69,10 +70,10 @@ final class RowEncoder implements RowWriter {
       if (columns[column].isNull(row)) {
         continue;
       }
-      PgType vector = binaryVectors[column];
-      if (vector != null) {
+      PgType ofCatalog = binaryCatalogTypes[column];
+      if (ofCatalog != null) {
         byte[] bytes =
-            BinaryResults.encodeVector(vector, ((Vector.Texts) columns[column]).get(row));
+            BinaryResults.encodeOfCatalog(ofCatalog, Objects.requireNonNull(Values.at(types[column], columns[column], row)));
         output.put(bytes, 0, bytes.length);
       } else if (binary[column]) {
         writeBinary(types[column], columns[column], row, output);

@@ -38,6 +38,7 @@ public final class Settings {
   private Map<String, String> atConnection = Map.of();
   private ZoneId zone = ZoneOffset.UTC;
   private long timeoutNanos;
+  private int processId;
 
   static ZoneId sessionZone(String value) {
     return value.matches("[+-]?\\d\\d?")
@@ -96,6 +97,15 @@ public final class Settings {
     Map<String, String> modes = new HashMap<>(values.local());
     modes.keySet().retainAll(MODES);
     restore(new Values(atConnection, modes));
+  }
+
+  /** The number that the client was told as it connected, or zero without a connection. */
+  public int processId() {
+    return processId;
+  }
+
+  public void setProcessId(int id) {
+    processId = id;
   }
 
   public ZoneId zone() {

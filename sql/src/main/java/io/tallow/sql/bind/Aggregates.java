@@ -73,7 +73,8 @@ final class Aggregates {
       case "approx_percentile" -> approximatePercentile();
       case "array_agg" -> {
         Expression value = one().get(0);
-        yield Label.carryNames(value, collected(value, Constant.TRUE));
+        Expression all = collected(value, Constant.TRUE);
+ yield outer.context().identifiers().contains(value) ? Label.IDENTIFIERS.on(all) : Label.carryNames(value, all);
       }
       case "string_agg" -> joined();
       default -> Regression.NAMES.contains(call.name()) ? regression() : null;

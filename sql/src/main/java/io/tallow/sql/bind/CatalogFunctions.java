@@ -65,7 +65,8 @@ final class CatalogFunctions {
            WHEN abs(a) < 10239.5 * 2 ^ 10 THEN round(a / 1024.0) || ' kB'
            WHEN abs(a) < 10239.5 * 2 ^ 20 THEN round(a / 1048576.0) || ' MB'
            WHEN abs(a) < 10239.5 * 2 ^ 30 THEN round(a / 1073741824.0) || ' GB'
-           ELSE round(a / 1099511627776.0) || ' TB' END
+           WHEN abs(a) < 10239.5 * 2 ^ 40 THEN round(a / 1099511627776.0) || ' TB'
+           ELSE round(a / 1125899906842624.0) || ' PB' END
       """;
 
   private static final String TYPE_WITH_MODIFIER =
@@ -171,7 +172,7 @@ final class CatalogFunctions {
   }
 
   /** The first argument: an oid, or the name of a relation. */
-  private Expression subject() {
+  Expression subject() {
     Syntax first = arguments.expect(1, 3).call().argument(0);
     return binder.convert(Label.strip(values.cast(first, TypeName.of("regclass"))), OID);
   }
@@ -213,7 +214,7 @@ final class CatalogFunctions {
     String name = arguments.expect(3, 3).text(0, "jit").toLowerCase(Locale.ROOT);
     String value = binder.context().session().settings().get(name);
     if (!arguments.text(1, value).equals(value)) {
-      throw Errors.unsupported("changing a setting by set_config() in place of SET");
+      throw Errors.unsupported("changing a setting by set_config() anywhere but in a column of the outermost SELECT");
     }
     return always(Constant.of(value));
   }

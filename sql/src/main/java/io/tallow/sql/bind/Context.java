@@ -47,7 +47,8 @@ public final class Context {
   private boolean settling;
   private @Nullable Conditions conditions;
   private final List<Lookup> lookups = new ArrayList<>(0);
-  private @Nullable ViewBinder view;
+  private final List<Expression> identifiers = new ArrayList<>(0);
+ private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
     this.session = session;
@@ -118,6 +119,11 @@ public final class Context {
   Tables.Found lookUp(Tables tables, Function<Tables, Tables.Found> search) {
     lookups.add(new Lookup(search, search.apply(tables)));
     return lookups.getLast().found();
+  }
+
+  /** The columns of the catalog that have the type {@code name} in PostgreSQL. */
+  List<Expression> identifiers() {
+    return identifiers;
   }
 
   public List<Lookup> lookups() {

@@ -91,7 +91,7 @@ final class FromBinder {
       case Tables.Stored(TableSchema table, int regions) ->
           Relation.of(scope.ids().table(table, regions));
       case Tables.Viewed viewed -> ViewBinder.use(scope, viewed);
-      case Tables.Listed rows -> Relation.of(rows, scope.ids());
+      case Tables.Listed rows -> Relation.of(rows, scope);
     };
   }
 

@@ -83,6 +83,8 @@ final class Functions {
       case "current_user", "current_role", "session_user" ->
           withoutArguments(setting("session_authorization"));
       case "current_setting" -> currentSetting();
+      case "pg_backend_pid" ->
+          withoutArguments(Calls.integer(binder.context().session().settings().processId()));
       case "pg_relation_size", "pg_table_size", "pg_total_relation_size" ->
           new SizeFunctions(arguments).ofTable();
       case "pg_get_viewdef" -> {

@@ -40,10 +40,10 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
    * A column, as an expression over the step.
    *
    * @param untyped the literal that it was written as, if its type is still open
-   * @param vector the catalog's type of which the value is the text, if any
+   * @param catalogType the catalog's type of which the value is the text, if any
    */
   public record Named(
-      String name, Expression value, @Nullable Syntax untyped, @Nullable PgType vector) {
+      String name, Expression value, @Nullable Syntax untyped, @Nullable PgType catalogType) {
     Named(String name, Expression value, @Nullable Syntax untyped) {
       this(name, value, untyped, null);
     }
@@ -71,17 +71,15 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
             .toList());
   }
 
-  static Relation of(Tables.Listed table, ColumnIds ids) {
-    List<Column> columns = table.columns().stream().map(each -> ids.next(each.type())).toList();
-    List<String> names = table.columns().stream().map(ResultColumn::name).toList();
+  static Relation of(Tables.Listed table, Scope scope) {
+    List<Column> columns = table.columns().stream().map(each -> scope.ids().next(each.type())).toList(); List<String> names = table.columns().stream().map(ResultColumn::name).toList();
     List<Expression> values = new ArrayList<>(columns);
     CatalogTable definition = table.definition();
     for (int i = 0; definition != null && i < values.size(); i++) {
       if (definition.fields().get(i).vector()) {
         values.set(i, Label.VECTOR.on(values.get(i)));
       } else if (definition.fields().get(i).regproc()) {
-        values.set(i, Label.REGPROC.on(values.get(i)));
-      }
+        values.set(i, Label.REGPROC.on(values.get(i))); } else if (definition.fields().get(i).isIdentifier()) { scope.context().identifiers().add(values.get(i)); }
     }
     return of(new Node.Values(columns, table.rows()), names, values);
   }
@@ -99,7 +97,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return new Relation(node, new IndexedColumns(columns), List.of());
   }
 
-  /** Replaces each value by how it is shown, and remembers which of them were vectors. */
+  /** Replaces each value by how it is shown, and remembers the catalog's own types. */
   Relation shownBy(UnaryOperator<Expression> show) {
     List<Named> shown = new ArrayList<>();
     for (Named each : columns) {
@@ -110,7 +108,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
               each.name,
               show.apply(each.value),
               null,
-              Label.of(each.value) == Label.VECTOR ? vector : null));
+              Label.of(each.value) == Label.VECTOR ? vector : Label.of(each.value) == Label.IDENTIFIERS ? PgType.NAME : null));
     }
     return new Relation(node, new IndexedColumns(shown), List.of());
   }
@@ -131,7 +129,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
     return columns.stream()
         .map(each ->
             new ResultColumn(
-                each.name, each.value.type(), each.vector == null ? 0 : each.vector.oid))
+                each.name, each.value.type(), each.catalogType == null ? 0 : each.catalogType.oid))
         .toList();
   }
 

@@ -49,9 +49,7 @@ final class SizeFunctions {
               ? Calls.integer(0)
               : tablesOf(table.database()).getOrDefault(table.schema().name(), UNKNOWN));
     }
-    Syntax table = arguments.expect(1, 1).call().argument(0);
-    Expression oid = new CatalogValues(binder).cast(table, TypeName.of("regclass"));
-    return CatalogValues.lookUp(binder.convert(Label.strip(oid), OID), sizes, BIGINT);
+    return CatalogValues.lookUp(new CatalogFunctions(arguments.expect(1, 1)).subject(), sizes, BIGINT);
   }
 
   Expression ofDatabase() {

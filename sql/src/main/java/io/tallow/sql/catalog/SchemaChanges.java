@@ -143,8 +143,7 @@ public final class SchemaChanges {
       case Definition.CreateView create ->
           create.materialized() == null ? "CREATE VIEW" : "CREATE MATERIALIZED VIEW";
       case Definition.DropView drop -> drop.materialized() ? "DROP MATERIALIZED VIEW" : "DROP VIEW";
-      case Definition.AlterRollup(var alter) ->
-          (alter.actions().isEmpty() ? "REFRESH" : "ALTER") + " MATERIALIZED VIEW";
+      case Definition.AlterView view -> view.alter().command();
     };
   }
 
@@ -201,11 +200,11 @@ public final class SchemaChanges {
             ttl,
             materialized != null && materialized.ifNotExists());
       }
-      case Definition.AlterRollup(Definition.AlterTable alter) -> {
+      case Definition.AlterView(Definition.AlterTable alter, boolean materialized) -> {
         TableSchema named = catalog.find(administered(alter.name()), alter.name().name());
-        if (named != null && !named.isMaterialized()) {
+        if (named != null && (!named.isView() || named.isMaterialized() != materialized)) {
           throw new TallowException(
-              ErrorCode.WRONG_OBJECT_TYPE, "\"" + named.name() + "\" is not a materialized view");
+              ErrorCode.WRONG_OBJECT_TYPE, "\"" + named.name() + "\" is not a " + (materialized ? "materialized view" : "view"));
         }
         yield bind(alter);
       }

@@ -195,7 +195,7 @@ public final class Tables {
   }
 
   /** A table or a view, for a statement that reads no rows. */
-  TableSchema described(TableName name) {
+  public TableSchema described(TableName name) {
     return confirmable(resolve(name, Backend.Access.READ));
   }
 

@@ -1,5 +1,10 @@
 package io.tallow.sql.parse;
 
+import java.util.List;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import io.tallow.model.expression.Interval;
+import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.SessionCommand;
@@ -13,7 +18,7 @@ import java.util.Set;
 final class CommandParser {
   private static final Set<String> UNSUPPORTED =
       Keywords.words(
-          "merge grant revoke vacuum analyze prepare execute listen notify lock call do reindex"
+          "merge grant revoke prepare execute listen notify lock call do reindex"
               + " cluster checkpoint use");
 
   private final Tokens tokens;
@@ -38,10 +43,9 @@ final class CommandParser {
           tokens.accept("all")
               ? new SessionCommand.ResetAll(false)
               : new SessionCommand.Reset(setting());
-      case "discard" -> {
-        tokens.expect("all");
-        yield new SessionCommand.ResetAll(true);
-      }
+      case "discard" -> discard();
+      case "analyze", "analyse" -> upkeep("ANALYZE");
+      case "vacuum" -> upkeep("VACUUM");
       case "deallocate" -> {
         tokens.accept("prepare");
         yield new SessionCommand.Deallocate(tokens.accept("all") ? null : tokens.name().text());
@@ -50,7 +54,7 @@ final class CommandParser {
         if (!tokens.accept("*")) {
           tokens.name();
         }
-        yield new SessionCommand.Unlisten();
+        yield new SessionCommand.NothingToClear("UNLISTEN");
       }
       case "begin" -> {
         skipNoiseWord();
@@ -77,6 +81,41 @@ final class CommandParser {
               ? Errors.unsupported(first.inCapitals())
               : first.unexpected();
     };
+  }
+
+  private Statement discard() {
+    if (tokens.accept("temp") || tokens.accept("temporary")) {
+      return new SessionCommand.NothingToClear("DISCARD TEMP");
+    }
+    if (tokens.peek(0).is("plans") || tokens.peek(0).is("sequences")) {
+      return new SessionCommand.NothingToClear("DISCARD " + tokens.take().inCapitals());
+    }
+    tokens.expect("all");
+    return new SessionCommand.ResetAll(true);
+  }
+
+  private Statement upkeep(String command) {
+    if (tokens.peek(0).is("(")) {
+      tokens.inParentheses(this::upkeepOption);
+    } else {
+      List.of("full", "freeze", "verbose", "analyze", "analyse").forEach(tokens::accept);
+    }
+    return new Statement.Upkeep(
+        command, tokens.atEnd() ? List.of() : tokens.separatedBy(",", this::tableWithColumns));
+  }
+
+  private String upkeepOption() {
+    String name = tokens.value();
+    if (tokens.peek(0).kind() != Token.Kind.SYMBOL) {
+      tokens.value();
+    }
+    return name;
+  }
+
+  private TableName tableWithColumns() {
+    TableName table = tokens.tableName();
+    tokens.namesInParentheses();
+    return table;
   }
 
   private Statement show() {
@@ -120,12 +159,26 @@ final class CommandParser {
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
+    if (setting.equals("timezone") && tokens.accept("interval")) {
+      return new SessionCommand.Assign(setting, zoneOfInterval(), local);
+    }
     boolean toDefault =
         tokens.accept("default") || (setting.equals("timezone") && tokens.accept("local"));
     return new SessionCommand.Assign(
         setting,
         toDefault ? null : String.join(", ", tokens.separatedBy(",", tokens::value)),
         local);
+  }
+
+  /** An interval counts eastwards, and the offset in a zone's name westwards. */
+  private String zoneOfInterval() {
+    String text = tokens.value();
+    boolean inHours = !tokens.accept("hour", "to", "minute") && tokens.accept("hour");
+    var east = Duration.ofNanos(Interval.parse(inHours ? text + " hours" : text).totalNanos());
+    if (east.abs().toMinutes() > 18 * 60 || !east.equals(Duration.ofMinutes(east.toMinutes()))) {
+      throw Errors.invalid("a zone's interval must be whole minutes, and at most 18 hours");
+    }
+    return east.isZero() ? "UTC" : ZoneOffset.ofTotalSeconds((int) -east.toSeconds()).getId();
   }
 
   private String setting() {

@@ -74,6 +74,14 @@ final class DefinitionParser {
       String text = tokens.rest();
       return new Definition.CreateView(name, columns, Parser.query(tokens), text, orReplace);
     }
+    if (tokens.accept("alter", "view")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      TableName view = tokens.tableName();
+      tokens.refuseUnless("rename", "ALTER VIEW ... ");
+      tokens.refuseUnless("to", "ALTER VIEW ... RENAME ");
+      var rename = new Definition.RenameTable(tokens.name());
+      return new Definition.AlterView(new Definition.AlterTable(view, List.of(rename), ifExists, "ALTER VIEW"), false);
+    }
     if (tokens.accept("drop", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
       return new Definition.DropView(onlyTable("DROP VIEW"), ifExists, tokens.cascade());

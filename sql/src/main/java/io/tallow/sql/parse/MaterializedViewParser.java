@@ -26,14 +26,14 @@ record MaterializedViewParser(Tokens tokens) {
     }
     if (tokens.accept("alter", "materialized", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
-      return new Definition.AlterRollup(
-          new Definition.AlterTable(tokens.tableName(), List.of(action()), ifExists));
+      return new Definition.AlterView(
+          new Definition.AlterTable(tokens.tableName(), List.of(action()), ifExists, "ALTER MATERIALIZED VIEW"), true);
     }
     if (tokens.accept("refresh", "materialized", "view")) {
       tokens.accept("concurrently");
       TableName name = tokens.tableName();
       acceptData();
-      return new Definition.AlterRollup(new Definition.AlterTable(name, List.of(), false));
+      return new Definition.AlterView(new Definition.AlterTable(name, List.of(), false, "REFRESH MATERIALIZED VIEW"), true);
     }
     return null;
   }

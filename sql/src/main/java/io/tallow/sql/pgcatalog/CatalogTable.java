@@ -28,7 +28,11 @@ public record CatalogTable(String schema, String name, long oid, List<Field> fie
    * @param regproc whether it is the oid of a function, which is shown by its name
    */
   public record Field(
-      String name, ValueType type, boolean vector, boolean regproc, Expression.Constant usual) {}
+      String name, ValueType type, boolean vector, boolean regproc, Expression.Constant usual) {
+    public boolean isIdentifier() {
+      return type == ValueType.TEXT && (name.endsWith("name") || name.equals("enumlabel"));
+    }
+  }
 
   private static final Pattern FIELD =
       Pattern.compile("(\\w+)(?::(\\w+?)(\\[]|vector)?)?(?:=(.*))?");

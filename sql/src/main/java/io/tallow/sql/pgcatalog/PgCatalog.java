@@ -54,7 +54,7 @@ final class PgCatalog {
                   .with("classoid", _ -> Oids.PG_CLASS)
                   .with("objsubid", Snapshot.Comment::column)
                   .with("description", Snapshot.Comment::text);
-      case "pg_stat_user_tables" ->
+      case "pg_stat_user_tables", "pg_statio_all_tables" ->
           seen -> Cells.of(seen.stored()).with("relid", Table::oid).with("relname", Table::name);
       case "pg_tables" ->
           seen ->

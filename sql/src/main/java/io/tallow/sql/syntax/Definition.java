@@ -105,8 +105,8 @@ public sealed interface Definition extends Statement {
 
   record Materialized(Map<String, String> options, boolean ifNotExists) {}
 
-  /** ALTER MATERIALIZED VIEW, or REFRESH if it has no actions. */
-  record AlterRollup(AlterTable alter) implements InBlock {
+  /** ALTER VIEW or ALTER MATERIALIZED VIEW, or REFRESH if it has no actions. */
+  record AlterView(AlterTable alter, boolean materialized) implements InBlock {
     @Override
     public TableName name() {
       return alter.name();

@@ -34,8 +34,8 @@ public sealed interface SessionCommand extends Statement {
   /** Closes one cursor, or all when the name is null. */
   record Close(@Nullable String cursor) implements SessionCommand {}
 
-  /** No session can listen, so this has nothing to do. Pools send it. */
-  record Unlisten() implements SessionCommand {}
+  /** Pools send these to clear what no session has here, such as listeners and temporary tables. */
+  record NothingToClear(String command) implements SessionCommand {}
 
   /** The reply repeats how the command was spelled. */
   record Begin(String spelling, Map<String, String> modes) implements SessionCommand {}

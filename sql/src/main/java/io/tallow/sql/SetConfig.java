@@ -1,10 +1,10 @@
 package io.tallow.sql;
 
-import java.util.List;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +22,12 @@ final class SetConfig {
     var comma = new Syntax.Untyped(",");
     // A value of NULL resets the setting. It takes its comma with it.
     return Syntax.Call.of(
-        "concat", List.of(new Syntax.Cast(call.argument(2), TypeName.of("bool")),
-        comma,
-        call.argument(0),
-        Syntax.Operator.of("||", comma, call.argument(1))));
+        "concat",
+        List.of(
+            new Syntax.Cast(call.argument(2), TypeName.of("bool")),
+            comma,
+            call.argument(0),
+            Syntax.Operator.of("||", comma, call.argument(1))));
   }
 
   /** Returns the new value. */
@@ -33,7 +35,9 @@ final class SetConfig {
     String[] parts = arguments.split(",", 3);
     String name = parts[1].toLowerCase(Locale.ROOT);
     String value = parts.length == 3 ? parts[2] : null;
-    var _ = SessionCommands.run(session, new SessionCommand.Assign(name, value, parts[0].startsWith("t")));
+    var _ =
+        SessionCommands.run(
+            session, new SessionCommand.Assign(name, value, parts[0].startsWith("t")));
     return session.settings().get(name);
   }
 }

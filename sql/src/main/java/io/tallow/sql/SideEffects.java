@@ -28,9 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the functions that act on the cluster or the session, as columns of the outermost SELECT. Expressions
- * cannot wait for other nodes, and may be computed any number of times. So the query selects each
- * call's arguments as one text, which is then replaced by the call's result, row by row.
+ * Runs the functions that act on the cluster or the session, as columns of the outermost SELECT.
+ * Expressions cannot wait for other nodes, and may be computed any number of times. So the query
+ * selects each call's arguments as one text, which is then replaced by the call's result, row by
+ * row.
  *
  * @param ofArguments the query with those texts in place of the calls
  * @param functions by the position of their column
@@ -50,7 +51,8 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
       if (items.get(i).value() instanceof Syntax.Call call && !call.hasAggregateClause()) {
         Syntax argument =
             switch (call.name()) {
-              case CANCEL -> call.arguments().size() == 1 ? digitsOf(call.argument(0), "int8") : null;
+              case CANCEL ->
+                  call.arguments().size() == 1 ? digitsOf(call.argument(0), "int8") : null;
               case SetConfig.NAME -> SetConfig.argumentsOf(call);
               default -> AdvisoryLocks.keyOf(call);
             };

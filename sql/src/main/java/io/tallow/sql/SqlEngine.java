@@ -244,7 +244,12 @@ public final class SqlEngine {
         case Statement.Show _, SessionCommand.ShowSetting _ ->
             run(session, statement, List.of(), null)
                 .thenApply(result -> context.description(result.columns()));
-        case Definition _, SessionCommand _, Statement.CopyIn _, Statement.CopyOut _, Statement.Upkeep _ -> CompletableFuture.completedFuture(context.description(List.of()));
+        case Definition _,
+            SessionCommand _,
+            Statement.CopyIn _,
+            Statement.CopyOut _,
+            Statement.Upkeep _ ->
+            CompletableFuture.completedFuture(context.description(List.of()));
       };
     });
   }
@@ -295,7 +300,9 @@ public final class SqlEngine {
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Upkeep upkeep ->
-          Replanning.run(session, tables -> {
+          Replanning.run(
+              session,
+              tables -> {
                 upkeep.tables().forEach(tables::described);
                 return () -> tables.confirm(Result.done(upkeep.command()));
               });

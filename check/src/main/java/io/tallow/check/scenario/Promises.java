@@ -128,6 +128,7 @@ final class Promises extends Scenario {
     if (otherBuilds.isEmpty()) {
       run.workload().repeatInserts();
       run.workload().deleteAndUpdate();
+      run.workload().takeLocks();
     }
     boolean slowLinks = SlowLink.isAvailable();
     boolean slowDisks = Slowdowns.canSlowDisks();

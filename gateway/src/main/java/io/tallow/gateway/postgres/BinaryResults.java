@@ -117,7 +117,9 @@ final class BinaryResults {
   /** Encodes a vector, or an array of names, which a result holds as text. */
   static byte[] encodeOfCatalog(PgType type, Object value) {
     return type == PgType.NAME
-        ? ByteBuffer.wrap(encode(ValueType.TEXT_ARRAY, value)).putInt(2 * Integer.BYTES, type.oid).array()
+        ? ByteBuffer.wrap(encode(ValueType.TEXT_ARRAY, value))
+            .putInt(2 * Integer.BYTES, type.oid)
+            .array()
         : encodeVector(type, (String) value);
   }
 

@@ -75,7 +75,9 @@ final class Prepared {
       case Statement.Insert _,
           Statement.InsertQuery _,
           Statement.CopyIn _,
-          Statement.CopyOut _, Statement.Upkeep _, Definition _,
+          Statement.CopyOut _,
+          Statement.Upkeep _,
+          Definition _,
           SessionCommand _ ->
           false;
     };

@@ -1,6 +1,5 @@
 package io.tallow.gateway.postgres;
 
-import java.util.Objects;
 import io.tallow.gateway.results.Digits;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.Bytes;
@@ -73,7 +72,8 @@ final class RowEncoder implements RowWriter {
       PgType ofCatalog = binaryCatalogTypes[column];
       if (ofCatalog != null) {
         byte[] bytes =
-            BinaryResults.encodeOfCatalog(ofCatalog, Objects.requireNonNull(Values.at(types[column], columns[column], row)));
+            BinaryResults.encodeOfCatalog(
+                ofCatalog, Objects.requireNonNull(Values.at(types[column], columns[column], row)));
         output.put(bytes, 0, bytes.length);
       } else if (binary[column]) {
         writeBinary(types[column], columns[column], row, output);

@@ -174,7 +174,8 @@ public final class Transaction {
     return statement instanceof Query
         || statement instanceof Statement.Explain
         || statement instanceof Statement.CopyOut
-        || statement instanceof Statement.Show || statement instanceof Statement.Upkeep
+        || statement instanceof Statement.Show
+        || statement instanceof Statement.Upkeep
         || statement instanceof SessionCommand;
   }
 

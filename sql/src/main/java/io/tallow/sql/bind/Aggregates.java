@@ -74,7 +74,10 @@ final class Aggregates {
       case "array_agg" -> {
         Expression value = one().get(0);
         Expression all = collected(value, Constant.TRUE);
- yield outer.context().identifiers().contains(value) ? Label.IDENTIFIERS.on(all) : Label.carryNames(value, all);
+        boolean isIdentifier =
+            call.argument(0) instanceof Syntax.ColumnName
+                && outer.context().identifiers().contains(value);
+        yield isIdentifier ? Label.IDENTIFIERS.on(all) : Label.carryNames(value, all);
       }
       case "string_agg" -> joined();
       default -> Regression.NAMES.contains(call.name()) ? regression() : null;

@@ -214,7 +214,8 @@ final class CatalogFunctions {
     String name = arguments.expect(3, 3).text(0, "jit").toLowerCase(Locale.ROOT);
     String value = binder.context().session().settings().get(name);
     if (!arguments.text(1, value).equals(value)) {
-      throw Errors.unsupported("changing a setting by set_config() anywhere but in a column of the outermost SELECT");
+      throw Errors.unsupported(
+          "changing a setting by set_config() anywhere but in a column of the outermost SELECT");
     }
     return always(Constant.of(value));
   }

@@ -130,8 +130,10 @@ final class CatalogValues {
   /** How a value with a label is shown. An array of oids gives one of names. */
   Expression text(Label label, Expression labelled) {
     Expression value = Label.strip(labelled);
-    if (label == Label.IDENTIFIERS) { return labelled; }
- if (label == Label.VECTOR || label == Label.PAIR) {
+    if (label == Label.IDENTIFIERS) {
+      return labelled;
+    }
+    if (label == Label.VECTOR || label == Label.PAIR) {
       Expression joined =
           new ArrayFunctions(binder)
               .join(value, Constant.of(label == Label.VECTOR ? " " : ","), Constant.of(""));

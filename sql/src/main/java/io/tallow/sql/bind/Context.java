@@ -48,7 +48,7 @@ public final class Context {
   private @Nullable Conditions conditions;
   private final List<Lookup> lookups = new ArrayList<>(0);
   private final List<Expression> identifiers = new ArrayList<>(0);
- private @Nullable ViewBinder view;
+  private @Nullable ViewBinder view;
 
   private Context(Session session, List<Argument> arguments, boolean describing, long now) {
     this.session = session;

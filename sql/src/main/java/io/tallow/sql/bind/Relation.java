@@ -72,14 +72,19 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   }
 
   static Relation of(Tables.Listed table, Scope scope) {
-    List<Column> columns = table.columns().stream().map(each -> scope.ids().next(each.type())).toList(); List<String> names = table.columns().stream().map(ResultColumn::name).toList();
+    List<Column> columns =
+        table.columns().stream().map(each -> scope.ids().next(each.type())).toList();
+    List<String> names = table.columns().stream().map(ResultColumn::name).toList();
     List<Expression> values = new ArrayList<>(columns);
     CatalogTable definition = table.definition();
     for (int i = 0; definition != null && i < values.size(); i++) {
       if (definition.fields().get(i).vector()) {
         values.set(i, Label.VECTOR.on(values.get(i)));
       } else if (definition.fields().get(i).regproc()) {
-        values.set(i, Label.REGPROC.on(values.get(i))); } else if (definition.fields().get(i).isIdentifier()) { scope.context().identifiers().add(values.get(i)); }
+        values.set(i, Label.REGPROC.on(values.get(i)));
+      } else if (definition.fields().get(i).isIdentifier()) {
+        scope.context().identifiers().add(values.get(i));
+      }
     }
     return of(new Node.Values(columns, table.rows()), names, values);
   }
@@ -108,7 +113,9 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
               each.name,
               show.apply(each.value),
               null,
-              Label.of(each.value) == Label.VECTOR ? vector : Label.of(each.value) == Label.IDENTIFIERS ? PgType.NAME : null));
+              Label.of(each.value) == Label.VECTOR
+                  ? vector
+                  : Label.of(each.value) == Label.IDENTIFIERS ? PgType.NAME : null));
     }
     return new Relation(node, new IndexedColumns(shown), List.of());
   }

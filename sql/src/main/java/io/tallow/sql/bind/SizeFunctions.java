@@ -12,9 +12,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.pgcatalog.Oids;
 import io.tallow.sql.pgcatalog.PgRelation;
 import io.tallow.sql.syntax.Name;
-import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
-import io.tallow.sql.syntax.TypeName;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,7 +47,8 @@ final class SizeFunctions {
               ? Calls.integer(0)
               : tablesOf(table.database()).getOrDefault(table.schema().name(), UNKNOWN));
     }
-    return CatalogValues.lookUp(new CatalogFunctions(arguments.expect(1, 1)).subject(), sizes, BIGINT);
+    return CatalogValues.lookUp(
+        new CatalogFunctions(arguments.expect(1, 1)).subject(), sizes, BIGINT);
   }
 
   Expression ofDatabase() {

@@ -204,7 +204,8 @@ public final class SchemaChanges {
         TableSchema named = catalog.find(administered(alter.name()), alter.name().name());
         if (named != null && (!named.isView() || named.isMaterialized() != materialized)) {
           throw new TallowException(
-              ErrorCode.WRONG_OBJECT_TYPE, "\"" + named.name() + "\" is not a " + (materialized ? "materialized view" : "view"));
+              ErrorCode.WRONG_OBJECT_TYPE,
+              "\"" + named.name() + "\" is not a " + (materialized ? "materialized view" : "view"));
         }
         yield bind(alter);
       }

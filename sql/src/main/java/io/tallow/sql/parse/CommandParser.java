@@ -1,15 +1,15 @@
 package io.tallow.sql.parse;
 
-import java.util.List;
-import java.time.Duration;
-import java.time.ZoneOffset;
 import io.tallow.model.expression.Interval;
-import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.TableName;
+import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;

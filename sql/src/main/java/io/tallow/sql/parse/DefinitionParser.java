@@ -80,7 +80,8 @@ final class DefinitionParser {
       tokens.refuseUnless("rename", "ALTER VIEW ... ");
       tokens.refuseUnless("to", "ALTER VIEW ... RENAME ");
       var rename = new Definition.RenameTable(tokens.name());
-      return new Definition.AlterView(new Definition.AlterTable(view, List.of(rename), ifExists, "ALTER VIEW"), false);
+      return new Definition.AlterView(
+          new Definition.AlterTable(view, List.of(rename), ifExists, "ALTER VIEW"), false);
     }
     if (tokens.accept("drop", "view")) {
       boolean ifExists = tokens.accept("if", "exists");

@@ -27,13 +27,16 @@ record MaterializedViewParser(Tokens tokens) {
     if (tokens.accept("alter", "materialized", "view")) {
       boolean ifExists = tokens.accept("if", "exists");
       return new Definition.AlterView(
-          new Definition.AlterTable(tokens.tableName(), List.of(action()), ifExists, "ALTER MATERIALIZED VIEW"), true);
+          new Definition.AlterTable(
+              tokens.tableName(), List.of(action()), ifExists, "ALTER MATERIALIZED VIEW"),
+          true);
     }
     if (tokens.accept("refresh", "materialized", "view")) {
       tokens.accept("concurrently");
       TableName name = tokens.tableName();
       acceptData();
-      return new Definition.AlterView(new Definition.AlterTable(name, List.of(), false, "REFRESH MATERIALIZED VIEW"), true);
+      return new Definition.AlterView(
+          new Definition.AlterTable(name, List.of(), false, "REFRESH MATERIALIZED VIEW"), true);
     }
     return null;
   }

@@ -14,7 +14,9 @@ public sealed interface Statement
         Statement.CopyIn,
         Statement.CopyOut,
         Statement.Explain,
-        Statement.LockingQuery, Statement.Upkeep, Statement.Show {
+        Statement.LockingQuery,
+        Statement.Upkeep,
+        Statement.Show {
   record Insert(Into into, List<List<Syntax>> rows) implements Statement {
     public TableName table() {
       return into.table();
@@ -47,7 +49,10 @@ public sealed interface Statement
 
   record Explain(Query query, boolean analyze) implements Statement {}
 
-  /** ANALYZE or VACUUM. There are no statistics and compaction is automatic, so only names are checked. */
+  /**
+   * ANALYZE or VACUUM. There are no statistics and compaction is automatic, so only names are
+   * checked.
+   */
   record Upkeep(String command, List<TableName> tables) implements Statement {}
 
   /** A statement that lists part of the catalog. */

@@ -10,6 +10,7 @@ public enum Promise {
   CORRECTIONS("A DELETE or an UPDATE takes effect once, everywhere, and on no later row"),
   ROLLUPS("A materialized view equals its query over all acknowledged rows"),
   DECLARATIONS("A unique value has one row, and a default overwrites no given value"),
+  LOCKS("No change made under a lock follows a change of the next holder"),
   SCENARIO("The scenario's own conditions hold");
 
   private final String title;

@@ -7,6 +7,7 @@ import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -50,6 +51,10 @@ public final class Gateways {
 
   public int count() {
     return clients.size();
+  }
+
+  URI url(int gateway) {
+    return clients.get(gateway).url();
   }
 
   public int next() {

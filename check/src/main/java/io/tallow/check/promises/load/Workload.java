@@ -28,6 +28,7 @@ public final class Workload {
   private static final double REPEATED_INSERTS = 4;
   private static final double DELETES_AND_UPDATES = 4;
   private static final double ROUNDS_OF_ROLLUPS = 2;
+  private static final double TURNS_UNDER_A_LOCK = 4;
   private static final double TURNS_OF_CORRECTIONS = 10;
 
   private final Gateways gateways;
@@ -43,6 +44,7 @@ public final class Workload {
   private final RepeatedInserts repeated;
   private final DeletesAndUpdates corrected;
   private final Rollups rollups;
+  private final Locks locks;
   private final Pacer pacer;
 
   private Workload(Gateways gateways, Recorder recorder, LoadProfile profile, long seed) {
@@ -57,6 +59,7 @@ public final class Workload {
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     corrected = new DeletesAndUpdates(gateways, recorder, database + "_corrected");
     rollups = new Rollups(gateways, recorder, database + "_rollups");
+    locks = new Locks(gateways, recorder, database + "_locks");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
       changingTables.add(new ChangingTable(gateways, recorder, database + STRICT_SUFFIX, lineage));
@@ -83,6 +86,14 @@ public final class Workload {
     pacer.repeatOneAtATime(DELETES_AND_UPDATES, (_, _) -> corrected.nextRound());
     rollups.createTable();
     pacer.repeatOneAtATime(ROUNDS_OF_ROLLUPS, (_, _) -> rollups.nextRound());
+  }
+
+  /**
+   * Adds PostgreSQL clients that compete for a lock. Those need cluster version 5, and no token.
+   */
+  public void takeLocks() throws IOException {
+    locks.createTable();
+    pacer.repeat(TURNS_UNDER_A_LOCK, (gateway, _) -> locks.nextTurn(gateway));
   }
 
   /** The database of the ledger tables. */

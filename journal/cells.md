@@ -18,8 +18,7 @@ Only new regions went to their owner's stretch of 24 disks. A region that moved 
 | Cells worked out from the list of nodes | Not built. Chunks of a list shift when a node leaves, and hosts join rack by rack. Hashing gives cells of uneven size. |
 | **Stored cells** | 23 disks after 40 rounds and 64,741 changes of owner, with no copy moved. The same code with one cell: 156 disks. |
 
-The price is paid when the number of cells grows: whole nodes change cell, and copies follow. That is about half of all copies at the 25th disk node, and by
-arithmetic about a twentieth at the thousandth. A cluster that upgrades pays once. Nodes are assigned, not hosts, since nothing prefers a local disk.
+The price is paid when the number of cells grows: see [dividing a cell](dividing-a-cell.md). Nodes are assigned, not hosts, since nothing prefers a local disk.
 
 Connections were never closed, so even a rare visit to another cell would have added up. A node with over 64 now closes idle ones.
 

@@ -12,6 +12,9 @@ never began a repair behind a drain, behind an earlier repair, or behind another
 A disk that lacked 48 last copies and 48 moved objects used to fetch 24 of the moved ones first. It now fetches at most 8.
 In `tallow check repair`, the first object was repaired 10.0 s after that was due, while a new disk was being filled. Those 10 s are the time-out of the leader's call to the busy disk.
 
+Batches were later bounded in bytes as well, from the balancer's survey: 4 GB of repairs or 1 GB of moves for each disk. A new disk used to be given 64 regions of 1 GB at once.
+Until it had them, each had only two copies on its recorded disks, and no other cell was balanced. A cell with nothing under way now joins the running batch too.
+
 ## Pace
 
 The rate falls with crowded cores and slow syncs, down to a floor that depends on urgency. It does not rise above 64 MB/s by itself, since a node cannot see how full its link is.
@@ -29,11 +32,17 @@ Twenty disks with 6,000 regions used 1,136 of their 1,140 sets of three. So any 
 
 By arithmetic, five hosts of a thousand that are destroyed together now take objects with them 0.07% of the time, and before 0.5%. Logs are placed as before, and add a risk of the same order.
 
-## What is left
+## What went wrong
 
-A new host takes only its share, on 6, 16 and 100 hosts. The exception is a host that makes the number of cells grow: see [cells](cells.md).
+A new host takes only its share, on 6, 16 and 100 hosts. For a host that makes the number of cells grow, see [dividing a cell](dividing-a-cell.md).
 
 One simulated drain ran out of time, because a former disk waited 30 s for each of two dead peers before it looked at its duties again. It now first asks them a question that times out in 2 s.
 In another run, four flushes that had begun before two disks died each waited 15 s for them, one after another. A flush now gives up as soon as its region has other disks.
 
 The first pace let a slowed fetch keep its place while it rested. On crowded cores, `tallow check repair` then found a disk still catching up a minute after its objects were dropped, and urgent fetches would have waited too. Each urgency now rests by itself.
+
+That did not cure the check, which was then taken to fail in its setup. Its history showed that it failed at its end. A disk node asked for its duties only between comparisons, and a comparison lasts until all its fetches end.
+So a node that was being filled never learned that the table had been dropped. It now asks every 20 s regardless. Four large objects at a sixteenth of 1 MB/s could also buy minutes of rest, so a rest now ends after 10 s.
+
+The change to resting had made the pace milder: with syncs of up to 30 ms, moves took 1.8 times as long as last copies, where `RepairOrderTest` asked for 2. The test's disk had been slowed to 60 ms to pass.
+It is back at 30 ms, and the share now falls with the cube of the syncs' time, not the square.

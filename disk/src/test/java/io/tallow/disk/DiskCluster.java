@@ -50,7 +50,14 @@ final class DiskCluster {
   private final Map<Integer, CompletableFuture<Done>> starts = new HashMap<>();
   private final Map<Integer, NodeIdentity> identities = new HashMap<>();
 
+  private final DiskSettings settings;
+
   DiskCluster(long seed, int disks) {
+    this(seed, disks, DiskSettings.SMALL);
+  }
+
+  DiskCluster(long seed, int disks, DiskSettings settings) {
+    this.settings = settings;
     world = new World(seed);
     coordinator.copies = Math.min(3, disks);
     coordinator.logs.put(LEASE, new ModelCoordinator.Log());
@@ -94,7 +101,7 @@ final class DiskCluster {
             "host-" + number,
             machine.address(),
             world.random().nextLong());
-    DiskNode node = new DiskNode(environment, identity, clientOn(environment), DiskSettings.SMALL);
+    DiskNode node = new DiskNode(environment, identity, clientOn(environment), settings);
     identities.put(number, identity);
     nodes.put(number, node);
     starts.put(number, node.start());

@@ -16,7 +16,7 @@ class RepairOrderTest {
   private static final long ENDANGERED = 2;
   private static final int OBJECTS = 48;
 
-  private final DiskCluster cluster = new DiskCluster(3, 4);
+  private DiskCluster cluster = new DiskCluster(3, 4);
 
   @Test
   void lastCopiesGoAheadOfMovesThatWereAskedForEarlier() {
@@ -32,19 +32,47 @@ class RepairOrderTest {
   }
 
   @Test
+  void aNodeStopsFetchingARegionThatWasDropped() {
+    cluster = new DiskCluster(3, 4, DiskSettings.SMALL.repairingAt(1 << 20));
+    store(MOVING, 0, 1, 2);
+    keepSyncsSlow(Duration.ofMillis(200));
+    cluster.place(MOVING, 3, 0, 1, 2);
+    cluster.world.runUntil(() -> fetched(MOVING) > 0, Duration.ofSeconds(20));
+    long small = 3;
+    cluster.world.await(
+        cluster.objects.put(
+            cluster.place(small, 0, 1, 2), small, new ObjectName(1, 0), new byte[1]));
+    cluster.place(small, 3, 0, 1, 2);
+
+    cluster.coordinator.regions.remove(MOVING);
+    cluster.run(20_000);
+
+    assertThat(fetched(MOVING)).isZero();
+    assertThat(fetched(small)).isOne();
+  }
+
+  @Test
   void slowSyncsSlowMovesButNotLastCopies() {
     store(MOVING, 0, 1, 2);
     store(ENDANGERED, 0);
-    cluster.disk(3).slowDisk(Duration.ofMillis(60));
+    keepSyncsSlow(Duration.ofMillis(30));
+
+    double moves = secondsToFetch(MOVING, 3, 0, 1, 2);
+    double lastCopies = secondsToFetch(ENDANGERED, 3, 0);
+
+    double atTheFullRate = (double) (OBJECTS << 20) / DiskSettings.SMALL.repairBytesPerSecond();
+    assertThat(lastCopies).isLessThan(1.1 * atTheFullRate);
+    assertThat(moves).isGreaterThan(2 * lastCopies);
+  }
+
+  private void keepSyncsSlow(Duration longest) {
+    cluster.disk(3).slowDisk(longest);
     cluster.disk(2).kill();
     LogWriter writer = cluster.openWriter();
     cluster.restart(2);
     assertThat(cluster.openReplicas()).contains(cluster.identity(3).name());
     keepWriting(writer);
     cluster.run(1000);
-
-    assertThat(secondsToFetch(MOVING, 3, 0, 1, 2))
-        .isGreaterThan(2 * secondsToFetch(ENDANGERED, 3, 0));
   }
 
   private void keepWriting(LogWriter writer) {

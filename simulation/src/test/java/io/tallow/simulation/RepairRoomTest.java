@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,24 @@ final class RepairRoomTest {
     disks.getFirst().kill();
 
     assertThat(statusOfAWriteAMinuteLater()).isEqualTo(204);
+  }
+
+  @Test
+  void anAddedHostTakesTheCopiesThatWaitForRoom() throws IOException {
+    disks.getFirst().kill();
+    assertThat(statusOfAWriteAMinuteLater()).isEqualTo(204);
+    assertThat(missingCopies()).isPositive();
+
+    stage.cluster.addDisk("disk-5", "host-5");
+
+    assertThat(statusOfAWriteAMinuteLater()).isEqualTo(204);
+    assertThat(missingCopies()).isZero();
+  }
+
+  private long missingCopies() {
+    return Stream.of("disk-2", "disk-3", "disk-4")
+        .mapToLong(disk -> stage.report(disk).missingCopies())
+        .sum();
   }
 
   private int statusOfAWriteAMinuteLater() throws IOException {

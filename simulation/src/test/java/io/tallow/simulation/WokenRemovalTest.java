@@ -8,18 +8,15 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that was taken for dead answers again while it is being removed. */
 class WokenRemovalTest {
   @Test
-  @ExpectedToFail("The drain waits for a fourth host")
   void onThreeHostsTheRemovalEnds() {
     assertRolledBack(3);
   }
 
   @Test
-  @ExpectedToFail("The rollback leaves the node drained")
   void onFourHostsTheNodeIsUsedAgain() {
     assertRolledBack(4);
   }

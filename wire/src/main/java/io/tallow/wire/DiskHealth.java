@@ -1,5 +1,9 @@
 package io.tallow.wire;
 
+import io.tallow.model.version.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A disk node's report on itself.
  *
@@ -7,6 +11,17 @@ package io.tallow.wire;
  * @param caughtUp since its start it has compared all its duties with its peers, and lacks nothing
  * @param missingCopies the objects and log segments that it knows it lacks, or holds damaged
  * @param regionFolders how many regions it holds objects of; a drained node has none
+ * @param awaitingRoom some of the regions whose third copies it has no room for
  */
 public record DiskHealth(
-    boolean slow, boolean caughtUp, int missingCopies, int regionFolders, long freeBytes) {}
+    boolean slow,
+    boolean caughtUp,
+    int missingCopies,
+    int regionFolders,
+    long freeBytes,
+    @Since(value = 5, hint = true) @Nullable List<Long> awaitingRoom) {
+  public DiskHealth(
+      boolean slow, boolean caughtUp, int missingCopies, int regionFolders, long freeBytes) {
+    this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null);
+  }
+}

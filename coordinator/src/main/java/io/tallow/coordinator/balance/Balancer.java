@@ -6,6 +6,7 @@ import io.tallow.coordinator.balance.MovePlanner.Move;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.MoveRegion;
@@ -75,6 +76,10 @@ public final class Balancer {
 
   public void start() {
     chores.every(PERIOD, this::round);
+  }
+
+  public RegionSizes sizes() {
+    return survey::storedBytes;
   }
 
   /** Keeps a region where it is for a while, as when an operator has just put it there. */

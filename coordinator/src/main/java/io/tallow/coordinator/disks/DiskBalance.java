@@ -17,10 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Picks a few regions to move from a cell's disk nodes with the most to those with the fewest. */
+/**
+ * Picks a few of a cell's regions to move from the disk nodes with the most to those with the
+ * fewest. A disk node that the cell has only borrowed gives regions, and gets none.
+ */
 final class DiskBalance {
   private static final int MOST_SOURCES = 8;
   private static final int MOST_MOVES_FROM_A_DISK = 8;
@@ -35,21 +39,28 @@ final class DiskBalance {
   private final FailureDomains domains;
   private final ClusterState state;
   private final List<Node> disks;
+  private final Predicate<Region> isMovable;
   private final Map<String, Integer> load = new HashMap<>();
   private final Comparator<Node> byLoad = Comparator.comparingInt(this::load);
   private final Map<Long, Move> moves = new LinkedHashMap<>();
 
-  private DiskBalance(FailureDomains domains, List<Node> disks) {
+  private DiskBalance(FailureDomains domains, List<Node> disks, Predicate<Region> isMovable) {
+    this.isMovable = isMovable;
     this.domains = domains;
     state = domains.state();
     this.disks = new ArrayList<>(disks);
-    disks.forEach(disk -> load.put(disk.name(), state.regions().countPlacedOn(disk.name())));
+
     this.disks.sort(byLoad);
   }
 
-  static List<Move> moves(FailureDomains domains, List<Node> disks, RandomGenerator random) {
-    DiskBalance balance = new DiskBalance(domains, disks);
-    for (Node source : balance.disks.reversed().stream().limit(MOST_SOURCES).toList()) {
+  static List<Move> moves(
+      FailureDomains domains,
+      List<Node> own,
+      List<Node> borrowed,
+      Predicate<Region> isMovable,
+      RandomGenerator random) {
+    DiskBalance balance = new DiskBalance(domains, own, isMovable);
+    for (Node source : Stream.of(borrowed, own).flatMap(balance::fullest).toList()) {
       if (balance.isWorthMoving(source, balance.disks.getFirst())) {
         balance.relieve(source, random);
       }
@@ -63,6 +74,10 @@ final class DiskBalance {
     return !isBeingMade
         && (region.hidden() || region.tenure().goal() != RegionSpec.Goal.RELEASE)
         && Placement.standIns(region.contents().disks()).isEmpty();
+  }
+
+  private Stream<Node> fullest(List<Node> among) {
+    return among.stream().sorted(byLoad).toList().reversed().stream().limit(MOST_SOURCES);
   }
 
   private void relieve(Node source, RandomGenerator random) {
@@ -83,9 +98,7 @@ final class DiskBalance {
     }
     for (Iterator<Region> next = tried.iterator(); moves.size() < limit && next.hasNext(); ) {
       Region region = next.next();
-      if (!moves.containsKey(region.id())
-          && mayMove(region)
-          && load.keySet().containsAll(region.contents().disks())) {
+      if (!moves.containsKey(region.id()) && isMovable.test(region)) {
         emptiestFor(region, source)
             .filter(target -> isWorthMoving(source, target))
             .ifPresent(target -> move(region, source, target));
@@ -118,6 +131,6 @@ final class DiskBalance {
   }
 
   private int load(Node disk) {
-    return load.getOrDefault(disk.name(), 0);
+    return load.computeIfAbsent(disk.name(), state.regions()::countPlacedOn);
   }
 }

@@ -45,6 +45,7 @@ final class DiskStandings {
 
   private final Set<String> takingObjects = new HashSet<>();
   private final Set<String> whole = new HashSet<>();
+  private final Set<Integer> cellsWithADrain = new HashSet<>();
   private final Set<String> awaited;
   private final Context context;
 
@@ -52,7 +53,7 @@ final class DiskStandings {
     this.context = context;
     Liveness liveness = context.liveness();
     List<Node> silent = new ArrayList<>();
-    Set<Integer> cellsWithADrain = new HashSet<>();
+
     for (Node disk : context.state().nodes(Role.DISK)) {
       Standing standing = judge(disk, liveness);
       standings.put(disk.name(), standing);
@@ -150,6 +151,10 @@ final class DiskStandings {
         .notPlacedOn(context.config().copies())
         .forEach(region -> inDoubt.put(region.id(), region));
     return inDoubt.values();
+  }
+
+  boolean hasADrain() {
+    return !cellsWithADrain.isEmpty();
   }
 
   List<Node> usable() {

@@ -3,6 +3,8 @@ package io.tallow.coordinator.disks;
 import io.tallow.coordinator.disks.DiskStandings.Standing;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
+import io.tallow.coordinator.placement.RegionSizes;
+import io.tallow.coordinator.placement.Strays;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -11,10 +13,12 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.Replicas;
 import io.tallow.disk.upkeep.Urgency;
+import io.tallow.wire.DiskHealth;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Placement;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -23,8 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,11 @@ final class RepairPlan {
   /** A drain waits for the end of a batch, so those that are not needed are kept short. */
   private static final int MOST_RELOCATIONS_TO_A_DISK = 8;
 
+  /** About a minute's copying. A disk that has been given less may still take one more region. */
+  private static final long MOST_BYTES_FOR_A_DISK = 4L << 30;
+
+  private static final long MOST_BYTES_RELOCATED_TO_A_DISK = 1L << 30;
+
   /** A region's new disk, and a former one that can still serve as a source. */
   record Transfer(long regionId, String target, @Nullable String former) {}
 
@@ -59,13 +68,21 @@ final class RepairPlan {
   private final List<Transfer> underWay;
   private final Map<Long, List<Transfer>> underWayByRegion;
   private final List<Change> changes = new ArrayList<>();
+  private final Set<Long> planned = new HashSet<>();
   private final List<Transfer> transfers = new ArrayList<>();
-  private final Map<String, Integer> arrivals = new HashMap<>();
+  private final Map<String, Arrivals> arrivals = new HashMap<>();
+  private final RegionSizes sizes;
+
+  /** What one disk has been given to fetch. */
+  private record Arrivals(int regions, long bytes) {
+    static final Arrivals NONE = new Arrivals(0, 0);
+  }
 
   private RepairPlan(Context context, List<Transfer> underWay) {
     this.underWay = underWay;
     underWayByRegion = underWay.stream().collect(Collectors.groupingBy(Transfer::regionId));
     state = context.state();
+    sizes = context.sizes();
     domains = context.domains();
     copies = context.config().copies();
     fewestCopies = context.config().fewestCopies();
@@ -81,22 +98,24 @@ final class RepairPlan {
     return plan;
   }
 
-  /** Adds only what cannot wait until the transfers that are under way have ended. */
+  /** Adds repairs anywhere, and tidies the cells that have no transfer under way. */
   static RepairPlan besides(Context context, List<Transfer> underWay) {
-    return new RepairPlan(context, underWay);
+    var plan = new RepairPlan(context, underWay);
+    // A drain waits for the end of the batch, which must therefore not be drawn out.
+    if (!plan.disks.hasADrain() && underWay.size() < MOST_REGIONS) {
+      plan.tidy(context);
+    }
+    return plan;
   }
 
   private void tidy(Context context) {
     context.strays().catchUp();
-    if (changes.isEmpty()) {
-      relocate(context.strays().crowded(), this::thinOut);
-    }
+    findRoom(context);
+    relocate(context.strays().crowded(), this::thinOut);
     // With one copy, a region's objects would be unreadable while they move.
-    if (changes.isEmpty() && context.config().autoBalance() && copies > 1) {
-      relocate(context.strays().distant(), this::bringNear);
-      if (changes.isEmpty()) {
-        balance(context.random());
-      }
+    if (context.config().autoBalance() && copies > 1) {
+      relocate(context.strays().distant(), region -> bringNear(region, context.strays()));
+      balance(context);
     }
   }
 
@@ -125,7 +144,7 @@ final class RepairPlan {
               .filter(other -> urgency(other).compareTo(urgency) <= 0)
               .forEach(ahead::add);
           arrivals.clear();
-          ahead.forEach(transfer -> arrivals.merge(transfer.target(), 1, Integer::sum));
+          ahead.forEach(this::countArrival);
           int most = Math.min(MOST_REGIONS, transfers.size() + MOST_UNDER_WAY - ahead.size());
           regions.stream().takeWhile(_ -> transfers.size() < most).forEach(this::strengthen);
         });
@@ -203,7 +222,9 @@ final class RepairPlan {
             .map(NodeIdentity::name)
             .toList();
     List<String> added = chosen.subList(kept.size(), chosen.size());
-    if (!added.isEmpty() && hasRoom(added, MOST_REGIONS_FOR_A_DISK)) {
+    if (!added.isEmpty()
+        && added.stream()
+            .allMatch(disk -> takesMore(disk, MOST_REGIONS_FOR_A_DISK, MOST_BYTES_FOR_A_DISK))) {
       place(region, chosen, former);
     } else if (added.isEmpty()
         && former != null
@@ -242,16 +263,62 @@ final class RepairPlan {
     return disks.of(disk) == Standing.LOST && state.node(disk).draining();
   }
 
-  private boolean hasRoom(List<String> targets, int most) {
-    return targets.stream().allMatch(disk -> arrivals.getOrDefault(disk, 0) < most);
+  private boolean takesMore(String disk, int mostRegions, long mostBytes) {
+    Arrivals given = arrivals.getOrDefault(disk, Arrivals.NONE);
+    return given.regions < mostRegions && given.bytes < mostBytes;
   }
 
-  /** A sound disk leaves only while all of the region's answer. */
-  private void relocate(Set<Long> regionIds, Consumer<Region> cure) {
+  private void countArrival(Transfer transfer) {
+    Region region = state.regions().find(transfer.regionId());
+    Arrivals given = arrivals.getOrDefault(transfer.target(), Arrivals.NONE);
+    long bytes = region == null ? 0 : sizes.storedBytes(region);
+    arrivals.put(transfer.target(), new Arrivals(given.regions + 1, given.bytes + bytes));
+  }
+
+  private Set<Integer> busyCells() {
+    return Stream.concat(underWay.stream(), transfers.stream())
+        .map(transfer -> state.cellOf(transfer.target()))
+        .collect(Collectors.toSet());
+  }
+
+  /** A sound disk leaves only while all of the region's answer, and none is still being filled. */
+  private boolean mayRelocate(Region region) {
+    return region.contents().disks().stream().allMatch(disks::answers)
+        && DiskBalance.mayMove(region)
+        && !underWayByRegion.containsKey(region.id())
+        && !planned.contains(region.id());
+  }
+
+  /** Only a disk with twice the room takes a copy that waits for some, so that none bounces. */
+  private void findRoom(Context context) {
+    for (Node disk : disks.usable()) {
+      DiskHealth cramped = DiskStandings.health(context.liveness(), disk.name());
+      List<Long> waiting = cramped == null ? null : cramped.awaitingRoom();
+      if (cramped == null || waiting == null || waiting.isEmpty()) {
+        continue;
+      }
+      DiskChooser roomy =
+          context.disks(other -> {
+            DiskHealth health = DiskStandings.health(context.liveness(), other.name());
+            return disks.isWhole(other.name())
+                && health != null
+                && health.freeBytes() / 2 > cramped.freeBytes();
+          });
+      relocate(
+          waiting,
+          region -> {
+            if (region.contents().disks().contains(disk.name())) {
+              replace(region, disk.name(), kept -> roomy.choose(state.cellOf(region), kept));
+            }
+          });
+    }
+  }
+
+  private void relocate(Collection<Long> regionIds, Consumer<Region> cure) {
+    Set<Integer> busy = busyCells();
     regionIds.stream()
         .flatMap(id -> Stream.ofNullable(state.regions().find(id)))
-        .filter(region -> region.contents().disks().stream().allMatch(disks::answers))
-        .filter(DiskBalance::mayMove)
+        .filter(region -> !busy.contains(state.cellOf(region)) && mayRelocate(region))
         .takeWhile(_ -> transfers.size() < MOST_REGIONS)
         .forEach(cure);
   }
@@ -267,10 +334,11 @@ final class RepairPlan {
   }
 
   /** With few racks, a cell may be able to take only one of the copies outside it. */
-  private void bringNear(Region region) {
+  private void bringNear(Region region, Strays strays) {
     int cell = state.cellOf(region);
     for (String disk : region.contents().disks()) {
       if (state.cellOf(disk) != cell
+          && !strays.borrowedBy(cell).contains(disk)
           && disks.isSettled(cell)
           && replace(region, disk, kept -> chooser.chooseWithin(cell, kept))) {
         return;
@@ -286,18 +354,36 @@ final class RepairPlan {
       return false;
     }
     String target = chosen.get(kept.size()).name();
-    if (hasRoom(List.of(target), MOST_RELOCATIONS_TO_A_DISK)) {
+    if (takesMore(target, MOST_RELOCATIONS_TO_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
       move(new DiskBalance.Move(region, former, target));
     }
     return true;
   }
 
-  private void balance(RandomGenerator random) {
+  private void balance(Context context) {
+    Set<Integer> busy = busyCells();
     Map<Integer, List<Node>> byCell =
         disks.usable().stream()
-            .filter(disk -> disks.isSettled(disk.cell()))
+            .filter(disk -> disks.isSettled(disk.cell()) && !busy.contains(disk.cell()))
             .collect(Collectors.groupingBy(Node::cell, TreeMap::new, Collectors.toList()));
-    byCell.values().forEach(cell -> DiskBalance.moves(domains, cell, random).forEach(this::move));
+    byCell.forEach((cell, own) -> {
+      List<Node> borrowed =
+          context.strays().borrowedBy(cell).stream()
+              .filter(disks::isWhole)
+              .map(state::node)
+              .toList();
+      Predicate<Region> isMovable =
+          region ->
+              state.cellOf(region) == cell
+                  && mayRelocate(region)
+                  && region.contents().disks().stream().allMatch(disks::stays);
+      for (DiskBalance.Move move :
+          DiskBalance.moves(domains, own, borrowed, isMovable, context.random())) {
+        if (takesMore(move.to(), MOST_REGIONS_FOR_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
+          move(move);
+        }
+      }
+    });
   }
 
   private void move(DiskBalance.Move move) {
@@ -308,6 +394,7 @@ final class RepairPlan {
   }
 
   private void place(Region region, List<String> placed, @Nullable String former) {
+    planned.add(region.id());
     Stream<String> standIns =
         placed.size() < Placement.MOST_REGULAR
             ? Stream.empty()
@@ -317,8 +404,8 @@ final class RepairPlan {
             region.id(), Stream.concat(placed.stream(), standIns).distinct().toList()));
     for (String disk : placed) {
       if (!regularDisks(region).contains(disk)) {
-        arrivals.merge(disk, 1, Integer::sum);
         transfers.add(new Transfer(region.id(), disk, former));
+        countArrival(transfers.getLast());
       }
     }
   }

@@ -6,9 +6,11 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Node;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Role;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Forgets a node that is down for good, once its regions and copies are elsewhere. */
@@ -35,12 +37,42 @@ public sealed interface RemoveNode extends Task {
             "the coordinators count on the arbiter's vote; start it on another host instead");
       }
       requireDown(context, name);
+      boolean undrains =
+          !context.state().node(name).draining() && context.state().version() >= Watch.SINCE;
+      List<Submission<Task>> children = new ArrayList<>(List.of(Drain.of(name)));
+      if (undrains) {
+        children.add(Submission.system("watch_removal", name, List.of(), new Watch(name)));
+      }
       return new Outcome.Next<>(
-          List.of(new Change.NodeDraining(name, true)), new Forget(name), List.of(Drain.of(name)));
+          List.of(new Change.NodeDraining(name, true)), new Forget(name, undrains), children);
     }
   }
 
-  record Forget(String name) implements RemoveNode, First {
+  /** Ends the drain if the node answers again, since a running node's may have nowhere to go. */
+  @Since(Watch.SINCE)
+  record Watch(String name) implements RemoveNode, First {
+    static final int SINCE = 5;
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      Node node = context.state().findNode(name);
+      if (node == null || !node.draining() || !context.state().isNeeded(node)) {
+        return context.done();
+      }
+      return isRunning(context, name)
+          ? context.done(new Change.NodeDraining(name, false))
+          : context.waitForNodes("everything to leave " + name);
+    }
+  }
+
+  /** {@code undrains} is set if only this removal has drained the node. */
+  record Forget(String name, @Since(Watch.SINCE) boolean undrains)
+      implements RemoveNode, Reversible {
+    @Override
+    public Task rollback() {
+      return new Drain.Rollback(undrains ? List.of(name) : List.of());
+    }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       Node node = context.state().findNode(name);
@@ -57,8 +89,12 @@ public sealed interface RemoveNode extends Task {
     }
   }
 
+  private static boolean isRunning(Context context, String name) {
+    return context.liveness().isUp(name) && context.liveness().lastReply(name) != null;
+  }
+
   private static void requireDown(Context context, String name) {
-    if (context.liveness().isUp(name) && context.liveness().lastReply(name) != null) {
+    if (isRunning(context, name)) {
       throw new TallowException(
           ErrorCode.INVALID_VALUE, name + " is running; drain it and stop it first");
     }

@@ -91,6 +91,7 @@ public final class Leader {
             workspace.executor());
     balancer =
         new Balancer(term, workspace.chores(), workspace.state(), workspace.liveness(), cures);
+    workspace.context().takeSizesFrom(balancer.sizes());
     admin = new AdminRequests(workspace, reporter, balancer, membership, locks);
   }
 

@@ -7,6 +7,7 @@ import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
 import io.tallow.coordinator.placement.Heirs;
 import io.tallow.coordinator.placement.OwnerChooser;
+import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.Strays;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -49,6 +50,7 @@ public final class Context {
   private final StalledOpenings stalledOpenings;
   private final long startedAt;
   private final long firstOwnId;
+  private RegionSizes sizes = RegionSizes.UNKNOWN;
 
   public Context(
       ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
@@ -69,6 +71,14 @@ public final class Context {
   /** The leader's working state: all that is committed, and all that is on its way to be. */
   public ClusterState state() {
     return state;
+  }
+
+  public RegionSizes sizes() {
+    return sizes;
+  }
+
+  public void takeSizesFrom(RegionSizes survey) {
+    sizes = survey;
   }
 
   public AbsentHosts absentHosts() {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairUrgencyTest {
@@ -68,6 +70,69 @@ class RepairUrgencyTest {
     int share = 3 * fleet.state().regions().all().size() / (hosts + 1);
     assertThat(regionsOn(fleet, "DISK-" + hosts)).isGreaterThan(share * 3 / 4);
     assertThat(placements(fleet) - before).isLessThan(share * 11 / 10);
+  }
+
+  /** A full cell must first give up one disk node of the other half, which is then filled again. */
+  @ParameterizedTest
+  @ValueSource(ints = {24, 96})
+  void aHostThatMakesANewCellMovesLittleMoreThanItsShare(int hosts) {
+    var fleet = new PaperFleet(1, hosts, _ -> null);
+    fleet.addTenants(75);
+    fleet.run(20);
+    long before = placements(fleet);
+
+    fleet.addHosts(1);
+    fleet.run(90);
+
+    int share = 3 * fleet.state().regions().all().size() / (hosts + 1);
+    assertThat(fleet.state().sites().countCells()).isEqualTo(hosts / Cells.MOST_DISKS + 1);
+    assertThat(regionsOn(fleet, "DISK-" + hosts)).isGreaterThan(share * 3 / 4);
+    assertThat(placements(fleet) - before).isLessThan(share * 8 / 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 3", "48, 0"})
+  void hostsThatAreAddedOneByOneMoveLittleMoreThanTheirShares(int first, int racks) {
+    var fleet = new PaperFleet(1, first, host -> racks == 0 ? null : "rack-" + host % racks);
+    fleet.addTenants(40);
+    fleet.run(20);
+    long before = placements(fleet);
+    long shares = 0;
+
+    for (int hosts = first + 1; hosts <= first + 26; hosts++) {
+      fleet.addHosts(1);
+      fleet.run(20);
+      shares += 3L * fleet.state().regions().all().size() / hosts;
+    }
+
+    assertThat(placements(fleet) - before).isLessThan(shares * 9 / 5);
+  }
+
+  @Test
+  void aDiskIsGivenOnlyAFewGigabytesAtATime() {
+    PaperFleet fleet = withEndlessCopies(8);
+    fleet.storedBytesARegion = 1L << 30;
+    fleet.run(15);
+    fleet.addHosts(1);
+    fleet.run(30);
+    assertThat(regionsOn(fleet, "DISK-8")).isEqualTo(1);
+
+    int before = regionsOn(fleet, "DISK-3");
+    fleet.silenceDisk(3);
+    fleet.run(60);
+    assertThat(before - regionsOn(fleet, "DISK-3")).isBetween(8, 8 * 4);
+
+    fleet.copiesNeverEnd = false;
+    fleet.within(30, () -> assertThat(regionsOn(fleet, "DISK-3")).isZero());
+  }
+
+  @Test
+  void oneCellsBalancingDoesNotWaitForAnothers() {
+    PaperFleet fleet = withEndlessCopies(30);
+    for (String disk : List.of("DISK-30", "DISK-31")) {
+      fleet.addHosts(1);
+      fleet.within(30, () -> assertThat(regionsOn(fleet, disk)).isPositive());
+    }
   }
 
   /** Three hosts that are lost together take rows with them only if they are such a set. */

@@ -184,7 +184,8 @@ public final class DiskNode {
               upkeep.isCaughtUp(),
               upkeep.missingCopies(),
               objects.regionCount(),
-              condition.freeBytes());
+              condition.freeBytes(),
+              upkeep.objectRepair().awaitingRoom());
       return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health)
           .withSyncMillis(syncTimer.usualMillis());
     }

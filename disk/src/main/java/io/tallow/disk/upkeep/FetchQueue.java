@@ -8,10 +8,13 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Runs a few fetches at a time, the most urgent first, and never two for the same key. */
 final class FetchQueue<K> {
@@ -64,6 +67,24 @@ final class FetchQueue<K> {
       startNext();
     }
     return fetch.result;
+  }
+
+  Set<K> keys() {
+    return unfinished.keySet();
+  }
+
+  /** Ends the waiting fetches that nobody needs any more, as if they were done. */
+  void drop(Predicate<K> isNeedless) {
+    List<Fetch> dropped =
+        waiting.values().stream()
+            .flatMap(Set::stream)
+            .filter(fetch -> isNeedless.test(fetch.key))
+            .toList();
+    for (Fetch fetch : dropped) {
+      queue(fetch.urgency).remove(fetch);
+      unfinished.remove(fetch.key);
+    }
+    dropped.forEach(fetch -> fetch.result.complete(Done.DONE));
   }
 
   /** Moves a waiting fetch ahead, if it has become more urgent. */

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,20 @@ public final class ObjectRepair {
   /** Returns the objects that are known to be missing and are being fetched. */
   int backlog() {
     return fetches.size();
+  }
+
+  public List<Long> awaitingRoom() {
+    return thirdCopies.awaitingRoom();
+  }
+
+  Set<Long> regionsBeingFetched() {
+    return fetches.keys().stream()
+        .map(Key::regionId)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  void stopFetching(Set<Long> regionIds) {
+    fetches.drop(key -> regionIds.contains(key.regionId()));
   }
 
   /** For all the regions that are placed on this node. */

@@ -18,6 +18,9 @@ final class RepairPace {
   private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
   private static final double HARMLESS_SYNC_SECONDS = 0.010;
 
+  /** The load that called for a rest may be gone by then. At the default rate, none is so long. */
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Loop loop;
   private final Throttle throttle;
   private final double nanosPerByte;
@@ -44,7 +47,8 @@ final class RepairPace {
     double share = Math.max(urgency.leastShare(), Math.min(cores.share(), shareOfDisk()));
     if (share < 1) {
       long nanos = (long) (bytes * nanosPerByte / share);
-      restsUntil.put(urgency, loop.nanoTime() + restLeft(urgency).toNanos() + nanos);
+      long rest = Math.min(LONGEST_REST_NANOS, restLeft(urgency).toNanos() + nanos);
+      restsUntil.put(urgency, loop.nanoTime() + rest);
     }
     return throttle.pay(bytes);
   }
@@ -64,7 +68,7 @@ final class RepairPace {
     if (loop.nanoTime() - sampledAt >= SAMPLE_NANOS) {
       double harmless = (disk.journalSyncs() - syncs) * HARMLESS_SYNC_SECONDS;
       double taken = disk.journalSeconds() - syncSeconds;
-      diskShare = taken <= harmless ? 1 : Math.pow(harmless / taken, 2);
+      diskShare = taken <= harmless ? 1 : Math.pow(harmless / taken, 3);
       syncs = disk.journalSyncs();
       syncSeconds = disk.journalSeconds();
       sampledAt = loop.nanoTime();

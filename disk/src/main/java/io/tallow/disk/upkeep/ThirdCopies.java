@@ -24,6 +24,8 @@ final class ThirdCopies {
   /** A disk that takes much is large, and its writers need more time. */
   private static final int BYTES_TAKEN_FOR_ONE_LEFT = 16;
 
+  private static final int MOST_REGIONS_NAMED = 32;
+
   private final Loop loop;
   private final ObjectFolders folders;
   private final Map<Address, Long> silentSince = new HashMap<>();
@@ -60,10 +62,20 @@ final class ThirdCopies {
   }
 
   void requireRoom(long regionId, ObjectName name) {
-    if (mayWait.getOrDefault(regionId, Set.of()).contains(name)
-        && !folders.hasRoomToSpare(takenBytes / BYTES_TAKEN_FOR_ONE_LEFT)) {
+    if (mayWait.getOrDefault(regionId, Set.of()).contains(name) && !hasRoom()) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "the disk's room is left to writes");
     }
+  }
+
+  /** Names a few regions, so that the leader can give them to a disk that has room. */
+  List<Long> awaitingRoom() {
+    return mayWait.isEmpty() || hasRoom()
+        ? List.of()
+        : mayWait.keySet().stream().limit(MOST_REGIONS_NAMED).toList();
+  }
+
+  private boolean hasRoom() {
+    return folders.hasRoomToSpare(takenBytes / BYTES_TAKEN_FOR_ONE_LEFT);
   }
 
   void noteTaken(int bytes) {

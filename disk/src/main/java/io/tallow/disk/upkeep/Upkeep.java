@@ -60,7 +60,8 @@ public final class Upkeep {
   private int restores;
   private boolean comparing;
   private int unsettledComparisons;
-  private Loop.@Nullable Timer nextComparison;
+  private boolean askingForRegions;
+  private Loop.Timer nextComparison = () -> {};
 
   public Upkeep(
       Environment environment,
@@ -177,45 +178,66 @@ public final class Upkeep {
     }
   }
 
+  /** A comparison can last for hours, so duties are asked for while one runs too. */
   private void tendObjects() {
-    if (comparing) {
+    if (askingForRegions) {
       return;
     }
-    comparing = true;
-    if (nextComparison != null) {
-      nextComparison.cancel();
-    }
+    askingForRegions = true;
     List<Long> held = folders.regionIds();
+    Set<Long> fetched = objectRepair.regionsBeingFetched();
     long moment = folders.now();
     fetchDuties(List.of(), held)
-        .thenCompose(duties -> {
-          regionDuties = regionDuties.after(duties);
-          return applyRegionDuties(held, moment, regionDuties.all());
-        })
-        .whenComplete((settled, failure) -> {
-          comparing = false;
-          unsettledComparisons = failure == null && settled ? 0 : unsettledComparisons + 1;
-          nextComparison = loop.schedule(comparisonPause(), this::tendObjects);
+        .thenApply(regionDuties::after)
+        .whenComplete((duties, failure) -> {
+          askingForRegions = false;
+          if (failure != null) {
+            tendObjectsAgain(false);
+            return;
+          }
+          regionDuties = duties;
+          tendObjectsAfter(settings.comparisonPeriod());
+          applyRegionDuties(held, fetched, moment);
         });
   }
 
-  private Duration comparisonPause() {
-    return unsettledComparisons == 0
-        ? settings.comparisonPeriod()
-        : BACKOFF.after(unsettledComparisons);
+  private void tendObjectsAgain(boolean settled) {
+    unsettledComparisons = settled ? 0 : unsettledComparisons + 1;
+    tendObjectsAfter(settled ? settings.comparisonPeriod() : BACKOFF.after(unsettledComparisons));
   }
 
-  /** Gives true if nothing is left to fetch, and every peer answered. */
-  private CompletableFuture<Boolean> applyRegionDuties(
-      List<Long> held, long moment, List<RegionDuty> regions) {
+  private void tendObjectsAfter(Duration pause) {
+    nextComparison.cancel();
+    nextComparison = loop.schedule(pause, this::tendObjects);
+  }
+
+  /**
+   * The regions that were held or being fetched are those from before the duties were asked for.
+   */
+  private void applyRegionDuties(List<Long> held, Set<Long> fetched, long moment) {
     Set<Long> dropped = new TreeSet<>(held);
     List<RegionDuty> own = new ArrayList<>();
     List<RegionDuty> former = new ArrayList<>();
-    for (RegionDuty region : regions) {
+    for (RegionDuty region : regionDuties.all()) {
       dropped.remove(region.regionId());
       (Replicas.includes(region.placement().disks(), self.name()) ? own : former).add(region);
     }
     dropped.forEach(regionId -> folders.deleteIfUnusedSince(regionId, moment));
+    own.forEach(region -> fetched.remove(region.regionId()));
+    objectRepair.stopFetching(fetched);
+    if (!comparing) {
+      comparing = true;
+      compare(own, former, moment)
+          .whenComplete((settled, failure) -> {
+            comparing = false;
+            tendObjectsAgain(failure == null && settled);
+          });
+    }
+  }
+
+  /** Gives true if nothing is left to fetch, and every peer answered. */
+  private CompletableFuture<Boolean> compare(
+      List<RegionDuty> own, List<RegionDuty> former, long moment) {
     return objectRepair
         .restoreAll(own)
         .thenCompose(shortfall ->

@@ -1,5 +1,6 @@
 package io.tallow.disk;
 
+import io.tallow.wire.Segment;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
 import java.util.List;
@@ -7,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The writing end of one lease's log. Its futures wait until they succeed or the log ends. */
 public interface LogWriter {
+  /** Stands for the entry's number if no disks had room. Those records will never be read. */
+  long WITHDRAWN = -1;
+
   /**
    * Appends the records to one entry, which other appends may share, and gives its number once a
    * quorum of replicas has synced it (S10). Futures complete in the order of the calls. After a
@@ -22,12 +26,18 @@ public interface LogWriter {
 
   /**
    * Whether too many disks are full or failing. The caller must then append nothing, since what is
-   * in the log is stored in the disks' reserve after a few seconds, so that reads can go on (S9).
+   * in the log holds up reads (S9), until it is stored in the disks' reserve or withdrawn.
    */
   boolean lacksRoom();
 
   /** Returns what the disks need of the caller, so that their journals stay within their room. */
   LogPressure pressure();
+
+  /** Takes the log's segments as the coordinator has had them, with what repair has changed. */
+  void learn(List<Segment> committed);
+
+  /** Returns where the acknowledged entries lie. */
+  List<Segment> segments();
 
   /** Returns false while too few disk nodes have answered for about a second. */
   boolean reachesDisks();

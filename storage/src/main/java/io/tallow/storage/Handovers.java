@@ -1,5 +1,6 @@
 package io.tallow.storage;
 
+import java.util.function.Supplier;
 import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
@@ -32,20 +33,16 @@ final class Handovers {
 
   private final Services services;
   private final Regions regions;
+  private final Supplier<List<Segment>> ownLog;
 
   /** By region. They outlive its closure, which a gateway may not have heard of. */
   private final Map<Long, List<Route>> nextRoutes = new HashMap<>();
 
-  private List<Segment> ownLog = List.of();
-
-  Handovers(Services services, Regions regions) {
+  Handovers(Services services, Regions regions, Supplier<List<Segment>> ownLog) {
     this.services = services;
     this.regions = regions;
+    this.ownLog = ownLog;
     regions.tell(this::changed);
-  }
-
-  void logLiesIn(List<Segment> segments) {
-    ownLog = segments;
   }
 
   StorageRequest.NextRoutes find(StorageRequest.FindSuccessor request) {
@@ -109,7 +106,7 @@ final class Handovers {
             Objects.requireNonNull(own.succession()).flushedBefore());
     if (first < end) {
       List<Segment> segments =
-          ownLog.stream()
+          ownLog.get().stream()
               .filter(each -> each.firstEntry() < end && first < each.endEntry())
               .toList();
       spans.add(new LogSpan(own.epoch(), first, end, segments));

@@ -45,8 +45,8 @@ final class LeaseWork {
     inheritances = services.inheritances();
     regions = new Regions(services);
     housekeeper = new Housekeeper(services, lease.id(), regions, log::pressure);
-    briefer = new Briefer(services, regions);
-    handovers = new Handovers(services, regions);
+    briefer = new Briefer(services, regions, log::segments);
+    handovers = new Handovers(services, regions, log::segments);
     procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);
@@ -120,8 +120,7 @@ final class LeaseWork {
       }
       case StorageRequest.ApplyRegions command -> {
         requireLease(command.lease());
-        handovers.logLiesIn(command.log());
-        briefer.logLiesIn(command.log());
+        log.learn(command.log());
         yield regions.apply(command);
       }
     };

@@ -1,5 +1,6 @@
 package io.tallow.storage;
 
+import io.tallow.wire.Segment;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.ObjectStore;
@@ -265,6 +266,14 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   @Override
   public LogPressure pressure() {
     return pressure;
+  }
+
+  @Override
+  public void learn(List<Segment> committed) {}
+
+  @Override
+  public List<Segment> segments() {
+    return List.of();
   }
 
   @Override

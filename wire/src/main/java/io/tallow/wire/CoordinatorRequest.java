@@ -95,7 +95,17 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   }
 
   /** Seals a lease's open segment where {@code next} begins, and opens that, in one entry (S11). */
-  record RollSegment(Segment next) implements CoordinatorRequest<Rolled> {}
+  record RollSegment(Segment next, @Since(Segment.WITHDRAWAL_SINCE) @Nullable Segment withdrawn)
+      implements CoordinatorRequest<Rolled> {
+    public RollSegment(Segment next) {
+      this(next, null);
+    }
+
+    /** Returns the new segments in order. Entries that are withdrawn lie before the next. */
+    public List<Segment> segments() {
+      return withdrawn == null ? List.of(next) : List.of(withdrawn, next);
+    }
+  }
 
   /** Only a revoked lease is refused. */
   record Rolled(boolean accepted) {}

@@ -9,6 +9,8 @@ import java.util.List;
  * @param endEntry one past the last entry, or {@link #OPEN}
  * @param replicas the disk nodes that hold it, each with its boot id when it was chosen (S12)
  * @param quorum how many replicas sync an entry before it is acknowledged, or 0 for at most two
+ * @param withdrawn its writer has taken these entries back unacknowledged, so they hold nothing,
+ *     whatever a disk may have under their numbers. Such a segment has no replicas.
  */
 public record Segment(
     long id,
@@ -16,12 +18,22 @@ public record Segment(
     long firstEntry,
     long endEntry,
     List<NodeIdentity> replicas,
-    @Since(Segment.QUORUM_SINCE) int quorum) {
+    @Since(Segment.QUORUM_SINCE) int quorum, @Since(Segment.WITHDRAWAL_SINCE) boolean withdrawn) {
   public static final long OPEN = Long.MAX_VALUE;
   public static final int QUORUM_SINCE = 5;
+  public static final int WITHDRAWAL_SINCE = 5;
+
+  public Segment(
+      long id, long lease, long firstEntry, long endEntry, List<NodeIdentity> replicas, int quorum) {
+    this(id, lease, firstEntry, endEntry, replicas, quorum, false);
+  }
 
   public Segment(long id, long lease, long firstEntry, long endEntry, List<NodeIdentity> replicas) {
     this(id, lease, firstEntry, endEntry, replicas, 0);
+  }
+
+  public static Segment ofWithdrawn(long id, long lease, long firstEntry, long endEntry) {
+    return new Segment(id, lease, firstEntry, endEntry, List.of(), 0, true);
   }
 
   /** The syncs that acknowledge an entry (S10). */
@@ -30,10 +42,10 @@ public record Segment(
   }
 
   public Segment endingAt(long end) {
-    return new Segment(id, lease, firstEntry, end, replicas, quorum);
+    return new Segment(id, lease, firstEntry, end, replicas, quorum, withdrawn);
   }
 
   public Segment withReplicas(List<NodeIdentity> disks) {
-    return new Segment(id, lease, firstEntry, endEntry, disks, quorum);
+    return new Segment(id, lease, firstEntry, endEntry, disks, quorum, withdrawn);
   }
 }

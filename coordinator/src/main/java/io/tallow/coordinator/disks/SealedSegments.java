@@ -16,7 +16,7 @@ final class SealedSegments {
     }
     long retainedFrom = state.retainedFrom(lease);
     return lease.segments().stream()
-        .filter(segment -> segment.endEntry() != Segment.OPEN)
+        .filter(segment -> segment.endEntry() != Segment.OPEN && !segment.withdrawn())
         .filter(segment -> segment.endEntry() > Math.max(segment.firstEntry(), retainedFrom))
         .toList();
   }

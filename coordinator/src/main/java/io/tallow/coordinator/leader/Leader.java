@@ -209,7 +209,7 @@ public final class Leader {
       case CoordinatorRequest.AcquireLease r -> membership.acquireLease(r);
       case CoordinatorRequest.ChooseDisks r ->
           CompletableFuture.completedFuture(segmentDisks.choose(r));
-      case CoordinatorRequest.RollSegment r -> storage.roll(r.next());
+      case CoordinatorRequest.RollSegment r -> storage.roll(r);
       case CoordinatorRequest.CommitManifest r -> storage.commitManifest(r);
       case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
       case CoordinatorRequest.DiscardStage r -> storage.discardStage(r);

@@ -34,12 +34,15 @@ final class StorageRequests {
   }
 
   /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */
-  CompletableFuture<CoordinatorRequest.Rolled> roll(Segment next) {
+  CompletableFuture<CoordinatorRequest.Rolled> roll(CoordinatorRequest.RollSegment request) {
+    Segment next = request.next();
     Lease lease = state.leases().findLive(next.lease());
     if (lease != null) {
       Segment last = lease.lastSegment();
       if (last == null || last.id() < next.id()) {
-        workspace.change(new Change.SegmentOpened(state.readdressed(next)));
+        for (Segment segment : request.segments()) {
+          workspace.change(new Change.SegmentOpened(state.readdressed(segment)));
+        }
         workspace.executor().signal(Liveness.CAPACITY);
       }
     }

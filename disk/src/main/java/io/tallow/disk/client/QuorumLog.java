@@ -65,6 +65,9 @@ public final class QuorumLog implements SharedLog {
     for (Segment segment : span.segments()) {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
+        if (segment.withdrawn()) {
+          return CompletableFuture.completedFuture(new Page(List.of(), new long[0], span.from(end)));
+        }
         var request =
             new ReadRecords(
                 segment.lease(), span.filedUnder(regionId), span.epoch(), first, end, bytes);

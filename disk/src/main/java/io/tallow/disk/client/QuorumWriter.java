@@ -1,5 +1,6 @@
 package io.tallow.disk.client;
 
+import io.tallow.wire.Segment;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.log.EntryFormat;
@@ -18,7 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes a lease's log. It waits for its segment's quorum, and never for more (S10). */
-final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
+final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRoller.Writer {
   private static final int ENTRY_BYTES = 512 << 10;
 
   /** Fewer bytes than these cost less than their messages and their sync. */
@@ -32,6 +33,9 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   /** Just over a gateway's patience. Until then, other disks may be found. */
   private static final Duration OVERDUE_AFTER = Duration.ofMillis(3600);
+
+  /** By then, each disk has been asked several times to take the entry from its reserve. */
+  private static final Duration STUCK_AFTER = OVERDUE_AFTER.plusMillis(400);
 
   private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
@@ -262,9 +266,41 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner {
 
   @Override
   public boolean isOverdue() {
+    return hasWaitedForRoom(OVERDUE_AFTER);
+  }
+
+  @Override
+  public boolean isStuck() {
+    return hasWaitedForRoom(STUCK_AFTER);
+  }
+
+  private boolean hasWaitedForRoom(Duration time) {
     return lacksRoom()
         && !appends.isEmpty()
-        && loop.nanoTime() - appends.element().since() > OVERDUE_AFTER.toNanos();
+        && loop.nanoTime() - appends.element().since() > time.toNanos();
+  }
+
+  @Override
+  public long endEntries() {
+    sendGathered();
+    return backlog.endEntry();
+  }
+
+  @Override
+  public void withdrewBefore(long entry) {
+    while (!appends.isEmpty() && appends.element().entry() < entry) {
+      appends.remove().result().complete(WITHDRAWN);
+    }
+  }
+
+  @Override
+  public void learn(List<Segment> committed) {
+    segments.history().told(committed);
+  }
+
+  @Override
+  public List<Segment> segments() {
+    return segments.history().all();
   }
 
   @Override

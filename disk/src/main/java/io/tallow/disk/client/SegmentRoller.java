@@ -21,8 +21,26 @@ import org.slf4j.LoggerFactory;
  * <p>From when a roll is proposed until the coordinator answers, nobody knows which segment a
  * recovery would seal. Progress then needs a quorum of both, which is safe either way, and lets
  * writes go on if the answer never comes.
+ *
+ * <p>A roll can also withdraw the unacknowledged entries, and keep the replicas. Nothing is
+ * acknowledged until its answer comes, since it is unknown whether those entries count.
  */
 final class SegmentRoller {
+  /** The writer, as its roller sees it. */
+  interface Writer {
+    /** Whether the disks have refused the oldest entry even from their reserve. */
+    boolean isStuck();
+
+    /** Lets no later append join an entry that has begun, and returns one past the last entry. */
+    long endEntries();
+
+    void withdrewBefore(long entry);
+
+    void rolled();
+
+    void fenced();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRoller.class);
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
   private static final Duration URGENT_PAUSE = Duration.ofMillis(50);
@@ -32,15 +50,17 @@ final class SegmentRoller {
   private final CoordinatorClient coordinator;
   private final DiskSearch search;
   private final long lease;
-  private final ReplicaStream.Owner writer;
+  private final Writer writer;
   private final LongSupplier acknowledgedEnd;
   private final BiFunction<Segment, NodeIdentity, ReplicaStream> newStream;
 
   private Ensemble committed;
   private @Nullable Ensemble proposed;
   private final List<ReplicaStream> streams = new ArrayList<>();
+  private final OwnSegments history = new OwnSegments();
   private int wantedCopies = 1;
   private boolean rolling;
+  private boolean withdrawing;
   private long lastSearchAt;
   private boolean searchFailed;
   private boolean closed;
@@ -50,7 +70,7 @@ final class SegmentRoller {
       CoordinatorClient coordinator,
       DiskSearch search,
       long lease,
-      ReplicaStream.Owner writer,
+      Writer writer,
       LongSupplier acknowledgedEnd,
       BiFunction<Segment, NodeIdentity, ReplicaStream> newStream) {
     this.loop = loop;
@@ -71,6 +91,9 @@ final class SegmentRoller {
 
   /** Returns what a quorum has synced, in every segment that may be open. */
   long syncedEnd() {
+    if (withdrawing) {
+      return acknowledgedEnd.getAsLong();
+    }
     long end = committed.syncedEnd();
     return proposed == null ? end : Math.min(end, proposed.syncedEnd());
   }
@@ -78,6 +101,10 @@ final class SegmentRoller {
   long vouchedRound() {
     long round = committed.vouchedRound();
     return proposed == null ? round : Math.min(round, proposed.vouchedRound());
+  }
+
+  OwnSegments history() {
+    return history;
   }
 
   int syncsNeeded() {
@@ -89,7 +116,7 @@ final class SegmentRoller {
   }
 
   boolean lacksRoom() {
-    return committed.lacksRoom() || (proposed != null && proposed.lacksRoom());
+    return withdrawing || committed.lacksRoom() || (proposed != null && proposed.lacksRoom());
   }
 
   void close() {
@@ -102,6 +129,53 @@ final class SegmentRoller {
       return;
     }
     rolling = true;
+    if (writer.isStuck() && coordinator.isVersionOn(Segment.WITHDRAWAL_SINCE)) {
+      withdrawIfTheCoordinatorAnswers();
+    } else {
+      searchForDisks();
+    }
+  }
+
+  /** Without a coordinator, a withdrawal would keep writes waiting even once there is room. */
+  private void withdrawIfTheCoordinatorAnswers() {
+    coordinator
+        .call(new RollSegment(committed.segment()), PAUSE)
+        .whenComplete((_, failure) -> {
+          if (failure == null && !closed && writer.isStuck()) {
+            withdraw();
+          } else {
+            lastSearchAt = loop.nanoTime();
+            tryAgainLater();
+          }
+        });
+  }
+
+  private void withdraw() {
+    withdrawing = true;
+    Segment open = committed.segment();
+    long end = writer.endEntries();
+    Segment withdrawn = Segment.ofWithdrawn(open.id() + 1, lease, acknowledgedEnd.getAsLong(), end);
+    Segment next =
+        new Segment(open.id() + 2, lease, end, Segment.OPEN, open.replicas(), open.quorum());
+    commit(
+        new RollSegment(next, withdrawn),
+        () -> {
+          LOG.warn("lease {} withdrew entries {} to {}, which no disks would take", lease, withdrawn.firstEntry(), end - 1);
+          streams.forEach(stream -> stream.skipTo(end));
+          committed = new Ensemble(next, committed.streams());
+          writer.withdrewBefore(end);
+          withdrawing = false;
+          rolling = false;
+          writer.rolled();
+        });
+  }
+
+  private void tryAgainLater() {
+    rolling = false;
+    loop.schedule(pause(), this::rollIfNeeded);
+  }
+
+  private void searchForDisks() {
     List<String> avoid =
         committed.replicasWhere(ReplicaStream::isSuspect).stream().map(NodeIdentity::name).toList();
     search
@@ -112,8 +186,7 @@ final class SegmentRoller {
           if (failure == null && !closed && improves(offer)) {
             propose(offer);
           } else {
-            rolling = false;
-            loop.schedule(pause(), this::rollIfNeeded);
+            tryAgainLater();
           }
         });
   }
@@ -148,8 +221,9 @@ final class SegmentRoller {
     long id = committed.segment().id() + 1;
     Segment next =
         new Segment(id, lease, acknowledgedEnd.getAsLong(), Segment.OPEN, disks, offer.quorum());
-    proposed = new Ensemble(next, disks.stream().map(disk -> streamTo(disk, next)).toList());
-    commit(proposed);
+    var ensemble = new Ensemble(next, disks.stream().map(disk -> streamTo(disk, next)).toList());
+    proposed = ensemble;
+    commit(new RollSegment(next), () -> switchTo(ensemble));
   }
 
   private ReplicaStream streamTo(NodeIdentity disk, Segment next) {
@@ -165,17 +239,18 @@ final class SegmentRoller {
     return stream;
   }
 
-  private void commit(Ensemble next) {
+  private void commit(RollSegment roll, Runnable whenAccepted) {
     if (closed) {
       return;
     }
     coordinator
-        .call(new RollSegment(next.segment()), COMMIT_LIMIT)
+        .call(roll, COMMIT_LIMIT)
         .whenComplete((rolled, failure) -> {
           if (failure != null) {
-            loop.schedule(URGENT_PAUSE, () -> commit(next));
+            loop.schedule(URGENT_PAUSE, () -> commit(roll, whenAccepted));
           } else if (rolled.accepted()) {
-            switchTo(next);
+            roll.segments().forEach(history::opened);
+            whenAccepted.run();
           } else {
             writer.fenced();
           }

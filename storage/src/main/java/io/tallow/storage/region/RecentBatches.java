@@ -102,6 +102,13 @@ public final class RecentBatches {
     }
   }
 
+  /** Changes are withdrawn in the order in which they began, too. */
+  void withdrawn(Change change) {
+    if (isBatch(change)) {
+      beingLogged.remove();
+    }
+  }
+
   /**
    * Gives the answer that the batch's other tries dictate, or null if none of them was taken.
    *

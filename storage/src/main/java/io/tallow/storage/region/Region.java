@@ -170,7 +170,7 @@ public final class Region {
   }
 
   /**
-   * Completes once the writes that are now in the log have been applied, or the region has closed.
+   * Completes once the writes that are now in the log have been applied or withdrawn, or the region has closed.
    * That may be in the middle of an entry, so go on in a later task.
    */
   public CompletableFuture<Done> writesApplied() {
@@ -189,12 +189,23 @@ public final class Region {
       tail.add(position, change.body().length);
       writtenBytes += change.body().length;
       change.applyTo(store());
-      writesApplied++;
-      while (!waiters.isEmpty() && waiters.getFirst().writes() <= writesApplied) {
-        waiters.remove().applied().complete(Done.DONE);
-      }
-      releaseOnceDrained();
+      writeEnded();
     }
+  }
+
+  /** Forgets a write that the log has taken back, so that nothing waits for it any more (S9). */
+  public void writeWithdrawn(Change change) {
+    writesInLog.remove();
+    recentBatches.withdrawn(change);
+    writeEnded();
+  }
+
+  private void writeEnded() {
+    writesApplied++;
+    while (!waiters.isEmpty() && waiters.getFirst().writes() <= writesApplied) {
+      waiters.remove().applied().complete(Done.DONE);
+    }
+    releaseOnceDrained();
   }
 
   public void close() {

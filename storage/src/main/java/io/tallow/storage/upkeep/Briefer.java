@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import java.util.function.Supplier;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
@@ -32,13 +33,13 @@ public final class Briefer {
 
   private final Services services;
   private final Regions regions;
+  private final Supplier<List<Segment>> ownLog;
   private final SpareTime spareTime;
   private final Map<Region, HeirProgress> bequests = new HashMap<>();
   private final Map<Address, Heir> heirs = new LinkedHashMap<>();
   private Loop.Timer nextTick;
   private long untoldBytes;
   private int firstBriefings;
-  private List<Segment> ownLog = List.of();
 
   private static final class Heir {
     final Set<HeirProgress> bequests = new LinkedHashSet<>();
@@ -47,9 +48,10 @@ public final class Briefer {
     boolean hasFailed;
   }
 
-  public Briefer(Services services, Regions regions) {
+  public Briefer(Services services, Regions regions, Supplier<List<Segment>> ownLog) {
     this.services = services;
     this.regions = regions;
+    this.ownLog = ownLog;
     spareTime = new SpareTime(services.loop());
     regions.tell(this::changed);
     nextTick = services.loop().scheduleOnTick(TICK, this::tick);
@@ -57,11 +59,6 @@ public final class Briefer {
 
   public void stop() {
     nextTick.cancel();
-  }
-
-  /** Orders that name an heir also say where it finds what was logged before. */
-  public void logLiesIn(List<Segment> segments) {
-    ownLog = segments;
   }
 
   /** Under a heavy load it passes only some rows on, so that heirs cost a bounded amount. */
@@ -143,9 +140,10 @@ public final class Briefer {
 
   private CompletableFuture<Boolean> send(Address heir, List<HeirProgress> due, boolean urgent) {
     List<CompletableFuture<Briefing>> briefings = new ArrayList<>(due.size());
+    List<Segment> segments = ownLog.get();
     for (HeirProgress bequest : due) {
       untoldBytes -= bequest.untoldBytes();
-      briefings.add(bequest.next(regions.logEnd().entry(), ownLog));
+      briefings.add(bequest.next(regions.logEnd().entry(), segments));
     }
     return CompletableFuture.allOf(briefings.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> briefings.stream().map(CompletableFuture::join).toList())

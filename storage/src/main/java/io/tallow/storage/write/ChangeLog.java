@@ -1,5 +1,6 @@
 package io.tallow.storage.write;
 
+import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.model.ErrorCode;
@@ -38,10 +39,10 @@ public final class ChangeLog {
   }
 
   /**
-   * Logs the changes in one entry, and gives true once they are durable and applied (S10). False
-   * means that the lease has ended, and that they may or may not be in its log.
+   * Logs the changes in one entry, and gives DONE once they are durable and applied (S10). BUSY
+   * means that the disks had no room, and that the changes will never take effect. UNKNOWN means that the lease has ended, and that they may or may not be in its log.
    */
-  public CompletableFuture<Boolean> append(List<Item> items) {
+  public CompletableFuture<Outcome> append(List<Item> items) {
     List<LogRecord> records = new ArrayList<>(items.size());
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
@@ -53,9 +54,13 @@ public final class ChangeLog {
           if (failure != null) {
             return giveUpLease(failure);
           }
+          if (entry == LogWriter.WITHDRAWN) {
+            items.forEach(item -> item.region().writeWithdrawn(item.change()));
+            return Outcome.BUSY;
+          }
           try {
             apply(entry, items, records);
-            return true;
+            return Outcome.DONE;
           } catch (RuntimeException | Error unapplied) {
             return giveUpLease(unapplied);
           }
@@ -77,12 +82,12 @@ public final class ChangeLog {
   }
 
   /** Memory may now differ from the log, so the regions have to be rebuilt from it. */
-  private boolean giveUpLease(Throwable failure) {
+  private Outcome giveUpLease(Throwable failure) {
     if (TallowException.of(failure).code() == ErrorCode.INTERNAL) {
       LoggerFactory.getLogger(ChangeLog.class)
           .error("A logged write could not be applied", failure);
     }
     log.close();
-    return false;
+    return Outcome.UNKNOWN;
   }
 }

@@ -282,9 +282,9 @@ public final class Writes {
       return ofVersion;
     }
 
-    private void logged(boolean stored) {
-      for (int i = 0; !stored && i < outcomes.length; i++) {
-        outcomes[i] = outcomes[i] == Outcome.DONE ? Outcome.UNKNOWN : outcomes[i];
+    private void logged(Outcome ofAdmitted) {
+      for (int i = 0; i < outcomes.length; i++) {
+        outcomes[i] = outcomes[i] == Outcome.DONE ? ofAdmitted : outcomes[i];
       }
       answer();
     }

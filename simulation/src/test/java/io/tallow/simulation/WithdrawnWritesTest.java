@@ -1,0 +1,155 @@
+package io.tallow.simulation;
+
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.version.VersionRange;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
+import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A write that full disks cannot take holds up no query, and never appears afterwards (S9). */
+final class WithdrawnWritesTest {
+  private static final String DATABASE = "south";
+  private static final long ROOMY = 1L << 40;
+
+  private Stage stage;
+  private TextClient client;
+
+  @Test
+  void queriesGoOnAndARestartDoesNotBringTheWriteBack() {
+    failAWriteThatOneDiskStores(_ -> {});
+    assertThatTheSumIs(1);
+
+    makeRoomAndWrite();
+    stage.cluster.machines().forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThatTheSumIs(101);
+  }
+
+  @Test
+  void norDoesAFailoverAfterAllDisksHaveStoredIt() {
+    failAWriteThatOneDiskStores(_ -> {});
+    // All disks get the entry while the coordinators commit its withdrawal.
+    stage.atCommit(this::hasWithdrawn, this::makeRoomBeforeTheOwnerHears);
+    stage.world.runFor(Duration.ofSeconds(10));
+    makeRoomAndWrite();
+
+    stage.owner(region()).kill();
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThatTheSumIs(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void everyAnswerIsRightWhileDisksFillAndNodesFail(int seed) {
+    stage = new Stage(seed);
+    stage.slowLoad(Duration.ofMillis(400));
+    var random = stage.world.random();
+    boolean[] sawWithdrawal = {false};
+    stage.atCommit(this::hasWithdrawn, () -> sawWithdrawal[0] = true);
+    for (int round = 0; round < 4; round++) {
+      fillAllBut(disks().get(random.nextInt(disks().size())));
+      List<Machine> victims =
+          stage.cluster.machines(random.nextBoolean() ? Role.STORAGE : Role.COORDINATOR);
+      Machine victim = victims.get(random.nextInt(victims.size()));
+      stage.world.schedule(
+          Duration.ofMillis(random.nextInt(3900, 7000)),
+          () -> stage.killForAWhile(victim, Duration.ofSeconds(1)));
+      stage.world.runFor(Duration.ofMillis(random.nextInt(4000, 6000)));
+      makeRoom();
+      stage.world.runFor(Duration.ofSeconds(6));
+      stage.settle();
+    }
+    assertThat(sawWithdrawal[0]).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only they can record a withdrawal", withExceptions = AssertionError.class)
+  void queriesGoOnWithoutTheCoordinatorsToo() {
+    failAWriteThatOneDiskStores(_ -> {});
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    assertThatTheSumIs(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "0.4.0 would replay the entry", withExceptions = AssertionError.class)
+  void queriesGoOnBeforeClusterVersion5Too() {
+    failAWriteThatOneDiskStores(cluster ->
+        cluster.machines().forEach(machine -> cluster.install(machine, new VersionRange(4, 4))));
+    assertThatTheSumIs(1);
+  }
+
+  private void failAWriteThatOneDiskStores(Consumer<SimulatedCluster> beforeBoot) {
+    stage = new Stage(1, Duration.ofMinutes(3), beforeBoot);
+    client = new TextClient(stage.world, stage.cluster);
+    stage.stopLoad();
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    assertThat(client.untilDecided(() -> client.write(DATABASE, "t v=1i 1")).error()).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(5));
+    Segment open = stage.state().leases().get(region().lease()).lastSegment();
+    fillAllBut(stage.world.machine(open.replicas().getFirst().name()));
+    assertThat(stage.await(client.write(DATABASE, "t v=10i 2")).status()).isEqualTo(503);
+  }
+
+  private void makeRoomBeforeTheOwnerHears() {
+    makeRoom();
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
+    stage.world.schedule(
+        Duration.ofSeconds(4),
+        () -> stage.cluster.machines(Role.COORDINATOR).forEach(Machine::resume));
+  }
+
+  private boolean hasWithdrawn() {
+    return stage.state().leases().all().stream()
+        .anyMatch(lease -> lease.segments().stream().anyMatch(Segment::withdrawn));
+  }
+
+  private void fillAllBut(Machine roomy) {
+    for (Machine disk : disks()) {
+      if (!disk.equals(roomy)) {
+        disk.volume().setFreeBytes(1);
+        // What a disk takes from its reserve then fails too, but may be found after a restart.
+        disk.volume().beforeEachSync(() -> {
+          throw new IOException("Input/output error");
+        });
+      }
+    }
+  }
+
+  private void makeRoom() {
+    disks().forEach(disk -> disk.volume().setFreeBytes(ROOMY));
+    disks().forEach(disk -> disk.volume().beforeEachSync(() -> {}));
+  }
+
+  private void makeRoomAndWrite() {
+    makeRoom();
+    assertThat(client.untilDecided(() -> client.write(DATABASE, "t v=100i 3")).error()).isEmpty();
+  }
+
+  private void assertThatTheSumIs(long sum) {
+    Answer answer = stage.await(client.sql(DATABASE, "SELECT sum(v)::bigint FROM t"));
+    assertThat(answer.error()).isEmpty();
+    assertThat(answer.rows().integer(0, 0)).isEqualTo(sum);
+  }
+
+  private List<Machine> disks() {
+    return stage.cluster.machines(Role.DISK);
+  }
+
+  private Region region() {
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "t").id();
+    return stage.state().regions().ofTable(table).getFirst();
+  }
+}

@@ -28,11 +28,17 @@ final class ObjectFiles {
 
   /** Deletes half-written objects, and returns the names of all others by region. */
   Map<Long, List<ObjectName>> recover() throws IOException {
+    // Up to 0.4.0, they were all in this folder.
     volume.delete(INCOMING);
     Map<Long, List<ObjectName>> regions = new TreeMap<>();
     for (String region : volume.list(ROOT)) {
       if (REGION.matcher(region).matches()) {
-        regions.put(Long.parseLong(region), names(Long.parseLong(region)));
+        long regionId = Long.parseLong(region);
+        List<String> files = volume.list(folder(regionId));
+        if (files.contains(INCOMING)) {
+          volume.delete(temporaryPath(regionId));
+        }
+        regions.put(regionId, namesAmong(files));
       }
     }
     if (!regions.isEmpty()) {
@@ -43,7 +49,11 @@ final class ObjectFiles {
   }
 
   List<ObjectName> names(long regionId) throws IOException {
-    return volume.list(folder(regionId)).stream()
+    return namesAmong(volume.list(folder(regionId)));
+  }
+
+  private static List<ObjectName> namesAmong(List<String> files) {
+    return files.stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
         .map(name -> new ObjectName(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
@@ -64,7 +74,7 @@ final class ObjectFiles {
 
   /** An object gets its name only once it is whole and synced. One region writes one at a time. */
   void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
-    String temporary = INCOMING + "/" + regionId;
+    String temporary = temporaryPath(regionId);
     try {
       try (Volume.File file = volume.create(temporary)) {
         ObjectFile.write(file, name, bytes);
@@ -129,6 +139,11 @@ final class ObjectFiles {
 
   private static String folder(long regionId) {
     return ROOT + "/" + regionId;
+  }
+
+  /** In a folder for all regions, files would be made one at a time, and need that synced too. */
+  private static String temporaryPath(long regionId) {
+    return folder(regionId) + "/" + INCOMING;
   }
 
   private static String path(long regionId, ObjectName name) {

@@ -18,6 +18,10 @@
       <artifactId>tallow-disk</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tallow</groupId>
       <artifactId>tallow-wire</artifactId>
       <type>test-jar</type>

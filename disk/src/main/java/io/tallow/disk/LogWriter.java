@@ -1,8 +1,8 @@
 package io.tallow.disk;
 
-import io.tallow.wire.Segment;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +38,9 @@ public interface LogWriter {
 
   /** Returns where the acknowledged entries lie. */
   List<Segment> segments();
+
+  /** Whether entries now go to more than one disk. */
+  boolean isReplicated();
 
   /** Returns false while too few disk nodes have answered for about a second. */
   boolean reachesDisks();

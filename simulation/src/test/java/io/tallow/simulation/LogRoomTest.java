@@ -17,7 +17,10 @@ final class LogRoomTest {
   private static final String DATABASE = "south";
   private static final long RESERVE = DiskSettings.SMALL.reserveBytes();
   private static final long ROOM = 3 << 20;
-  private static final int ROW_BYTES = 20_000;
+
+  /** Too few to be compressed in the log. */
+  private static final int ROW_BYTES = 16_000;
+
   private static final int ROWS_THAT_FILL_THE_ROOM = (int) (ROOM / ROW_BYTES);
 
   private final Stage stage = new Stage(1, Duration.ofMinutes(3));
@@ -90,7 +93,7 @@ final class LogRoomTest {
         return true;
       }
       stored++;
-      stage.world.runFor(Duration.ofMillis(100));
+      stage.world.runFor(Duration.ofMillis(80));
     }
     return false;
   }

@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -9,6 +8,7 @@ import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -75,7 +75,9 @@ final class WithdrawnWritesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only they can record a withdrawal", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "only they can record a withdrawal",
+      withExceptions = AssertionError.class)
   void queriesGoOnWithoutTheCoordinatorsToo() {
     failAWriteThatOneDiskStores(_ -> {});
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
@@ -120,9 +122,10 @@ final class WithdrawnWritesTest {
       if (!disk.equals(roomy)) {
         disk.volume().setFreeBytes(1);
         // What a disk takes from its reserve then fails too, but may be found after a restart.
-        disk.volume().beforeEachSync(() -> {
-          throw new IOException("Input/output error");
-        });
+        disk.volume()
+            .beforeEachSync(() -> {
+              throw new IOException("Input/output error");
+            });
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.tallow.storage;
 
-import java.util.function.Supplier;
 import io.tallow.storage.region.LogPosition;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Finishes the moves and splits that the coordinators have left half done (S8).

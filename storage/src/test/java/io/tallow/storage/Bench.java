@@ -1,6 +1,5 @@
 package io.tallow.storage;
 
-import io.tallow.wire.Segment;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.ObjectStore;
@@ -33,6 +32,7 @@ import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.RegionStatus;
@@ -274,6 +274,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   @Override
   public List<Segment> segments() {
     return List.of();
+  }
+
+  @Override
+  public boolean isReplicated() {
+    return true;
   }
 
   @Override

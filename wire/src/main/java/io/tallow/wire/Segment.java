@@ -18,13 +18,19 @@ public record Segment(
     long firstEntry,
     long endEntry,
     List<NodeIdentity> replicas,
-    @Since(Segment.QUORUM_SINCE) int quorum, @Since(Segment.WITHDRAWAL_SINCE) boolean withdrawn) {
+    @Since(Segment.QUORUM_SINCE) int quorum,
+    @Since(Segment.WITHDRAWAL_SINCE) boolean withdrawn) {
   public static final long OPEN = Long.MAX_VALUE;
   public static final int QUORUM_SINCE = 5;
   public static final int WITHDRAWAL_SINCE = 5;
 
   public Segment(
-      long id, long lease, long firstEntry, long endEntry, List<NodeIdentity> replicas, int quorum) {
+      long id,
+      long lease,
+      long firstEntry,
+      long endEntry,
+      List<NodeIdentity> replicas,
+      int quorum) {
     this(id, lease, firstEntry, endEntry, replicas, quorum, false);
   }
 

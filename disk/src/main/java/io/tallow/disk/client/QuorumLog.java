@@ -66,7 +66,8 @@ public final class QuorumLog implements SharedLog {
       long end = Math.min(span.endEntry(), segment.endEntry());
       if (segment.firstEntry() <= first && first < end) {
         if (segment.withdrawn()) {
-          return CompletableFuture.completedFuture(new Page(List.of(), new long[0], span.from(end)));
+          return CompletableFuture.completedFuture(
+              new Page(List.of(), new long[0], span.from(end)));
         }
         var request =
             new ReadRecords(

@@ -1,6 +1,5 @@
 package io.tallow.disk.client;
 
-import io.tallow.wire.Segment;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.disk.log.EntryFormat;
@@ -8,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -301,6 +301,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   @Override
   public List<Segment> segments() {
     return segments.history().all();
+  }
+
+  @Override
+  public boolean isReplicated() {
+    return segments.streams().size() > 1;
   }
 
   @Override

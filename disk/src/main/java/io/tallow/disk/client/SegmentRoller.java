@@ -160,7 +160,11 @@ final class SegmentRoller {
     commit(
         new RollSegment(next, withdrawn),
         () -> {
-          LOG.warn("lease {} withdrew entries {} to {}, which no disks would take", lease, withdrawn.firstEntry(), end - 1);
+          LOG.warn(
+              "lease {} withdrew entries {} to {}, which no disks would take",
+              lease,
+              withdrawn.firstEntry(),
+              end - 1);
           streams.forEach(stream -> stream.skipTo(end));
           committed = new Ensemble(next, committed.streams());
           writer.withdrewBefore(end);

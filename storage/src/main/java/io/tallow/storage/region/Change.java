@@ -1,5 +1,7 @@
 package io.tallow.storage.region;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.util.Native;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
@@ -23,7 +25,15 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
   /** Set in the first byte of a header. A bare row batch begins with its version, which is less. */
   private static final int HAS_HEADER = 0x80;
 
+  /** Set in the first byte if the body is a Zstandard frame. */
+  private static final int IS_COMPRESSED = 0x40;
+
   private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+
+  /** Live batches are mostly smaller. They come too seldom to find the compressor in the caches. */
+  private static final int LEAST_BYTES_TO_COMPRESS = 16 << 10;
+
+  private static final int ZSTD_LEVEL = 1;
 
   /** What the body is. The codes are stored, so they never change. */
   public enum Kind {
@@ -40,7 +50,7 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
 
     private static Kind of(byte firstByte) {
       for (Kind kind : ALL) {
-        if (kind.firstByte == firstByte) {
+        if (kind.firstByte == (firstByte & ~IS_COMPRESSED)) {
           return kind;
         }
       }
@@ -65,7 +75,51 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
         Kind.of(header.get()),
         new ChangeId(header.getLong(), header.getLong()),
         header.getLong(),
-        Arrays.copyOfRange(payload, HEADER_BYTES, payload.length));
+        bodyOf(payload));
+  }
+
+  private static byte[] bodyOf(byte[] payload) {
+    if (!isCompressed(payload)) {
+      return Arrays.copyOfRange(payload, HEADER_BYTES, payload.length);
+    }
+    byte[] body = new byte[plainBytes(payload) - HEADER_BYTES];
+    Zstd.decompressByteArray(
+        body, 0, body.length, payload, HEADER_BYTES, payload.length - HEADER_BYTES);
+    return body;
+  }
+
+  /** Returns the length that a payload would have without compression. */
+  static int plainBytes(byte[] payload) {
+    if (!isCompressed(payload)) {
+      return payload.length;
+    }
+    loadZstd();
+    int stored = payload.length - HEADER_BYTES;
+    return HEADER_BYTES + Math.toIntExact(Zstd.getFrameContentSize(payload, HEADER_BYTES, stored));
+  }
+
+  private static boolean isCompressed(byte[] payload) {
+    return (payload[0] & HAS_HEADER) != 0 && (payload[0] & IS_COMPRESSED) != 0;
+  }
+
+  /** It unpacks a file. If that failed in the library's own initializer, it would fail for good. */
+  private static void loadZstd() {
+    Native.load();
+  }
+
+  /** Compresses a large body, if that makes it shorter. */
+  public byte[] toCompressedPayload() {
+    if (id == null || body.length < LEAST_BYTES_TO_COMPRESS) {
+      return toPayload();
+    }
+    loadZstd();
+    byte[] frame = Zstd.compress(body, ZSTD_LEVEL);
+    if (frame.length >= body.length) {
+      return toPayload();
+    }
+    byte[] payload = new Change(kind, id, notAfter, frame).toPayload();
+    payload[0] |= IS_COMPRESSED;
+    return payload;
   }
 
   /** Only builds of cluster version 5 can read the payload of a change that has an id. */

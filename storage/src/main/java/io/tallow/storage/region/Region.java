@@ -170,8 +170,8 @@ public final class Region {
   }
 
   /**
-   * Completes once the writes that are now in the log have been applied or withdrawn, or the region has closed.
-   * That may be in the middle of an entry, so go on in a later task.
+   * Completes once the writes that are now in the log have been applied or withdrawn, or the region
+   * has closed. That may be in the middle of an entry, so go on in a later task.
    */
   public CompletableFuture<Done> writesApplied() {
     if (writesInLog.isEmpty() || state == RegionState.CLOSED) {

@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
+import io.tallow.wire.Done;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +18,14 @@ final class Replay {
   /** About a millisecond's work. Another thread would cost more, most of all a new one. */
   private static final int MOST_BYTES_ON_THE_LOOP = 512 << 10;
 
+  private record Logged(LogSpan span, byte[] payload) {}
+
   private final Services services;
   private final CompletableFuture<RegionStore> store;
   private final RegionSpec spec;
   private final RecentBatches recent;
   private final Deque<LogSpan> spans;
+  private final Deque<Logged> unapplied = new ArrayDeque<>(0);
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
 
@@ -57,51 +62,68 @@ final class Replay {
   }
 
   private void takePage() {
-    LogSpan span = spans.remove();
     memory
         .nextPage()
-        .thenCompose(bytes -> services.inheritances().read(spec.regionId(), span, bytes))
-        .thenCompose(page -> {
-          if (page.rest() != null) {
-            spans.push(page.rest());
-          }
-          return store.thenCompose(opened -> apply(opened, span, page.payloads()));
-        })
+        .thenCompose(bytes ->
+            readIfAllIsApplied(bytes)
+                .thenCompose(_ -> store)
+                .thenCompose(opened -> apply(opened, bytes)))
         .whenComplete((opened, failure) -> {
           if (failure != null) {
             store.thenAccept(RegionStore::close);
             memory.close();
             replayed.completeExceptionally(failure);
-          } else if (spans.isEmpty()) {
+          } else if (spans.isEmpty() && unapplied.isEmpty()) {
             memory.close();
             replayed.complete(opened);
           } else {
-            memory.applied(opened.unflushedBytes());
+            memory.applied(
+                opened.unflushedBytes(),
+                unapplied.stream().mapToLong(left -> left.payload.length).sum());
             takePage();
           }
         });
   }
 
-  /** Not on the workers, where it could wait behind long scans and compactions. */
-  private CompletableFuture<RegionStore> apply(
-      RegionStore opened, LogSpan span, List<byte[]> batches) {
-    if (batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_ON_THE_LOOP) {
-      applyAll(opened, span, batches);
-      return completedFuture(opened);
+  private CompletableFuture<?> readIfAllIsApplied(int bytes) {
+    if (!unapplied.isEmpty()) {
+      return completedFuture(Done.DONE);
     }
+    LogSpan span = spans.remove();
     return services
-        .loop()
-        .offload(() -> {
-          applyAll(opened, span, batches);
-          return opened;
+        .inheritances()
+        .read(spec.regionId(), span, bytes)
+        .thenAccept(page -> {
+          if (page.rest() != null) {
+            spans.push(page.rest());
+          }
+          page.payloads().forEach(payload -> unapplied.add(new Logged(span, payload)));
         });
   }
 
-  private void applyAll(RegionStore opened, LogSpan span, List<byte[]> payloads) {
-    for (byte[] payload : payloads) {
-      Change change = Change.fromPayload(payload);
-      (span.ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
-      recent.replayed(change, span.epoch());
+  /**
+   * Applies about so many bytes, since a compressed page may hold far more than there is room for.
+   * Not on the workers, where it could wait behind long scans and compactions.
+   */
+  private CompletableFuture<RegionStore> apply(RegionStore opened, int room) {
+    List<Logged> changes = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < room && !unapplied.isEmpty()) {
+      changes.add(unapplied.remove());
+      bytes += Change.plainBytes(changes.getLast().payload);
     }
+    if (bytes <= MOST_BYTES_ON_THE_LOOP) {
+      return completedFuture(applyAll(opened, changes));
+    }
+    return services.loop().offload(() -> applyAll(opened, changes));
+  }
+
+  private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
+    for (Logged logged : changes) {
+      Change change = Change.fromPayload(logged.payload);
+      (logged.span.ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
+      recent.replayed(change, logged.span.epoch());
+    }
+    return opened;
   }
 }

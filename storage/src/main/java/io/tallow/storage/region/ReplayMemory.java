@@ -62,16 +62,16 @@ public final class ReplayMemory {
       return next;
     }
 
-    /** Notes that the page is in the memtable, which has grown to this size. */
-    void applied(long memtableBytes) {
-      pageBytes -= page;
-      page = 0;
+    /** Notes that the memtable has grown to this size, and how much of the page is left over. */
+    void applied(long memtableBytes, long leftOver) {
+      pageBytes += leftOver - page;
+      page = leftOver;
       appliedBytes += memtableBytes - applied;
       applied = memtableBytes;
     }
 
     void close() {
-      applied(0);
+      applied(0, 0);
       running.remove(this);
       admit();
     }
@@ -91,7 +91,7 @@ public final class ReplayMemory {
         return;
       }
       waiting.remove(next);
-      next.page = page;
+      next.page += page;
       pageBytes += page;
       // Not at once: thousands of replays that end at once would each start the next, ever deeper.
       CompletableFuture<Integer> room = next.room;

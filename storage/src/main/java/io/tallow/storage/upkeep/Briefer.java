@@ -1,6 +1,5 @@
 package io.tallow.storage.upkeep;
 
-import java.util.function.Supplier;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Keeps the heirs of a lease's regions ready, with one call to each every few seconds. */
 public final class Briefer {

@@ -1,6 +1,5 @@
 package io.tallow.storage.write;
 
-import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.disk.LogRecord;
 import io.tallow.disk.LogWriter;
 import io.tallow.model.ErrorCode;
@@ -12,6 +11,7 @@ import io.tallow.storage.region.Regions;
 import io.tallow.storage.upkeep.Briefer;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,13 +40,19 @@ public final class ChangeLog {
 
   /**
    * Logs the changes in one entry, and gives DONE once they are durable and applied (S10). BUSY
-   * means that the disks had no room, and that the changes will never take effect. UNKNOWN means that the lease has ended, and that they may or may not be in its log.
+   * means that the disks had no room, and that the changes will never take effect. UNKNOWN means
+   * that the lease has ended, and that they may or may not be in its log.
    */
   public CompletableFuture<Outcome> append(List<Item> items) {
     List<LogRecord> records = new ArrayList<>(items.size());
     for (Item item : items) {
       RegionSpec spec = item.region().spec();
-      records.add(new LogRecord(spec.regionId(), spec.epoch(), item.change().toPayload()));
+      // Compressing costs more than it saves on one copy.
+      byte[] payload =
+          log.isReplicated() ? item.change().toCompressedPayload() : item.change().toPayload();
+      records.add(new LogRecord(spec.regionId(), spec.epoch(), payload));
+    }
+    for (Item item : items) {
       item.region().writeBegan(item.change());
     }
     return log.append(records)

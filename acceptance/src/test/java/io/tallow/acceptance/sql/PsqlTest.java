@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.client.Programs;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SqlCluster.Provider.class)
 class PsqlTest {
-  private final Path psql;
+  private Path psql;
   private final String url;
 
   PsqlTest(SqlCluster cluster) throws IOException {
@@ -58,8 +60,12 @@ class PsqlTest {
             """);
   }
 
-  @Test
-  void describesAndCopiesTables(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void describesAndCopiesTables(boolean version18, @TempDir Path folder) throws IOException {
+    if (version18) {
+      psql = Tools.installed("tallow.psql18", "/opt/psql18/bin/psql");
+    }
     Path file = folder.resolve("rows.csv");
     run(WithSampleTables.STATEMENTS);
     assertThat(

@@ -71,11 +71,16 @@ final class Tools {
 
   /** Runs a script that needs Arrow's modules, which Debian lacks. */
   static String arrowPython(String script, String... arguments) throws IOException {
-    String python = System.getProperty("tallow.pyarrow", "/opt/pyarrow/bin/python");
-    if (!Files.isExecutable(Path.of(python))) {
-      throw skipped("there is no Python with PyArrow and ADBC at " + python);
+    return run(installed("tallow.pyarrow", "/opt/pyarrow/bin/python").toString(), script, arguments);
+  }
+
+  /** A program that {@code .ci/run} installs, unless a property gives another place. */
+  static Path installed(String property, String usualPlace) {
+    Path program = Path.of(System.getProperty(property, usualPlace));
+    if (!Files.isExecutable(program)) {
+      throw skipped("there is no " + program + "; see .ci/run");
     }
-    return run(python, script, arguments);
+    return program;
   }
 
   private static String run(String python, String script, String... arguments) throws IOException {

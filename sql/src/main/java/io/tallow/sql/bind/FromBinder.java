@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.sql.pgcatalog.CatalogTable;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ListingFilter;
@@ -97,10 +98,11 @@ final class FromBinder {
 
   /** A function's one column is named after its alias. */
   private static Relation function(Scope lateral, From.Function function, Name alias) {
-    if (function.call().name().equals("pg_get_keywords")) {
+    String asTable = function.call().name() + "()";
+ if (CatalogTable.named("pg_catalog", asTable) != null) {
       return table(
               lateral,
-              new TableName(new Name("pg_catalog", true), new Name("pg_get_keywords()", true)),
+              new TableName(new Name("pg_catalog", true), new Name(asTable, true)),
               true,
               ListingFilter.ALL)
           .as(new TableName(null, alias), List.of());

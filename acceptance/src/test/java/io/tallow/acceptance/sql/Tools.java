@@ -71,7 +71,8 @@ final class Tools {
 
   /** Runs a script that needs Arrow's modules, which Debian lacks. */
   static String arrowPython(String script, String... arguments) throws IOException {
-    return run(installed("tallow.pyarrow", "/opt/pyarrow/bin/python").toString(), script, arguments);
+    return run(
+        installed("tallow.pyarrow", "/opt/pyarrow/bin/python").toString(), script, arguments);
   }
 
   /** A program that {@code .ci/run} installs, unless a property gives another place. */

@@ -1,6 +1,5 @@
 package io.tallow.sql.bind;
 
-import io.tallow.sql.pgcatalog.CatalogTable;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ListingFilter;
@@ -9,6 +8,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.pgcatalog.CatalogTable;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Name;
@@ -99,7 +99,7 @@ final class FromBinder {
   /** A function's one column is named after its alias. */
   private static Relation function(Scope lateral, From.Function function, Name alias) {
     String asTable = function.call().name() + "()";
- if (CatalogTable.named("pg_catalog", asTable) != null) {
+    if (CatalogTable.named("pg_catalog", asTable) != null) {
       return table(
               lateral,
               new TableName(new Name("pg_catalog", true), new Name(asTable, true)),

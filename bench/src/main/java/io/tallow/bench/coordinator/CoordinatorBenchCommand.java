@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import io.tallow.client.Programs;
 
 import io.tallow.bench.load.ProcessUsage;
 import io.tallow.bench.load.TextTable;
@@ -76,7 +77,10 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "The steady phase. Half as much warms up before it.")
   int seconds = 40;
 
-  @Option(names = "--port", description = "The first port to use; 0 picks free ones.")
+  @Option(names = "--tls", description = "Use TLS between all nodes.")
+boolean tls;
+
+@Option(names = "--port", description = "The first port to use; 0 picks free ones.")
   int port;
 
   @Option(names = "--dir", description = "A new folder that keeps the coordinators' logs.")
@@ -96,16 +100,46 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     StandInFleet.checkOpenFileLimit(hosts, storagePerHost);
     int firstPort = port > 0 ? port : Ports.freeRange(Coordinators.PORTS + 2 + storagePerHost);
     try (var scratch = new ScratchFolder("tallow-coordinator");
-        var coordinators = new Coordinators(firstPort);
-        var fleet =
-            new StandInFleet(coordinators, firstPort + Coordinators.PORTS, hosts, storagePerHost);
-        var traffic =
+        var coordinators = new Coordinators(firstPort, tls ? newCredentials(scratch.path()) : null);
+
+var traffic =
             new SchemaTraffic(
                 coordinators, regions, new SchemaTraffic.Shape(tableRegions, fields))) {
       Path logs = folder == null ? scratch.path() : Files.createDirectory(folder);
       coordinators.start(logs);
-      say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
-      fleet.start();
+      int nodePort = firstPort + Coordinators.PORTS;
+try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 1)) {
+build(fleet, traffic);
+traffic.start(changesAMinute);
+      measureSteadyState(coordinators, fleet, traffic);
+      measureFailures(fleet);
+      measureLeadersStall(coordinators, fleet);
+      measureTakeover(coordinators, fleet, traffic);
+      traffic.finish();
+      verify(coordinators, fleet, traffic);
+      measureRestart(coordinators, fleet, traffic, logs);
+    coordinators.stop();
+}
+try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 2)) {
+measureBlackout(coordinators, fleet, logs);
+verify(coordinators, fleet, traffic);
+}
+} finally {
+      say("%s", figures);
+    }
+    return 0;
+  }
+
+  private static Path newCredentials(Path scratch) throws IOException {
+Path credentials = scratch.resolve("credentials");
+Programs.run(Programs.tallow(List.of("credentials", "--dir=" + credentials)));
+return credentials;
+}
+
+private void build(StandInFleet fleet, SchemaTraffic traffic) throws IOException {
+say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
+      fleet.launch(hosts);
+fleet.awaitLeases(hosts);
       say("creating %,d regions", regions);
       long start = System.nanoTime();
       traffic.createTables();
@@ -117,22 +151,27 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
           () -> fleet.regionsWithoutHeir() <= regions / 100);
       note("creating them and naming their heirs, s", secondsSince(start));
       say("starting %,d gateways", gatewayCount());
-      fleet.startGateways(gatewayCount());
-      traffic.start(changesAMinute);
-      measureSteadyState(coordinators, fleet, traffic);
-      measureFailures(fleet);
-      measureLeadersStall(coordinators, fleet);
-      measureTakeover(coordinators, fleet, traffic);
-      traffic.finish();
-      verify(coordinators, fleet, traffic);
-      measureRestart(coordinators, fleet, traffic, logs);
-    } finally {
-      say("%s", figures);
-    }
-    return 0;
-  }
+      start = System.nanoTime();
+fleet.startGateways(gatewayCount());
+poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
+note("all gateways start until they have the catalog, s", secondsSince(start));
+      }
 
-  private int gatewayCount() {
+/** Every process starts anew, and the last host stays down. */
+private void measureBlackout(Coordinators coordinators, StandInFleet fleet, Path logs) throws IOException {
+say("starting again after a blackout");
+long start = System.nanoTime();
+coordinators.launch(logs);
+fleet.launch(hosts - 1);
+fleet.startGateways(gatewayCount());
+fleet.awaitLeases(hosts - 1);
+poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
+awaitService(fleet, fleet.regionIds());
+note("a blackout until every region is open and routed, s", secondsSince(start));
+note("false failovers after the blackout", falseFailovers(coordinators, fleet));
+}
+
+private int gatewayCount() {
     return hosts / 5;
   }
 
@@ -213,10 +252,14 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     for (int host = firstHost; host < firstHost + count; host++) {
       lost.addAll(fleet.cutPowerOfStorage(host));
     }
-    poll("regions to be reassigned", () -> lost.stream().allMatch(fleet::isServed));
+    awaitService(fleet, lost);
+return secondsSince(start);
+}
+
+private static void awaitService(StandInFleet fleet, Set<Long> regions) throws IOException {
+poll("regions to be reassigned", () -> regions.stream().allMatch(fleet::isServed));
     long index = fleet.routesIndex();
     poll("gateways to learn the new routes", () -> fleet.gatewaysHaveReached(index));
-    return secondsSince(start);
   }
 
   private void measureTakeover(Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic)
@@ -256,7 +299,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   private static void verify(Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic)
       throws IOException {
     var everything = new CoordinatorRequest.FetchCatalog(0, true, 0);
-    CatalogDelta catalog = CatalogReader.read(everything, coordinators::ask).join();
+    CatalogDelta catalog = CatalogReader.WHOLE.read(everything, coordinators::ask).join();
     Map<Long, Long> versions = new HashMap<>();
     Set<String> missing = new TreeSet<>(traffic.acknowledgedColumns());
     for (TableSchema table : catalog.tables()) {
@@ -274,7 +317,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       }
       Set<Long> ids = doubtful.stream().map(Route::regionId).collect(Collectors.toSet());
       doubtful =
-          CatalogReader.read(everything, coordinators::ask).join().routes().stream()
+          CatalogReader.WHOLE.read(everything, coordinators::ask).join().routes().stream()
               .filter(route -> ids.contains(route.regionId()))
               .filter(route -> {
                 StandInFleet.Held held = fleet.heldAsRouted(route);

@@ -1,4 +1,6 @@
 package io.tallow.bench.coordinator;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 import io.tallow.client.Pause;
 import io.tallow.client.Programs;
@@ -35,13 +37,18 @@ final class Coordinators implements AutoCloseable {
 
   private final List<Address> addresses;
   private final List<Process> processes = new ArrayList<>();
-  private final Transport transport = new Transport(Optional.empty());
+  private final Transport transport;
+private final List<String> securityOptions;
   private final NettyLoop loop = new NettyLoop("client");
-  private final NettyNetwork network = transport.network(loop, new Address("127.0.0.1", 0));
+  private final NettyNetwork network;
   private final CoordinatorClient client;
   private final Thread stopAtExit = new Thread(this::stop);
+private String clusterId = "";
 
-  Coordinators(int firstPort) {
+  Coordinators(int firstPort, @Nullable Path credentials) throws IOException {
+transport = Loopback.transportWith(credentials);
+securityOptions = credentials == null ? List.of() : List.of("--credentials=" + credentials);
+network = transport.network(loop, new Address("127.0.0.1", 0));
     addresses = addressesFrom(firstPort);
     client = new CoordinatorClient(loop, network, addresses);
   }
@@ -55,8 +62,9 @@ final class Coordinators implements AutoCloseable {
   void start(Path folder) throws IOException {
     Runtime.getRuntime().addShutdownHook(stopAtExit);
     launch(folder);
-    Pause.until("the coordinators to start", LIMIT, () -> !clusterId().isEmpty());
-    transport.join(clusterId());
+    Pause.until("the coordinators to start", LIMIT, () -> !askClusterId().isEmpty());
+clusterId = askClusterId();
+transport.join(clusterId);
     Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
   }
 
@@ -75,7 +83,7 @@ final class Coordinators implements AutoCloseable {
               "--port=" + address.port(),
               "--host=" + Loopback.labelOf(FIRST_HOST + processes.size()),
               "--coordinators=" + all);
-      var process = new ProcessBuilder(Programs.tallow(arguments)).redirectErrorStream(true);
+      var process = processOf(arguments).redirectErrorStream(true);
       process.environment().putIfAbsent("TALLOW_JAVA_OPTIONS", "-Xms1g -Xmx3g -XX:+UseG1GC");
       processes.add(
           process
@@ -84,7 +92,12 @@ final class Coordinators implements AutoCloseable {
     }
   }
 
-  List<Address> addresses() {
+  /** Prepares a command that has the cluster's credentials. */
+ProcessBuilder processOf(List<String> arguments) {
+return new ProcessBuilder(Programs.tallow(Stream.concat(arguments.stream(), securityOptions.stream()).toList()));
+}
+
+List<Address> addresses() {
     return addresses;
   }
 
@@ -126,8 +139,12 @@ final class Coordinators implements AutoCloseable {
     loop.close();
   }
 
-  /** Empty until the first coordinator has founded the cluster. */
   String clusterId() {
+return clusterId;
+}
+
+/** Empty until the first coordinator has founded the cluster. */
+private String askClusterId() {
     return CompletableFuture.completedFuture(addresses.getFirst())
         .thenComposeAsync(network::greet, loop)
         .thenApply(Hello::clusterId)
@@ -146,7 +163,7 @@ final class Coordinators implements AutoCloseable {
   }
 
   /** Waiting again for one that has ended would wait for whichever process has its id by now. */
-  private void stop() {
+  void stop() {
     processes.stream()
         .filter(Process::isAlive)
         .forEach(process -> process.destroyForcibly().onExit().join());

@@ -1,4 +1,9 @@
 package io.tallow.bench.coordinator;
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.netty.Credentials;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.tallow.wire.runtime.Network;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -23,17 +28,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** Gives each host of stand-ins a loopback address, and one link to each coordinator. */
-record Loopback(
-    Transport transport, List<Address> coordinators, int firstPort, Set<Address> powerless) {
-  static final int DISK_SLOT = 0;
+/** Gives each host of stand-ins a loopback address. All its nodes have one boot id. */
+record Loopback(Transport transport, List<Address> coordinators, int firstPort, long bootId, Set<Address> powerless) {
+
+static final int DISK_SLOT = 0;
   static final int GATEWAY_SLOT = 1;
   static final int FIRST_STORAGE_SLOT = 2;
 
   private static final int LOOPS = 4;
 
-  Loopback(Transport transport, List<Address> coordinators, int firstPort) {
-    this(transport, coordinators, firstPort, ConcurrentHashMap.newKeySet());
+  Loopback(Transport transport, List<Address> coordinators, int firstPort, long bootId) {
+this(transport, coordinators, firstPort, bootId, ConcurrentHashMap.newKeySet());
   }
 
   Address addressOf(int host, int slot) {
@@ -46,7 +51,7 @@ record Loopback(
 
   NodeIdentity identity(Role role, int host, int slot) {
     return new NodeIdentity(
-        nameOf(role, host, slot), role, labelOf(host), addressOf(host, slot), 1);
+        nameOf(role, host, slot), role, labelOf(host), addressOf(host, slot), bootId);
   }
 
   void setPowered(Address node, boolean on) {
@@ -57,12 +62,26 @@ record Loopback(
     return "host-" + host;
   }
 
-  CoordinatorClient clientOf(int host, NettyLoop loop) {
-    var outgoing = transport.network(loop, new Address(addressOf(host), 0));
-    return new CoordinatorClient(loop, outgoing, coordinators);
-  }
+  /** It has connections of its own, and sends nothing while its node has no power. */
+CoordinatorClient clientOf(NodeIdentity node, NettyLoop loop) {
+Network outgoing = transport.network(loop, new Address(node.address().host(), 0));
+Network powered = new Network() {
+@Override
+public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+return powerless.contains(node.address()) ? new CompletableFuture<>() : outgoing.call(to, request, timeout);
+}
 
-  static List<NettyLoop> newLoops(String name) {
+@Override
+public void serve(Handler handler) {}
+};
+return new CoordinatorClient(loop, powered, coordinators);
+}
+
+static Transport transportWith(@Nullable Path credentials) throws IOException {
+return new Transport(credentials == null ? Optional.empty() : Optional.of(new Credentials(credentials)));
+}
+
+static List<NettyLoop> newLoops(String name) {
     return IntStream.range(0, LOOPS).mapToObj(i -> new NettyLoop(name + "-" + i)).toList();
   }
 

@@ -1,4 +1,6 @@
 package io.tallow.bench.coordinator;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,7 +36,7 @@ import picocli.CommandLine.Option;
     hidden = true,
     description = "Runs some hosts for `bench coordinator`.")
 public final class Shard implements Callable<Integer> {
-  /** Hosts join in waves, as they would in a rolling deployment. */
+  /** New hosts join in waves, as they would in a rolling deployment. */
   private static final int HOSTS_A_WAVE = 25;
 
   /** One line each, which {@link StandInFleet} reads. */
@@ -78,16 +80,22 @@ public final class Shard implements Callable<Integer> {
   @Option(names = "--storage-per-host", description = "Storage nodes on each.")
   int storagePerHost;
 
-  private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
+  @Option(names = "--boot", description = "1 for new hosts, and more after a blackout.")
+long boot = 1;
+
+@Option(names = "--credentials", description = "The folder of the cluster's certificates.")
+@Nullable Path credentials;
+
+private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
   private final Events events =
       new Events(new PrintStream(new BufferedOutputStream(System.out), false, UTF_8));
 
   /** Ends with its input, and so with the benchmark, however that ends. */
   @Override
   public Integer call() throws IOException {
-    var transport = new Transport(Optional.empty());
+    Transport transport = Loopback.transportWith(credentials);
     transport.join(clusterId);
-    var loopback = new Loopback(transport, Coordinators.addressesFrom(coordinatorPort), firstPort);
+    var loopback = new Loopback(transport, Coordinators.addressesFrom(coordinatorPort), firstPort, boot);
     List<NettyLoop> loops = Loopback.newLoops("stand-ins");
     for (int host = firstHost; host < endHost; host++) {
       build(loopback, host, loops.get(host % loops.size()));
@@ -111,13 +119,13 @@ public final class Shard implements Callable<Integer> {
   }
 
   private void build(Loopback loopback, int host, NettyLoop loop) throws IOException {
-    CoordinatorClient client = loopback.clientOf(host, loop);
+    NodeIdentity disk = loopback.identity(Role.DISK, host, Loopback.DISK_SLOT);
     List<StandIn> own = new ArrayList<>();
-    own.add(new StandInDisk(loopback.identity(Role.DISK, host, Loopback.DISK_SLOT), loop, client));
+    own.add(new StandInDisk(disk, loop, loopback.clientOf(disk, loop)));
     for (int i = 0; i < storagePerHost; i++) {
       NodeIdentity identity =
           loopback.identity(Role.STORAGE, host, Loopback.FIRST_STORAGE_SLOT + i);
-      own.add(new StandInStorage(identity, loop, client, events));
+      own.add(new StandInStorage(identity, loop, loopback.clientOf(identity, loop), events));
     }
     for (StandIn node : own) {
       loopback.listen(node, loop);
@@ -130,7 +138,7 @@ public final class Shard implements Callable<Integer> {
     for (StandIn node : nodes.values()) {
       if (node.identity.role() == role) {
         node.loop.execute(node::start);
-        if (started++ % wave == 0) {
+        if (boot == 1 && started++ % wave == 0) {
           Pause.sleep(Duration.ofMillis(250));
         }
       }

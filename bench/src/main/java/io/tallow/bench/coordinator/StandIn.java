@@ -67,14 +67,9 @@ abstract class StandIn {
             _ -> loop.sleep(Duration.ofMillis(200)).thenCompose(_ -> insist(request)));
   }
 
-  /**
-   * Joins once. A real node would join again whenever probes stop, but one without power cannot.
-   */
-  final CompletableFuture<Done> register() {
-    return insist(new CoordinatorRequest.Register(identity));
-  }
+  
 
-  /** Runs a chore at a steady pace, starting at a random moment. */
+/** Runs a chore at a steady pace, starting at a random moment. */
   final void every(Duration period, Runnable chore) {
     repeat(Duration.ofNanos(loop.random().nextLong(period.toNanos())), period, chore);
   }

@@ -31,14 +31,12 @@ final class StandInDisk extends StandIn {
 
   @Override
   void start() {
-    register()
-        .thenRun(() -> {
-          every(LOG_PERIOD, this::fetchLogDuties);
-          every(REGION_PERIOD, this::fetchRegionDuties);
-        });
-  }
+    presence.register(identity);
+every(LOG_PERIOD, this::fetchLogDuties);
+every(REGION_PERIOD, this::fetchRegionDuties);
+}
 
-  private void fetchLogDuties() {
+private void fetchLogDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
         .thenAccept(
             duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());

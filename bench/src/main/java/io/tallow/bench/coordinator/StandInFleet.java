@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,15 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
-  private static final int GATEWAYS_A_WAVE = 10;
+  /** A node's port, a connection to and from each coordinator, and some for bulk. */
+private static final int FILES_A_NODE = 10;
 
-  /** A node's port, a connection from each coordinator, and two for bulk. */
-  private static final int FILES_A_NODE = 6;
-
-  /** A host's own connections to the coordinators, in two lanes. */
-  private static final int FILES_A_HOST = 6;
-
-  private static final int FILES_A_PROCESS = 300;
+private static final int FILES_A_PROCESS = 300;
 
   /** What a storage node has said of a region. */
   record Held(long epoch, long version, boolean hasHeir) {}
@@ -57,19 +53,19 @@ final class StandInFleet implements AutoCloseable {
   /** The routes, as the first gateway knows them. */
   private final Map<Long, Route> routes = new ConcurrentHashMap<>();
 
-  StandInFleet(Coordinators coordinators, int firstPort, int hosts, int storagePerHost) {
-    this.coordinators = coordinators;
+  StandInFleet(Coordinators coordinators, int firstPort, int hosts, int storagePerHost, long bootId) {
+this.coordinators = coordinators;
     this.hosts = hosts;
     this.storagePerHost = storagePerHost;
-    loopback = new Loopback(coordinators.transport(), coordinators.addresses(), firstPort);
-    long filesAHost = FILES_A_HOST + FILES_A_NODE * (storagePerHost + 1L);
+    loopback = new Loopback(coordinators.transport(), coordinators.addresses(), firstPort, bootId);
+    long filesAHost = FILES_A_NODE * (storagePerHost + 1L);
     int most = Math.clamp((openFileLimit() - FILES_A_PROCESS) / filesAHost, 1, hosts);
     hostsAShard = Math.ceilDiv(hosts, Math.ceilDiv(hosts, most));
   }
 
-  /** The leader has a connection to each node and some from each host, and cannot be split. */
+  /** The leader has a connection to and from each node, and cannot be split. */
   static void checkOpenFileLimit(int hosts, int storagePerHost) throws IOException {
-    long needed = FILES_A_PROCESS + hosts * (storagePerHost + 2L + FILES_A_HOST);
+    long needed = FILES_A_PROCESS + hosts * 2 * (storagePerHost + 2L);
     if (openFileLimit() < needed) {
       throw new IOException(
           "%d hosts need `ulimit -n %d`, and the limit is %d; raise it, or lower --hosts"
@@ -83,50 +79,45 @@ final class StandInFleet implements AutoCloseable {
         : Integer.MAX_VALUE;
   }
 
-  void start() throws IOException {
-    for (int first = 0; first < hosts; first += hostsAShard) {
-      Process shard = launch(first, Math.min(first + hostsAShard, hosts));
+  /** Starts the storage and disk nodes of the first hosts. */
+void launch(int count) throws IOException {
+for (int first = 0; first < count; first += hostsAShard) {
+Process shard = launch(first, Math.min(first + hostsAShard, count));
       shards.add(shard);
       Thread.ofPlatform()
           .daemon()
           .start(() -> shard.inputReader(UTF_8).lines().forEach(this::hear));
     }
-    Pause.until(
-        "every stand-in to hold a lease",
+    }
+
+void awaitLeases(int hostCount) throws IOException {
+Pause.until("every stand-in to hold a lease",
         Duration.ofMinutes(2),
         () -> {
           if (!shards.stream().allMatch(Process::isAlive)) {
             throw new IOException("a process of stand-ins has ended");
           }
-          return working.size() == hosts * storagePerHost;
+          return working.size() == hostCount * storagePerHost;
         });
   }
 
-  /**
-   * Starts gateways on the first hosts, a few at a time. Only the first few fetch the whole
-   * catalog, since one process would take minutes to decode it for all.
-   */
-  void startGateways(int count) throws IOException {
-    for (int number = 0; number < count; number++) {
-      NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
-      Consumer<CatalogDelta> listener = number == 0 ? this::follow : _ -> {};
-      var gateway =
-          new StandInGateway(
-              loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT),
-              loop,
-              loopback.clientOf(number, loop),
-              listener,
-              number < GATEWAYS_A_WAVE ? 0 : routesIndex());
-      loopback.listen(gateway, loop);
-      loop.execute(gateway::start);
-      gateways.add(gateway);
-      if (gateways.size() % GATEWAYS_A_WAVE == 0 || gateways.size() == count) {
-        Pause.until("gateways to start", Duration.ofMinutes(1), () -> gatewaysHaveReached(1));
-      }
-    }
-  }
+  /** Starts gateways on the first hosts, all at once. */
+void startGateways(int count) throws IOException {
+for (int number = 0; number < count; number++) {
+NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
+NodeIdentity identity = loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT);
+var gateway = new StandInGateway(identity, loop, loopback.clientOf(identity, loop), number == 0 ? this::follow : null);
+loopback.listen(gateway, loop);
+loop.execute(gateway::start);
+gateways.add(gateway);
+}
+}
 
-  /** The index up to which {@link #isServed} knows the routes. */
+Set<Long> regionIds() {
+return Set.copyOf(routes.keySet());
+}
+
+/** The index up to which {@link #isServed} knows the routes. */
   long routesIndex() {
     return gateways.getFirst().index();
   }
@@ -216,11 +207,12 @@ final class StandInFleet implements AutoCloseable {
             "stand-ins",
             "--cluster-id=" + coordinators.clusterId(),
             "--port=" + loopback.firstPort(),
-            "--first-host=" + firstHost,
+            "--boot=" + loopback.bootId(),
+"--first-host=" + firstHost,
             "--end-host=" + endHost,
             "--storage-per-host=" + storagePerHost,
             "--coordinator-port=" + coordinators.addresses().getFirst().port());
-    return new ProcessBuilder(Programs.tallow(arguments))
+    return coordinators.processOf(arguments)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();
   }
@@ -262,6 +254,9 @@ final class StandInFleet implements AutoCloseable {
 
   private void follow(CatalogDelta delta) {
     delta.routes().forEach(route -> routes.put(route.regionId(), route));
+if (delta.complete()) {
+routes.keySet().retainAll(delta.routes().stream().map(Route::regionId).collect(Collectors.toSet()));
+}
     delta.removed().forEach(routes::remove);
   }
 }

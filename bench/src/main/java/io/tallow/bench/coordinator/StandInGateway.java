@@ -1,4 +1,6 @@
 package io.tallow.bench.coordinator;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -16,19 +18,20 @@ import java.util.function.Consumer;
 /** Follows the catalog's feed as a real gateway does, and keeps only its place in it. */
 final class StandInGateway extends StandIn {
   private static final int POLL_MILLIS = 500;
+private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
-  private final Consumer<CatalogDelta> listener;
+  /** Without one it unpacks nothing, since a few cores cannot do that for hundreds of gateways. */
+private final @Nullable Consumer<CatalogDelta> listener;
   private volatile long index;
 
   StandInGateway(
       NodeIdentity identity,
       Loop loop,
       CoordinatorClient coordinator,
-      Consumer<CatalogDelta> listener,
-      long index) {
+      @Nullable Consumer<CatalogDelta> listener) {
     super(identity, loop, coordinator);
     this.listener = listener;
-    this.index = index;
+    
   }
 
   long index() {
@@ -37,7 +40,8 @@ final class StandInGateway extends StandIn {
 
   @Override
   void start() {
-    register().thenRun(this::poll);
+    presence.register(identity);
+poll();
   }
 
   @Override
@@ -51,11 +55,19 @@ final class StandInGateway extends StandIn {
   }
 
   private void poll() {
-    CatalogReader.read(new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), this::insist)
-        .thenAccept(delta -> {
-          listener.accept(delta);
-          index = delta.index();
-          poll();
-        });
-  }
+    new CatalogReader(listener == null ? (_, _) -> {} : CatalogDelta::addAll)
+.read(new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), coordinator, CALL_LIMIT)
+.whenComplete((delta, _) -> {
+if (delta == null) {
+loop.schedule(PAUSE_AFTER_FAILURE, this::poll);
+return;
+}
+if (listener != null) {
+listener.accept(delta);
+}
+index = delta.index();
+poll();
+});
+}
+
 }

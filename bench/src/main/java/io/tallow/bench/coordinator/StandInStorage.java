@@ -60,7 +60,8 @@ final class StandInStorage extends StandIn {
 
   @Override
   void start() {
-    insist(new CoordinatorRequest.AcquireLease(identity, 0))
+    presence.registerWhileUnprobed(identity, () -> lease != 0);
+insist(new CoordinatorRequest.AcquireLease(identity, 0))
         .thenCompose(granted -> {
           lease = granted.id();
           return openSegment(1);

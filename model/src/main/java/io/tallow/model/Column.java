@@ -41,7 +41,16 @@ public record Column(
     return count;
   }
 
-  public boolean isHidden() {
+  /** The same at their ends, up to a limit. */
+public static int commonEnd(List<Column> one, List<Column> other, int most) {
+int count = 0;
+while (count < most && Objects.equals(one.get(one.size() - 1 - count), other.get(other.size() - 1 - count))) {
+count++;
+}
+return count;
+}
+
+public boolean isHidden() {
     return name.isEmpty() || (declared != null && declared.hidden());
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.wire;
+import java.util.List;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
@@ -42,7 +43,14 @@ public final class CatalogBytes {
     return view == null ? bytes : bytes + of(view);
   }
 
-  private static long of(Declaration column) {
+  /** How much more the second version is charged. It reads only the columns that differ. */
+public static long growth(TableSchema old, TableSchema next) {
+TableRevision revision = TableRevision.between(old, next);
+List<Column> replaced = old.columns().subList(revision.keptFirst(), old.columns().size() - revision.keptLast());
+return of(revision.outline()) - of(old.withColumns(replaced));
+}
+
+private static long of(Declaration column) {
     return NAME
         + ofText(column.comment())
         + (column.byDefault() == null ? 0 : ofText(column.byDefault().value()))

@@ -17,11 +17,9 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
   public static TableRevision between(TableSchema base, TableSchema next) {
     List<Column> columns = next.columns();
     int first = Column.commonStart(base.columns(), columns);
-    int last =
-        Column.commonStart(
-            base.columns().subList(first, base.columns().size()).reversed(),
-            columns.subList(first, columns.size()).reversed());
-    TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
+    int last = Column.commonEnd(base.columns(), columns, Math.min(base.columns().size(), columns.size()) - first);
+
+TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
     return new TableRevision(base.version(), outline, first, last);
   }
 

@@ -85,7 +85,7 @@ record BlockRegions(Context context, CatalogDraft draft) {
         newTables++;
         growth += CatalogBytes.of(table.schema()) + ofRegions;
       } else {
-        growth += CatalogBytes.of(table.schema()) - CatalogBytes.of(origin);
+        growth += CatalogBytes.growth(origin, table.schema());
         kept +=
             table.isTruncated() && dropped.keeps(table.isPurged())
                 ? CatalogBytes.of(origin) + ofRegions

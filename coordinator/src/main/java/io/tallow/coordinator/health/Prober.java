@@ -31,7 +31,7 @@ public final class Prober {
     /** A node other than a storage node answers with a new boot id. */
     void restarted(NodeIdentity node);
 
-    void becameUsable();
+    void becameUsable(String node);
   }
 
   private static final Duration QUICK_RETRY = Duration.ofMillis(2);
@@ -301,7 +301,7 @@ public final class Prober {
       liveness.leaseAnswered(probe.lease());
     }
     if (!wasHealthy && reply.healthy()) {
-      listener.becameUsable();
+      listener.becameUsable(node.name());
     }
     probe(line, hold);
     if (reply.silentPeers() != null && holds.areInTurns()) {

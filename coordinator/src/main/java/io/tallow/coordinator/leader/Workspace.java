@@ -155,7 +155,12 @@ public final class Workspace implements Host<Task, Change> {
     return future;
   }
 
-  Priorities priorities() {
+  void mayBeUsable(String node) {
+executor.signal(Liveness.CAPACITY);
+executor.signal(new Liveness.Usable(node));
+}
+
+Priorities priorities() {
     return priorities;
   }
 

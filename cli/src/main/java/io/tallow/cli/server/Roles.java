@@ -100,7 +100,7 @@ final class Roles {
   }
 
   private Network spread(NodeIdentity self, NettyNetwork direct) {
-    int helpers = Math.min(2, Runtime.getRuntime().availableProcessors() / 2);
+    int helpers = Math.min(4, Runtime.getRuntime().availableProcessors() / 2);
     return new SpreadNetwork(
         direct,
         Stream.generate(() -> transport.network(new NettyLoop("calls"), self.address()))

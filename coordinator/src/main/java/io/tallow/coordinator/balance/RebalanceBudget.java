@@ -50,12 +50,13 @@ public final class RebalanceBudget {
   private final Executor<Task, Change> executor;
   private final Map<Long, Cure> byRegion = new HashMap<>();
 
-  /** For each lease that is at ease, its free places. */
+  /** The free places of the leases that have been looked at since the last renewal. */
   private final Map<Long, Integer> freeOn = new HashMap<>();
 
   private final Map<Long, Long> givenAt = new HashMap<>();
 
-  private int free;
+  private final Set<Long> opening = new HashSet<>();
+private int free;
 
   public RebalanceBudget(
       Term term,
@@ -71,7 +72,7 @@ public final class RebalanceBudget {
   }
 
   /**
-   * How often counts are renewed, which looks at every lease. The leader never learns when an heir
+   * How often counts are renewed, which looks at many leases. The leader never learns when an heir
    * is full.
    */
   Duration period() {
@@ -81,25 +82,20 @@ public final class RebalanceBudget {
   /** Takes stock. A node is not at ease while it opens regions that were not its cures. */
   void renew() {
     byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
-    Set<Long> opening = new HashSet<>();
-    for (Region region : state.regions().opening()) {
+    opening.clear();
+for (Region region : state.regions().opening()) {
       if (!includes(region)) {
         opening.add(region.lease());
       }
     }
     freeOn.clear();
-    for (Lease lease : state.leases().all()) {
-      if (liveness.isAtEase(lease) && !opening.contains(lease.id())) {
-        // A node that has few regions has run little of its code, and must show that it copes.
-        int proven = 1 + state.regions().countOwnedBy(lease.id()) / 2;
-        freeOn.put(lease.id(), Math.min(proven, PLACES_ON_A_NODE));
-      }
-    }
-    free =
-        freeOn.isEmpty() || liveness.isRecovering(AFTER_A_FAILOVER)
+    long atEase = state.leases().all().stream().filter(lease -> freeOn(lease.id()) > 0).limit(MOST_PLACES / PLACES_FOR_EACH_NODE_AT_EASE).count();
+
+free =
+        atEase == 0 || liveness.isRecovering(AFTER_A_FAILOVER)
             ? 0
             : Math.clamp(
-                (long) PLACES_FOR_EACH_NODE_AT_EASE * freeOn.size(), FEWEST_PLACES, MOST_PLACES);
+                PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
     if (executor.backlog() > LARGEST_BACKLOG) {
       free = Math.min(free, FEWEST_PLACES);
     }
@@ -119,13 +115,26 @@ public final class RebalanceBudget {
 
   /** Whether a cure that gives this lease work may start now. */
   public boolean admits(long lease) {
-    return free > 0 && freeOn.getOrDefault(lease, 0) > 0;
-  }
+    return free > 0 && freeOn(lease) > 0;
+}
+
+private int freeOn(long lease) {
+return freeOn.computeIfAbsent(lease, this::placesOn);
+}
+
+private int placesOn(long leaseId) {
+Lease lease = state.leases().findLive(leaseId);
+if (lease == null || !liveness.isAtEase(lease) || opening.contains(leaseId)) {
+return 0;
+}
+// A node that has few regions has run little of its code, and must show that it copes.
+return Math.min(1 + state.regions().countOwnedBy(leaseId) / 2, PLACES_ON_A_NODE);
+}
 
   /** Takes a place on a lease until the next renewal. */
   public void take(long lease) {
     free--;
-    freeOn.computeIfPresent(lease, (_, places) -> places - 1);
+    freeOn.put(lease, freeOn(lease) - 1);
   }
 
   /** Starts a procedure, which keeps its place on the target until it ends. */

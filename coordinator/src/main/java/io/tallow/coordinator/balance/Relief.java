@@ -53,12 +53,9 @@ public final class Relief {
     start();
     cures.renew();
     moveUnopened();
-    for (Lease lease : List.copyOf(state.leases().all())) {
-      if (lease.isLive() && liveness.shouldStandAside(lease.node().name())) {
-        relieve(lease);
-      }
-    }
-    if (context.config().autoBalance()) {
+    liveness.leasesStandingAside().forEach(this::relieve);
+
+if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
     }
   }

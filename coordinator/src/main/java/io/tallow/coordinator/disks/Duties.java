@@ -1,4 +1,5 @@
 package io.tallow.coordinator.disks;
+import io.tallow.coordinator.state.PlacedRegions;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -38,23 +39,27 @@ public final class Duties {
     }
     RegionDuties.Known known = stillValid(state, request.known());
     List<Long> news = new ArrayList<>();
-    List<Long> unchanged = new ArrayList<>();
-    Regions.OnDisk placed = state.regions().onDisk(request.disk());
+    List<Long> unchanged = new ArrayList<>(known.regionIds().size());
+    PlacedRegions placed = state.regions().onDisk(request.disk());
     int at = 0;
-    for (int i = 0; i < placed.ids().length; i++) {
-      long id = placed.ids()[i];
+    for (int i = 0; i < placed.size(); i++) {
+      long id = placed.id(i);
       while (at < known.regionIds().size() && known.regionIds().get(at) < id) {
         at++;
       }
       boolean isKnown =
           at < known.regionIds().size()
               && known.regionIds().get(at) == id
-              && known.versions().get(at) == placed.placementVersions()[i];
-      (isKnown ? unchanged : news).add(id);
+              && known.versions().get(at) == placed.placementVersion(i);
+      if (isKnown) {
+unchanged.add(known.regionIds().get(at));
+} else {
+news.add(id);
+}
     }
     // The node must also hear where the others that it holds belong, if they still exist.
     request.regionIds().stream()
-        .filter(id -> Arrays.binarySearch(placed.ids(), id) < 0)
+        .filter(id -> !placed.contains(id))
         .forEach(news::add);
     List<DiskDuties.RegionDuty> changed =
         state.regions().findAll(news).stream()

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.health;
+import java.util.Comparator;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -30,6 +31,9 @@ public final class Liveness {
   /** Signalled when a node may have become usable. */
   public static final Object CAPACITY = "capacity";
 
+/** The same for those who wait for one node. */
+public record Usable(String node) {}
+
   /** The {@link #load} from which requests queue on a node. */
   public static final int SATURATED = 80;
 
@@ -53,7 +57,8 @@ public final class Liveness {
 
   private final TopologyMemo<Boolean> isOnOneHost;
   private final long firstIdOfTerm;
-  private long reviewedAt;
+  private List<String> standingAside = List.of();
+private long reviewedAt;
   private Duration unwatchedBeforeTerm = Duration.ZERO;
   private long leaseLostAt = Health.NEVER;
 
@@ -114,7 +119,14 @@ public final class Liveness {
     return finding(node).verdict().isImpaired() && !isTrusted(node);
   }
 
-  /** Whether the node, or most of the cluster, has more work than time. */
+  /** The live leases of the nodes that {@link #shouldStandAside}, as of the last review. */
+public List<Lease> leasesStandingAside() {
+return standingAside.stream().flatMap(name -> Stream.ofNullable(state.findNode(name)))
+.flatMap(node -> Stream.ofNullable(state.leases().findLive(node.lease())))
+.sorted(Comparator.comparingLong(Lease::id)).toList();
+}
+
+/** Whether the node, or most of the cluster, has more work than time. */
   public boolean isBehind(String node) {
     NodeWatch watch = health.find(node);
     return health.strained || (watch != null && health.isBehind(watch));
@@ -318,26 +330,22 @@ public final class Liveness {
   void review() {
     new Review(health, config.self()).run(this::isDraining);
     followBlackout();
-    Map<Role, List<HealthState>> verdicts = new EnumMap<>(Role.class);
-    for (NodeWatch node : health.nodes()) {
-      if (health.isUp(node)) {
-        verdicts
-            .computeIfAbsent(node.identity.role(), _ -> new ArrayList<>())
-            .add(node.finding.verdict());
-      }
-    }
-    usual.clear();
-    verdicts.forEach((role, all) -> {
-      Collections.sort(all);
-      HealthState median = all.get((all.size() - 1) / 2);
-      // The others could not carry the work of more than a third that only seem unproven.
-      boolean fewProven =
-          median == HealthState.HEALTHY && all.get((2 * all.size() - 1) / 3) != HealthState.HEALTHY;
-      usual.put(role, fewProven ? HealthState.PROBATION : median);
-    });
-  }
+    Map<Role, Verdicts> verdicts = new EnumMap<>(Role.class);
+List<String> impaired = new ArrayList<>();
+for (NodeWatch node : health.nodes()) {
+if (health.isUp(node)) {
+verdicts.computeIfAbsent(node.identity.role(), _ -> new Verdicts()).add(node.finding.verdict());
+}
+if (node.finding.verdict().isImpaired()) {
+impaired.add(node.identity.name());
+}
+}
+usual.clear();
+verdicts.forEach((role, all) -> usual.put(role, all.usual()));
+standingAside = impaired.stream().filter(this::shouldStandAside).toList();
+}
 
-  private boolean isDraining(String name) {
+private boolean isDraining(String name) {
     Node node = state.findNode(name);
     return node != null && node.draining();
   }

@@ -20,6 +20,6 @@ final class Pauses {
   }
 
   long longest(long now) {
-    return (long) (longest * Math.pow(0.5, (now - at) / halfLife));
+    return longest == 0 ? 0 : (long) (longest * Math.pow(0.5, (now - at) / halfLife));
   }
 }

@@ -1,4 +1,8 @@
 package io.tallow.coordinator.health;
+import org.jspecify.annotations.Nullable;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.ArrayList;
 
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
@@ -33,33 +37,54 @@ final class Review {
   private final long now;
   private final Blame blame;
   private final boolean disksAreToBlame;
-  private final long usualSync;
-  private final long usualDiskSync;
-  private final long usualWait;
-  private final Set<NodeWatch> farFromTheirDisks;
+  private final List<NodeWatch> up = new ArrayList<>();
+
+/** These medians matter only for a node that does badly by itself, so they are found on demand. */
+private final Map<Role, Long> usualSyncs = new EnumMap<>(Role.class);
+
+private @Nullable Long usualWait;
+
+private final Set<NodeWatch> farFromTheirDisks;
 
   Review(Health health, NodeIdentity leader) {
     this.health = health;
     now = health.now;
-    List<NodeWatch> up =
-        health.nodes().stream().filter(node -> node.reply != null && health.isUp(node)).toList();
-    up.forEach(this::noteLoad);
-    List<NodeWatch> storage = ofRole(up, Role.STORAGE);
-    List<String> useless =
-        storage.stream()
-            .filter(node -> node.uselessSince != NEVER)
-            .map(node -> node.identity.host())
-            .toList();
-    disksAreToBlame =
-        useless.size() * 3 > storage.size() && useless.stream().distinct().count() > 1;
-    health.strained = storage.stream().filter(health::isBehind).count() * 2 > storage.size();
-    health.tight = median(storage, node -> node.cores().waiting() - node.cores().running()) > 0;
-    blame = new Blame(health, up, leader);
-    usualSync = median(ofRole(up, Role.COORDINATOR), Review::syncMillis);
-    usualDiskSync = Math.max(usualSync, median(ofRole(up, Role.DISK), Review::syncMillis));
-    farFromTheirDisks = farFromTheirDisks(storage, ofRole(up, Role.DISK));
-    usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
-    health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
+    List<NodeWatch> complaining = new ArrayList<>();
+List<NodeWatch> far = new ArrayList<>();
+List<String> useless = new ArrayList<>();
+int storage = 0;
+int behind = 0;
+int waitingMore = 0;
+// One pass, since a large cluster's evidence does not fit a core's cache.
+for (NodeWatch node : health.nodes()) {
+Probe.Reply reply = node.reply;
+if (reply == null || !health.isUp(node)) {
+continue;
+}
+up.add(node);
+noteLoad(node);
+if (!reply.complaints().isEmpty()) {
+complaining.add(node);
+}
+if (node.identity.role() == Role.STORAGE) {
+storage++;
+behind += health.isBehind(node) ? 1 : 0;
+waitingMore += node.cores().waiting() > node.cores().running() ? 1 : 0;
+if (node.uselessSince != NEVER) {
+useless.add(node.identity.host());
+}
+if (reply.syncMillis() > 2 * SyncTimer.SLOW.toMillis()) {
+far.add(node);
+}
+}
+}
+disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
+health.strained = behind * 2 > storage;
+health.tight = waitingMore * 2 > storage;
+blame = new Blame(health, complaining, leader);
+farFromTheirDisks = standingOut(far);
+
+health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
   }
 
   /** Takes whether an operator has taken a node out of use. */
@@ -126,7 +151,7 @@ final class Review {
   /** Requests are late for want of cores that its nodes do not use, and other hosts' are not. */
   private Finding judgeCores(HostWatch host) {
     boolean waitsMore =
-        waitForEachRun(host) >= 100 && unexplainedWait(host) >= TIMES_THE_USUAL * usualWait;
+        waitForEachRun(host) >= 100 && unexplainedWait(host) >= TIMES_THE_USUAL * usualWait();
     long used = sum(host, node -> node.cores().used());
     boolean starting = health.isStarting(host);
     host.isCrowded = waitsMore || used > (starting ? SATURATED : FULL);
@@ -206,13 +231,15 @@ final class Review {
   }
 
   /** If many hosts' rounds are slow, or cores are short, moving regions would not help. */
-  private Set<NodeWatch> farFromTheirDisks(List<NodeWatch> storage, List<NodeWatch> disks) {
-    List<NodeWatch> far =
-        storage.stream().filter(node -> syncMillis(node) > 2 * SyncTimer.SLOW.toMillis()).toList();
-    long hosts = far.stream().map(health::hostOf).distinct().count();
+  private Set<NodeWatch> standingOut(List<NodeWatch> far) {
+if (far.isEmpty()) {
+return Set.of();
+}
+List<NodeWatch> disks = ofRole(up, Role.DISK);
+
+long hosts = far.stream().map(health::hostOf).distinct().count();
     boolean standOut =
-        hosts > 0
-            && 3 * hosts <= health.hosts().size()
+        3 * hosts <= health.hosts().size()
             && !health.strained
             && !health.tight
             && disks.stream().filter(health::isBusy).count() * 3 <= disks.size();
@@ -220,11 +247,27 @@ final class Review {
   }
 
   private boolean hasSlowDisk(NodeWatch node) {
-    long usual = node.identity.role() == Role.DISK ? usualDiskSync : usualSync;
+    
     Probe.Reply reply = node.reply;
     return (reply != null && reply.disk() != null && reply.disk().slow())
-        || syncMillis(node) > Math.max(SyncTimer.SLOW.toMillis(), TIMES_THE_USUAL * usual);
-  }
+        || (syncMillis(node) > SyncTimer.SLOW.toMillis() && syncMillis(node) > TIMES_THE_USUAL * usualSyncFor(node));
+}
+
+private long usualSyncFor(NodeWatch node) {
+long ofCoordinators = usualSync(Role.COORDINATOR);
+return node.identity.role() == Role.DISK ? Math.max(ofCoordinators, usualSync(Role.DISK)) : ofCoordinators;
+}
+
+private long usualSync(Role role) {
+return usualSyncs.computeIfAbsent(role, _ -> median(ofRole(up, role), Review::syncMillis));
+}
+
+private long usualWait() {
+if (usualWait == null) {
+usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
+}
+return usualWait;
+}
 
   private static long syncMillis(NodeWatch node) {
     return node.reply == null ? 0 : node.reply.syncMillis();

@@ -46,6 +46,9 @@ final class HeirNamer {
   /** The heirs that suit all their owners. A new owner gets a new heir, so that stays true. */
   private final TopologyMemo<Set<Long>> fitting;
 
+/** The heirs that are lost or draining, and 0, which stands for none. */
+private final TopologyMemo<List<Long>> ended;
+
   /**
    * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
    */
@@ -56,6 +59,7 @@ final class HeirNamer {
     this.workspace = workspace;
     state = workspace.state();
     fitting = new TopologyMemo<>(state, HashSet::new);
+ended = new TopologyMemo<>(state, () -> Stream.concat(Stream.of(0L), state.regions().heirs().stream().filter(this::hasEnded)).toList());
   }
 
   void start() {
@@ -63,7 +67,8 @@ final class HeirNamer {
   }
 
   private void round() {
-    List<Long> unfit = state.regions().heirs().stream().filter(heir -> !stays(heir)).toList();
+    List<Long> unfit = Stream.concat(ended.get().stream(), workspace.liveness().leasesStandingAside().stream().map(Lease::id))
+.filter(heir -> state.regions().countLeftTo(heir) > 0).sorted().distinct().toList();
     boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
     if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
       return;
@@ -80,14 +85,16 @@ final class HeirNamer {
     }
   }
 
-  private boolean stays(long heir) {
-    Lease lease = state.leases().findLive(heir);
-    return lease != null
-        && !state.isDraining(lease)
-        && !workspace.liveness().shouldStandAside(lease.node().name());
-  }
+  private boolean hasEnded(long heir) {
+Lease lease = state.leases().findLive(heir);
+return lease == null || state.isDraining(lease);
+}
 
-  /**
+private boolean stays(long heir) {
+return !hasEnded(heir) && !workspace.liveness().shouldStandAside(state.leases().get(heir).node().name());
+}
+
+/**
    * Regions whose heir is in the wrong host, rack or cell, and then the excess of each heir that
    * has too many, which may have nowhere to go.
    */

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.placement;
+import io.tallow.coordinator.state.Node;
+import java.util.function.LongPredicate;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
@@ -58,7 +60,7 @@ public final class OwnerChooser {
   private final Map<Long, Integer> unwantedClaims = new HashMap<>();
   private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
-  private final Map<Integer, Set<Candidate>> cells = new HashMap<>();
+  private final Map<Integer, Set<Long>> cells = new HashMap<>();
   private final double ceiling;
 
   /** No lease that has not been seen owns fewer regions than this. */
@@ -118,12 +120,11 @@ public final class OwnerChooser {
     if (state.sites().countCells() == 1) {
       return choose(region.group());
     }
-    Set<Candidate> near = cells.computeIfAbsent(state.cellOf(region), this::seeCell);
-    Candidate chosen = familiar(region.group(), near::contains);
+    Set<Long> near = cells.computeIfAbsent(state.cellOf(region), this::leasesIn);
+Candidate chosen = familiar(region.group(), near::contains);
     if (chosen == null) {
       chosen =
-          near.stream()
-              .filter(candidate -> candidate.room > 0 && candidate.regions < ceiling)
+          near.stream().flatMap(lease -> Stream.ofNullable(see(lease))).filter(candidate -> candidate.room > 0 && candidate.regions < ceiling)
               .min(
                   Comparator.comparing((Candidate each) -> !mayTakeMore(each))
                       .thenComparing(BY_EMPTINESS))
@@ -159,37 +160,39 @@ public final class OwnerChooser {
     return chosen.lease;
   }
 
-  private @Nullable Candidate familiar(Region.Group group, Predicate<Candidate> wanted) {
-    Predicate<Candidate> fit = wanted.and(this::hasRoom);
-    Candidate companion = companion(group, fit);
-    return companion == null && spread.isAtLimit(group.databaseId())
-        ? emptiestOfTenant(group.databaseId(), fit)
-        : companion;
-  }
+  private @Nullable Candidate familiar(Region.Group group, LongPredicate wanted) {
+Candidate companion = companion(group, wanted);
+return companion == null && spread.isAtLimit(group.databaseId()) ? emptiestOfTenant(group.databaseId(), wanted) : companion;
+}
 
-  private @Nullable Candidate companion(Region.Group group, Predicate<Candidate> fit) {
-    Candidate last = lastChoice.get(group);
-    if (last != null && fit.test(last)) {
-      return last;
-    }
-    for (long owner : state.regions().ownersOf(group)) {
-      Candidate candidate = see(owner);
-      if (candidate != null && fit.test(candidate)) {
-        return candidate;
-      }
-    }
-    return null;
-  }
+private @Nullable Candidate companion(Region.Group group, LongPredicate wanted) {
+Candidate last = lastChoice.get(group);
+if (last != null && wanted.test(last.lease) && hasRoom(last)) {
+return last;
+}
+for (long owner : state.regions().ownersOf(group)) {
+Candidate candidate = wanted.test(owner) ? see(owner) : null;
+if (candidate != null && hasRoom(candidate)) {
+return candidate;
+}
+}
+return null;
+}
 
-  private @Nullable Candidate emptiestOfTenant(long databaseId, Predicate<Candidate> fit) {
-    return spread.leases(databaseId).stream()
-        .map(this::see)
-        .filter(candidate -> candidate != null && fit.test(candidate))
-        .min(BY_EMPTINESS)
-        .orElse(null);
-  }
+private @Nullable Candidate emptiestOfTenant(long databaseId, LongPredicate wanted) {
 
-  private Candidate emptiest() {
+Candidate best = null;
+for (long lease : spread.leases(databaseId)) {
+// Seeing a lease costs far more than counting its regions, of which it can only have more.
+Candidate candidate = wanted.test(lease) && (best == null || state.regions().countOwnedBy(lease) <= best.regions) ? see(lease) : null;
+if (candidate != null && hasRoom(candidate) && (best == null || BY_EMPTINESS.compare(candidate, best) < 0)) {
+best = candidate;
+}
+}
+return best;
+}
+
+private Candidate emptiest() {
     // On a tie, one that has taken none yet goes first, so that a table is spread out.
     while (emptiestFirst.isEmpty()
         || emptiestFirst.first().regions + Math.min(emptiestFirst.first().taken, 1) > unseenFloor) {
@@ -207,13 +210,11 @@ public final class OwnerChooser {
     return emptiestFirst.first();
   }
 
-  private Set<Candidate> seeCell(int cell) {
-    return state.sites().inCell(cell, Role.STORAGE).stream()
-        .flatMap(node -> Stream.ofNullable(see(node.lease())))
-        .collect(Collectors.toSet());
-  }
+  private Set<Long> leasesIn(int cell) {
+return state.sites().inCell(cell, Role.STORAGE).stream().map(Node::lease).collect(Collectors.toSet());
+}
 
-  private boolean seeRoomFor(int count) {
+private boolean seeRoomFor(int count) {
     while (roomSeen < count) {
       if (!seeAnother()) {
         return false;

@@ -20,11 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All regions, and the ways to look them up. */
 public final class Regions {
-  /** The regions on one disk, in the order of their ids, and the versions of their placements. */
-  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
-  public record OnDisk(long[] ids, long[] placementVersions) {}
+  
 
-  private record Owner(int regions, long lease) {}
+private record Owner(int regions, long lease) {}
 
   private record Standing(long lease, Tenure.Stage stage) {}
 
@@ -63,7 +61,7 @@ public final class Regions {
   private final IdIndex<Long, Slot> unconfirmedByTable = new IdIndex<>();
   private final Map<Long, List<TableShare>> sharesByTable = new HashMap<>();
   private final Map<Standing, Integer> visible = new HashMap<>();
-  private final Map<String, OnDisk> onDisks = new HashMap<>();
+  private final Map<String, PlacedRegions> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
 
   private final NavigableSet<Owner> liveOwners =
@@ -207,21 +205,12 @@ public final class Regions {
     return byDisk.list(disk, Slot::region);
   }
 
-  /**
-   * It is kept until one of those regions is refiled, since each disk node asks again and again.
-   */
-  public OnDisk onDisk(String disk) {
-    return onDisks.computeIfAbsent(
-        disk,
-        _ -> {
-          List<Region> placed = placedOn(disk);
-          return new OnDisk(
-              placed.stream().mapToLong(Region::id).toArray(),
-              placed.stream().mapToLong(region -> region.contents().placementVersion()).toArray());
-        });
-  }
+  /** It is kept up from then on, since each disk node asks again and again. */
+public PlacedRegions onDisk(String disk) {
+return onDisks.computeIfAbsent(disk, _ -> new PlacedRegions(placedOn(disk)));
+}
 
-  public int countPlacedOn(String disk) {
+public int countPlacedOn(String disk) {
     return byDisk.count(disk);
   }
 
@@ -372,8 +361,10 @@ public final class Regions {
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
   private void refile(Slot slot, @Nullable Region old, @Nullable Region now) {
     long id = slot.region.id();
-    onRefiled.accept(id);
-    var change = new Refiling(slot, old, now);
+    if (old == null || now == null || old.lease() != now.lease() || old.contents().placementVersion() != now.contents().placementVersion()) {
+onRefiled.accept(id);
+}
+var change = new Refiling(slot, old, now);
     change.in(byTable, region -> List.of(region.tableId()));
     change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
     change.in(
@@ -393,8 +384,7 @@ public final class Regions {
       forgetSharesOf(old);
       forgetSharesOf(now);
     }
-    forgetDisksOf(old);
-    forgetDisksOf(now);
+    refileOnDisks(old, now);
     countIfVisible(old, -1);
     countIfVisible(now, 1);
 
@@ -423,13 +413,23 @@ public final class Regions {
     }
   }
 
-  private void forgetDisksOf(@Nullable Region region) {
-    if (region != null && !onDisks.isEmpty()) {
-      region.contents().disks().forEach(onDisks::remove);
-    }
-  }
+  private void refileOnDisks(@Nullable Region old, @Nullable Region now) {
+if (onDisks.isEmpty() || (old != null && now != null && old.contents().placementVersion() == now.contents().placementVersion())) {
+return;
+}
+if (old != null) {
+keptOnDisksOf(old).forEach(placed -> placed.remove(old.id()));
+}
+if (now != null) {
+keptOnDisksOf(now).forEach(placed -> placed.add(now));
+}
+}
 
-  private void countIfVisible(@Nullable Region region, int step) {
+private Stream<PlacedRegions> keptOnDisksOf(Region region) {
+return region.contents().disks().stream().flatMap(disk -> Stream.ofNullable(onDisks.get(disk)));
+}
+
+private void countIfVisible(@Nullable Region region, int step) {
     if (region != null && !region.hidden()) {
       visible.merge(
           new Standing(region.lease(), region.tenure().stage()),

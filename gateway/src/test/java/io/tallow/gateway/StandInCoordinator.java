@@ -199,6 +199,8 @@ public final class StandInCoordinator {
             clusterVersion,
             null,
             0,
+            null,
+            null,
             null);
     return poll.thenApply(_ -> feeding ? deltaSince(since) : nothing);
   }
@@ -216,6 +218,8 @@ public final class StandInCoordinator {
         clusterVersion,
         null,
         0,
+        null,
+        null,
         null);
   }
 

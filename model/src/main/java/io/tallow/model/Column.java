@@ -42,15 +42,16 @@ public record Column(
   }
 
   /** The same at their ends, up to a limit. */
-public static int commonEnd(List<Column> one, List<Column> other, int most) {
-int count = 0;
-while (count < most && Objects.equals(one.get(one.size() - 1 - count), other.get(other.size() - 1 - count))) {
-count++;
-}
-return count;
-}
+  public static int commonEnd(List<Column> one, List<Column> other, int most) {
+    int count = 0;
+    while (count < most
+        && Objects.equals(one.get(one.size() - 1 - count), other.get(other.size() - 1 - count))) {
+      count++;
+    }
+    return count;
+  }
 
-public boolean isHidden() {
+  public boolean isHidden() {
     return name.isEmpty() || (declared != null && declared.hidden());
   }
 

@@ -13,27 +13,32 @@ final class SharedColumns extends AbstractList<Column> implements RandomAccess {
   private final Column[] columns;
 
   @SuppressWarnings("ReferenceEquality") // Reading a column that stays would miss the cache.
-private SharedColumns(List<Column> given, Column[] earlier) {
-columns = given.toArray(Column[]::new);
-int shift = earlier.length - columns.length;
-for (int i = 0; i < columns.length; i++) {
-boolean stays = (i < earlier.length && earlier[i] == columns[i]) || (i + shift >= 0 && earlier[i + shift] == columns[i]);
-if (!stays) {
-columns[i] = columns[i].shared();
-}
-}
-}
+  private SharedColumns(List<Column> given, Column[] earlier) {
+    columns = given.toArray(Column[]::new);
+    int shift = earlier.length - columns.length;
+    for (int i = 0; i < columns.length; i++) {
+      boolean stays =
+          (i < earlier.length && earlier[i] == columns[i])
+              || (i + shift >= 0 && earlier[i + shift] == columns[i]);
+      if (!stays) {
+        columns[i] = columns[i].shared();
+      }
+    }
+  }
 
-static List<Column> of(List<Column> columns) {
-return after(List.of(), columns);
-}
+  static List<Column> of(List<Column> columns) {
+    return after(List.of(), columns);
+  }
 
-/** The same for columns that are mostly those of an earlier version. */
-static List<Column> after(List<Column> earlier, List<Column> columns) {
-return columns instanceof SharedColumns ? columns : new SharedColumns(columns, earlier instanceof SharedColumns shared ? shared.columns : new Column[0]);
-}
+  /** The same for columns that are mostly those of an earlier version. */
+  static List<Column> after(List<Column> earlier, List<Column> columns) {
+    return columns instanceof SharedColumns
+        ? columns
+        : new SharedColumns(
+            columns, earlier instanceof SharedColumns shared ? shared.columns : new Column[0]);
+  }
 
-@Override
+  @Override
   public Column get(int index) {
     return columns[index];
   }

@@ -3,6 +3,7 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
@@ -11,6 +12,7 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest;
@@ -22,10 +24,14 @@ import io.tallow.wire.StorageRequest.ApplyRegions;
 import io.tallow.wire.StorageRequest.ApplyTables;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.node.CatalogReader;
+import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -185,7 +191,7 @@ final class CatalogSizeTest {
 
     CatalogDelta read =
         stage.await(
-            CatalogReader.read(
+            CatalogReader.WHOLE.read(
                 request,
                 page -> {
                   if (replies.size() == 2) {
@@ -243,6 +249,81 @@ final class CatalogSizeTest {
     change(new SchemaChange.AlterTable(GREEDY, "wide0", List.of(add), false));
 
     assertThat(bytes).hasSize(2).allMatch(size -> size < 2000);
+  }
+
+  @ParameterizedTest(name = "the followers are cut off: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLargeCatalogComesCompressedFromAFollowerOrElseFromTheLeader(boolean cutOff) {
+    makeWideTables(20);
+    Machine leader = stage.leader();
+    Machine asker = stage.world.machine("asker");
+    Environment environment = asker.boot();
+    List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
+    coordinators.stream()
+        .filter(each -> cutOff && !each.equals(leader))
+        .forEach(follower -> stage.world.links().cutBothWays(asker.address(), follower.address()));
+    Map<Address, Long> bytesSent = new HashMap<>();
+    stage
+        .world
+        .links()
+        .observeWith((node, _, reply, _) -> {
+          if (reply instanceof CatalogDelta delta && delta.complete()) {
+            bytesSent.merge(
+                node, Layout.of(CatalogDelta.class).encode(delta).totalBytes(), Long::sum);
+          }
+        });
+    var client =
+        new CoordinatorClient(
+            environment.loop(),
+            environment.network(),
+            coordinators.stream().map(Machine::address).toList());
+
+    CatalogDelta read =
+        stage.await(
+            CompletableFuture.completedFuture(new FetchCatalog(0, false, 0))
+                .thenComposeAsync(
+                    request -> CatalogReader.WHOLE.read(request, client, Stage.LIMIT),
+                    environment.loop()));
+
+    CatalogDelta whole = stage.cluster.committed().history().since(0);
+    assertThat(read.tables()).isEqualTo(whole.tables());
+    assertThat(read.routes()).isEqualTo(whole.routes());
+    assertThat(bytesSent.containsKey(leader.address())).isEqualTo(cutOff);
+    assertThat(bytesSent.values())
+        .singleElement()
+        .matches(bytes -> bytes < Layout.of(CatalogDelta.class).encode(whole).totalBytes() / 3);
+  }
+
+  @Test
+  void aSnapshotAndTheChargesForItSurviveChangesOfColumns() {
+    makeWideTables(2);
+    change(Stage.addColumn("pitch"));
+    change(Stage.alter(new AlterAction.RenameColumn("power", "active_power")));
+    change(Stage.alter(new AlterAction.DropColumn("status", false, false)));
+    Committed.Snapshot snapshot = stage.cluster.committed().snapshot();
+
+    var restored = new Committed(Committed.Snapshot.decode(snapshot.encode()));
+
+    assertThat(restored.snapshot().cluster()).isEqualTo(snapshot.cluster());
+    assertThat(restored.cluster().catalogCharges().total())
+        .isEqualTo(stage.state().catalogCharges().total());
+  }
+
+  @Test
+  void aChangeOfATableLogsNothingForEachRegion() {
+    stage.stopLoad();
+    change(Stage.createTable("many", 60));
+    stage.world.runFor(Duration.ofSeconds(5));
+    long before = stage.state().index();
+
+    change(
+        new SchemaChange.AlterTable(
+            Stage.DATABASE,
+            "many",
+            List.of(new AlterAction.AddColumn(Stage.field("more"), false)),
+            false));
+
+    assertThat(stage.state().index() - before).isLessThan(30);
   }
 
   private void join(Role role, long heapBytes) {

@@ -21,7 +21,13 @@ record OtherBuildNetwork(Network real, VersionRange versions) implements Network
               new CoordinatorRequest.AcquireLease(r.node(), r.attempt(), versions, r.mostRegions());
           case CoordinatorRequest.FetchCatalog r ->
               new CoordinatorRequest.FetchCatalog(
-                  r.sinceIndex(), r.linearizable(), r.waitMillis(), r.page(), versions);
+                  r.sinceIndex(),
+                  r.linearizable(),
+                  r.waitMillis(),
+                  r.page(),
+                  versions,
+                  r.mayRefer(),
+                  r.referredAt());
           default -> request;
         };
     return real.call(to, (Request<R>) sent, timeout);

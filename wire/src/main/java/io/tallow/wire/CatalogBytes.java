@@ -1,5 +1,4 @@
 package io.tallow.wire;
-import java.util.List;
 
 import io.tallow.model.Column;
 import io.tallow.model.Database;
@@ -7,6 +6,7 @@ import io.tallow.model.Declaration;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +44,14 @@ public final class CatalogBytes {
   }
 
   /** How much more the second version is charged. It reads only the columns that differ. */
-public static long growth(TableSchema old, TableSchema next) {
-TableRevision revision = TableRevision.between(old, next);
-List<Column> replaced = old.columns().subList(revision.keptFirst(), old.columns().size() - revision.keptLast());
-return of(revision.outline()) - of(old.withColumns(replaced));
-}
+  public static long growth(TableSchema old, TableSchema next) {
+    TableRevision revision = TableRevision.between(old, next);
+    List<Column> replaced =
+        old.columns().subList(revision.keptFirst(), old.columns().size() - revision.keptLast());
+    return of(revision.outline()) - of(old.withColumns(replaced));
+  }
 
-private static long of(Declaration column) {
+  private static long of(Declaration column) {
     return NAME
         + ofText(column.comment())
         + (column.byDefault() == null ? 0 : ofText(column.byDefault().value()))

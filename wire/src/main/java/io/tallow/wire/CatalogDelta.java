@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param page null unless this is only a part of the answer
  * @param mostRowBytes the largest row that every node has room for, or 0 if that is not known
  * @param gateways those on record, in a complete answer
+ * @param packed further tables and routes
+ * @param referral in place of any answer: a follower to ask for it, as of {@code index} or later
  */
 public record CatalogDelta(
     long index,
@@ -35,7 +37,9 @@ public record CatalogDelta(
     @Since(value = 3, hint = true) int version,
     @Since(value = 3, hint = true) @Nullable Page page,
     @Since(value = 4, hint = true) long mostRowBytes,
-    @Since(value = 4, hint = true) @Nullable List<Address> gateways)
+    @Since(value = 4, hint = true) @Nullable List<Address> gateways,
+    @Since(PackedEntries.SINCE) @Nullable PackedEntries packed,
+    @Since(5) @Nullable Address referral)
     implements SharedReply {
 
   /** One of the parts of a large answer, counted from 0. Only its maker knows the edition. */
@@ -70,7 +74,9 @@ public record CatalogDelta(
         version,
         null,
         mostRowBytes,
-        gateways);
+        gateways,
+        null,
+        null);
   }
 
   /** Returns the same answer with empty lists, which can be added to. */
@@ -91,7 +97,46 @@ public record CatalogDelta(
         version,
         part,
         mostRowBytes,
-        gateways);
+        gateways,
+        packed,
+        referral);
+  }
+
+  /** Returns the same answer with these in place of its tables and routes. */
+  public CatalogDelta packedAs(PackedEntries entries) {
+    return new CatalogDelta(
+        index,
+        complete,
+        databases,
+        List.of(),
+        List.of(),
+        tokens,
+        removed,
+        revisions,
+        version,
+        page,
+        mostRowBytes,
+        gateways,
+        entries,
+        null);
+  }
+
+  public static CatalogDelta referralTo(Address follower, long leastIndex) {
+    return new CatalogDelta(
+        leastIndex,
+        false,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        0,
+        null,
+        0,
+        null,
+        null,
+        follower);
   }
 
   public void addAll(CatalogDelta part) {
@@ -101,6 +146,7 @@ public record CatalogDelta(
     tokens.addAll(part.tokens);
     removed.addAll(part.removed);
     revisions.addAll(part.revisions);
+    
   }
 
   /** The tables that are new or changed, whole. {@code known} gives the receiver's by id. */

@@ -187,20 +187,33 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *     is never below {@code sinceIndex}.
    * @param page the part that is wanted, or null if the asker takes only whole answers
    * @param versions those that the asker speaks, or null if it is of a release before 0.4.0
+   * @param mayRefer whether the leader may send the asker to a follower for a whole catalog
+   * @param referredAt the index that the leader's referral named, or 0
    */
   record FetchCatalog(
       long sinceIndex,
       boolean linearizable,
       int waitMillis,
       @Since(value = 3, hint = true) CatalogDelta.@Nullable Page page,
-      @Since(value = 4, hint = true) @Nullable VersionRange versions)
+      @Since(value = 4, hint = true) @Nullable VersionRange versions,
+      @Since(value = 5, hint = true) boolean mayRefer,
+      @Since(5) long referredAt)
       implements CoordinatorRequest<CatalogDelta> {
     public FetchCatalog(long sinceIndex, boolean linearizable, int waitMillis) {
-      this(sinceIndex, linearizable, waitMillis, null, VersionRange.OF_THIS_BUILD);
+      this(sinceIndex, linearizable, waitMillis, null, VersionRange.OF_THIS_BUILD, false, 0);
     }
 
     public FetchCatalog at(CatalogDelta.Page wanted) {
-      return new FetchCatalog(sinceIndex, linearizable, waitMillis, wanted, versions);
+      return new FetchCatalog(
+          sinceIndex, linearizable, waitMillis, wanted, versions, mayRefer, referredAt);
+    }
+
+    public FetchCatalog allowingReferral() {
+      return new FetchCatalog(sinceIndex, linearizable, waitMillis, page, versions, true, 0);
+    }
+
+    public FetchCatalog referred(long index) {
+      return new FetchCatalog(sinceIndex, linearizable, 0, page, versions, false, index);
     }
 
     /** Refuses an asker that could not read the answer, and would pass that on as a final error. */

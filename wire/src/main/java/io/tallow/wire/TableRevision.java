@@ -17,9 +17,11 @@ public record TableRevision(long baseVersion, TableSchema outline, int keptFirst
   public static TableRevision between(TableSchema base, TableSchema next) {
     List<Column> columns = next.columns();
     int first = Column.commonStart(base.columns(), columns);
-    int last = Column.commonEnd(base.columns(), columns, Math.min(base.columns().size(), columns.size()) - first);
+    int last =
+        Column.commonEnd(
+            base.columns(), columns, Math.min(base.columns().size(), columns.size()) - first);
 
-TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
+    TableSchema outline = next.withColumns(columns.subList(first, columns.size() - last));
     return new TableRevision(base.version(), outline, first, last);
   }
 

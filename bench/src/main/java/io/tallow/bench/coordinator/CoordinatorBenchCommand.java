@@ -1,11 +1,11 @@
 package io.tallow.bench.coordinator;
-import io.tallow.client.Programs;
 
 import io.tallow.bench.load.ProcessUsage;
 import io.tallow.bench.load.TextTable;
 import io.tallow.bench.load.WrongAnswerException;
 import io.tallow.client.Pause;
 import io.tallow.client.Ports;
+import io.tallow.client.Programs;
 import io.tallow.client.ScratchFolder;
 import io.tallow.model.TableSchema;
 import io.tallow.wire.AdminRequest;
@@ -78,9 +78,9 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   int seconds = 40;
 
   @Option(names = "--tls", description = "Use TLS between all nodes.")
-boolean tls;
+  boolean tls;
 
-@Option(names = "--port", description = "The first port to use; 0 picks free ones.")
+  @Option(names = "--port", description = "The first port to use; 0 picks free ones.")
   int port;
 
   @Option(names = "--dir", description = "A new folder that keeps the coordinators' logs.")
@@ -100,78 +100,79 @@ boolean tls;
     StandInFleet.checkOpenFileLimit(hosts, storagePerHost);
     int firstPort = port > 0 ? port : Ports.freeRange(Coordinators.PORTS + 2 + storagePerHost);
     try (var scratch = new ScratchFolder("tallow-coordinator");
-        var coordinators = new Coordinators(firstPort, tls ? newCredentials(scratch.path()) : null);
-
-var traffic =
+        var coordinators =
+            new Coordinators(firstPort, tls ? newCredentials(scratch.path()) : null);
+        var traffic =
             new SchemaTraffic(
                 coordinators, regions, new SchemaTraffic.Shape(tableRegions, fields))) {
       Path logs = folder == null ? scratch.path() : Files.createDirectory(folder);
       coordinators.start(logs);
       int nodePort = firstPort + Coordinators.PORTS;
-try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 1)) {
-build(fleet, traffic);
-traffic.start(changesAMinute);
-      measureSteadyState(coordinators, fleet, traffic);
-      measureFailures(fleet);
-      measureLeadersStall(coordinators, fleet);
-      measureTakeover(coordinators, fleet, traffic);
-      traffic.finish();
-      verify(coordinators, fleet, traffic);
-      measureRestart(coordinators, fleet, traffic, logs);
-    coordinators.stop();
-}
-try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 2)) {
-measureBlackout(coordinators, fleet, logs);
-verify(coordinators, fleet, traffic);
-}
-} finally {
+      try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 1)) {
+        build(fleet, traffic);
+        traffic.start(changesAMinute);
+        measureSteadyState(coordinators, fleet, traffic);
+        measureFailures(fleet);
+        measureLeadersStall(coordinators, fleet);
+        measureTakeover(coordinators, fleet, traffic);
+        traffic.finish();
+        verify(coordinators, fleet, traffic);
+        measureRestart(coordinators, fleet, traffic, logs);
+        coordinators.stop();
+      }
+      try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 2)) {
+        measureBlackout(coordinators, fleet, logs);
+        verify(coordinators, fleet, traffic);
+      }
+    } finally {
       say("%s", figures);
     }
     return 0;
   }
 
   private static Path newCredentials(Path scratch) throws IOException {
-Path credentials = scratch.resolve("credentials");
-Programs.run(Programs.tallow(List.of("credentials", "--dir=" + credentials)));
-return credentials;
-}
+    Path credentials = scratch.resolve("credentials");
+    Programs.run(Programs.tallow(List.of("credentials", "--dir=" + credentials)));
+    return credentials;
+  }
 
-private void build(StandInFleet fleet, SchemaTraffic traffic) throws IOException {
-say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
-      fleet.launch(hosts);
-fleet.awaitLeases(hosts);
-      say("creating %,d regions", regions);
-      long start = System.nanoTime();
-      traffic.createTables();
-      note("creating all tables, s", secondsSince(start));
-      // A cluster that has grown over years is not still naming heirs.
-      Pause.until(
-          "regions to have heirs",
-          Duration.ofMinutes(5),
-          () -> fleet.regionsWithoutHeir() <= regions / 100);
-      note("creating them and naming their heirs, s", secondsSince(start));
-      say("starting %,d gateways", gatewayCount());
-      start = System.nanoTime();
-fleet.startGateways(gatewayCount());
-poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
-note("all gateways start until they have the catalog, s", secondsSince(start));
-      }
+  private void build(StandInFleet fleet, SchemaTraffic traffic) throws IOException {
+    say("starting %,d stand-in storage nodes on %,d hosts", hosts * storagePerHost, hosts);
+    fleet.launch(hosts);
+    fleet.awaitLeases(hosts);
+    say("creating %,d regions", regions);
+    long start = System.nanoTime();
+    traffic.createTables();
+    note("creating all tables, s", secondsSince(start));
+    // A cluster that has grown over years is not still naming heirs.
+    Pause.until(
+        "regions to have heirs",
+        Duration.ofMinutes(5),
+        () -> fleet.regionsWithoutHeir() <= regions / 100);
+    note("creating them and naming their heirs, s", secondsSince(start));
+    say("starting %,d gateways", gatewayCount());
+    start = System.nanoTime();
+    fleet.startGateways(gatewayCount());
+    poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
+    note("all gateways start until they have the catalog, s", secondsSince(start));
+  }
 
-/** Every process starts anew, and the last host stays down. */
-private void measureBlackout(Coordinators coordinators, StandInFleet fleet, Path logs) throws IOException {
-say("starting again after a blackout");
-long start = System.nanoTime();
-coordinators.launch(logs);
-fleet.launch(hosts - 1);
-fleet.startGateways(gatewayCount());
-fleet.awaitLeases(hosts - 1);
-poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
-awaitService(fleet, fleet.regionIds());
-note("a blackout until every region is open and routed, s", secondsSince(start));
-note("false failovers after the blackout", falseFailovers(coordinators, fleet));
-}
+  /** Every process starts anew, and the last host stays down. */
+  private void measureBlackout(Coordinators coordinators, StandInFleet fleet, Path logs)
+      throws IOException {
+    say("starting again after a blackout");
+    long start = System.nanoTime();
+    coordinators.launch(logs);
+    fleet.launch(hosts - 1);
+    fleet.startGateways(gatewayCount());
+    fleet.awaitLeases(hosts - 1);
+    poll("gateways to start", () -> fleet.gatewaysHaveReached(1));
+    awaitService(fleet, fleet.regionIds());
+    note("a blackout until every region is open and routed, s", secondsSince(start));
+    note("false failovers after the blackout", falseFailovers(coordinators, fleet));
+  }
 
-private int gatewayCount() {
+  private int gatewayCount() {
     return hosts / 5;
   }
 
@@ -253,11 +254,11 @@ private int gatewayCount() {
       lost.addAll(fleet.cutPowerOfStorage(host));
     }
     awaitService(fleet, lost);
-return secondsSince(start);
-}
+    return secondsSince(start);
+  }
 
-private static void awaitService(StandInFleet fleet, Set<Long> regions) throws IOException {
-poll("regions to be reassigned", () -> regions.stream().allMatch(fleet::isServed));
+  private static void awaitService(StandInFleet fleet, Set<Long> regions) throws IOException {
+    poll("regions to be reassigned", () -> regions.stream().allMatch(fleet::isServed));
     long index = fleet.routesIndex();
     poll("gateways to learn the new routes", () -> fleet.gatewaysHaveReached(index));
   }

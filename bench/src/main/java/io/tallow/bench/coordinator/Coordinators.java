@@ -1,6 +1,4 @@
 package io.tallow.bench.coordinator;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 
 import io.tallow.client.Pause;
 import io.tallow.client.Programs;
@@ -19,11 +17,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Three real coordinator processes, and a client of theirs. */
 final class Coordinators implements AutoCloseable {
@@ -38,17 +37,17 @@ final class Coordinators implements AutoCloseable {
   private final List<Address> addresses;
   private final List<Process> processes = new ArrayList<>();
   private final Transport transport;
-private final List<String> securityOptions;
+  private final List<String> securityOptions;
   private final NettyLoop loop = new NettyLoop("client");
   private final NettyNetwork network;
   private final CoordinatorClient client;
   private final Thread stopAtExit = new Thread(this::stop);
-private String clusterId = "";
+  private String clusterId = "";
 
   Coordinators(int firstPort, @Nullable Path credentials) throws IOException {
-transport = Loopback.transportWith(credentials);
-securityOptions = credentials == null ? List.of() : List.of("--credentials=" + credentials);
-network = transport.network(loop, new Address("127.0.0.1", 0));
+    transport = Loopback.transportWith(credentials);
+    securityOptions = credentials == null ? List.of() : List.of("--credentials=" + credentials);
+    network = transport.network(loop, new Address("127.0.0.1", 0));
     addresses = addressesFrom(firstPort);
     client = new CoordinatorClient(loop, network, addresses);
   }
@@ -63,8 +62,8 @@ network = transport.network(loop, new Address("127.0.0.1", 0));
     Runtime.getRuntime().addShutdownHook(stopAtExit);
     launch(folder);
     Pause.until("the coordinators to start", LIMIT, () -> !askClusterId().isEmpty());
-clusterId = askClusterId();
-transport.join(clusterId);
+    clusterId = askClusterId();
+    transport.join(clusterId);
     Pause.until("the coordinators to register", LIMIT, () -> nodes().size() == addresses.size());
   }
 
@@ -93,11 +92,12 @@ transport.join(clusterId);
   }
 
   /** Prepares a command that has the cluster's credentials. */
-ProcessBuilder processOf(List<String> arguments) {
-return new ProcessBuilder(Programs.tallow(Stream.concat(arguments.stream(), securityOptions.stream()).toList()));
-}
+  ProcessBuilder processOf(List<String> arguments) {
+    return new ProcessBuilder(
+        Programs.tallow(Stream.concat(arguments.stream(), securityOptions.stream()).toList()));
+  }
 
-List<Address> addresses() {
+  List<Address> addresses() {
     return addresses;
   }
 
@@ -140,11 +140,11 @@ List<Address> addresses() {
   }
 
   String clusterId() {
-return clusterId;
-}
+    return clusterId;
+  }
 
-/** Empty until the first coordinator has founded the cluster. */
-private String askClusterId() {
+  /** Empty until the first coordinator has founded the cluster. */
+  private String askClusterId() {
     return CompletableFuture.completedFuture(addresses.getFirst())
         .thenComposeAsync(network::greet, loop)
         .thenApply(Hello::clusterId)

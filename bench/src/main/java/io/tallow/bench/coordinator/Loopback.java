@@ -1,9 +1,4 @@
 package io.tallow.bench.coordinator;
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.netty.Credentials;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.tallow.wire.runtime.Network;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -13,32 +8,42 @@ import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.layout.Replies;
+import io.tallow.wire.netty.Credentials;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.peers.PeerService;
+import io.tallow.wire.runtime.Network;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each host of stand-ins a loopback address. All its nodes have one boot id. */
-record Loopback(Transport transport, List<Address> coordinators, int firstPort, long bootId, Set<Address> powerless) {
+record Loopback(
+    Transport transport,
+    List<Address> coordinators,
+    int firstPort,
+    long bootId,
+    Set<Address> powerless) {
 
-static final int DISK_SLOT = 0;
+  static final int DISK_SLOT = 0;
   static final int GATEWAY_SLOT = 1;
   static final int FIRST_STORAGE_SLOT = 2;
 
   private static final int LOOPS = 4;
 
   Loopback(Transport transport, List<Address> coordinators, int firstPort, long bootId) {
-this(transport, coordinators, firstPort, bootId, ConcurrentHashMap.newKeySet());
+    this(transport, coordinators, firstPort, bootId, ConcurrentHashMap.newKeySet());
   }
 
   Address addressOf(int host, int slot) {
@@ -63,25 +68,29 @@ this(transport, coordinators, firstPort, bootId, ConcurrentHashMap.newKeySet());
   }
 
   /** It has connections of its own, and sends nothing while its node has no power. */
-CoordinatorClient clientOf(NodeIdentity node, NettyLoop loop) {
-Network outgoing = transport.network(loop, new Address(node.address().host(), 0));
-Network powered = new Network() {
-@Override
-public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-return powerless.contains(node.address()) ? new CompletableFuture<>() : outgoing.call(to, request, timeout);
-}
+  CoordinatorClient clientOf(NodeIdentity node, NettyLoop loop) {
+    Network outgoing = transport.network(loop, new Address(node.address().host(), 0));
+    Network powered =
+        new Network() {
+          @Override
+          public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+            return powerless.contains(node.address())
+                ? new CompletableFuture<>()
+                : outgoing.call(to, request, timeout);
+          }
 
-@Override
-public void serve(Handler handler) {}
-};
-return new CoordinatorClient(loop, powered, coordinators);
-}
+          @Override
+          public void serve(Handler handler) {}
+        };
+    return new CoordinatorClient(loop, powered, coordinators);
+  }
 
-static Transport transportWith(@Nullable Path credentials) throws IOException {
-return new Transport(credentials == null ? Optional.empty() : Optional.of(new Credentials(credentials)));
-}
+  static Transport transportWith(@Nullable Path credentials) throws IOException {
+    return new Transport(
+        credentials == null ? Optional.empty() : Optional.of(new Credentials(credentials)));
+  }
 
-static List<NettyLoop> newLoops(String name) {
+  static List<NettyLoop> newLoops(String name) {
     return IntStream.range(0, LOOPS).mapToObj(i -> new NettyLoop(name + "-" + i)).toList();
   }
 

@@ -1,6 +1,4 @@
 package io.tallow.bench.coordinator;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,19 +8,19 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.Transport;
-import io.tallow.wire.node.CoordinatorClient;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -81,12 +79,12 @@ public final class Shard implements Callable<Integer> {
   int storagePerHost;
 
   @Option(names = "--boot", description = "1 for new hosts, and more after a blackout.")
-long boot = 1;
+  long boot = 1;
 
-@Option(names = "--credentials", description = "The folder of the cluster's certificates.")
-@Nullable Path credentials;
+  @Option(names = "--credentials", description = "The folder of the cluster's certificates.")
+  @Nullable Path credentials;
 
-private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
+  private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
   private final Events events =
       new Events(new PrintStream(new BufferedOutputStream(System.out), false, UTF_8));
 
@@ -95,7 +93,8 @@ private final Map<Address, StandIn> nodes = new LinkedHashMap<>();
   public Integer call() throws IOException {
     Transport transport = Loopback.transportWith(credentials);
     transport.join(clusterId);
-    var loopback = new Loopback(transport, Coordinators.addressesFrom(coordinatorPort), firstPort, boot);
+    var loopback =
+        new Loopback(transport, Coordinators.addressesFrom(coordinatorPort), firstPort, boot);
     List<NettyLoop> loops = Loopback.newLoops("stand-ins");
     for (int host = firstHost; host < endHost; host++) {
       build(loopback, host, loops.get(host % loops.size()));

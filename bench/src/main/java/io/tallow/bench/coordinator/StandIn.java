@@ -1,7 +1,6 @@
 package io.tallow.bench.coordinator;
 
 import io.tallow.wire.CoordinatorRequest;
-import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -67,9 +66,7 @@ abstract class StandIn {
             _ -> loop.sleep(Duration.ofMillis(200)).thenCompose(_ -> insist(request)));
   }
 
-  
-
-/** Runs a chore at a steady pace, starting at a random moment. */
+  /** Runs a chore at a steady pace, starting at a random moment. */
   final void every(Duration period, Runnable chore) {
     repeat(Duration.ofNanos(loop.random().nextLong(period.toNanos())), period, chore);
   }

@@ -32,11 +32,11 @@ final class StandInDisk extends StandIn {
   @Override
   void start() {
     presence.register(identity);
-every(LOG_PERIOD, this::fetchLogDuties);
-every(REGION_PERIOD, this::fetchRegionDuties);
-}
+    every(LOG_PERIOD, this::fetchLogDuties);
+    every(REGION_PERIOD, this::fetchRegionDuties);
+  }
 
-private void fetchLogDuties() {
+  private void fetchLogDuties() {
     ask(new CoordinatorRequest.FetchDuties(identity.name(), leases, null))
         .thenAccept(
             duties -> leases = duties.logs().stream().map(DiskDuties.LogDuty::lease).toList());

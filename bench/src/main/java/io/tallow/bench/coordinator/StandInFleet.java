@@ -1,11 +1,9 @@
 package io.tallow.bench.coordinator;
-import java.util.stream.Collectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tallow.client.Pause;
-import io.tallow.client.Programs;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
@@ -19,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -28,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Many hosts of stand-ins: gateways in this process, and the other nodes in {@link Shard}s. */
 final class StandInFleet implements AutoCloseable {
   /** A node's port, a connection to and from each coordinator, and some for bulk. */
-private static final int FILES_A_NODE = 10;
+  private static final int FILES_A_NODE = 10;
 
-private static final int FILES_A_PROCESS = 300;
+  private static final int FILES_A_PROCESS = 300;
 
   /** What a storage node has said of a region. */
   record Held(long epoch, long version, boolean hasHeir) {}
@@ -53,8 +51,9 @@ private static final int FILES_A_PROCESS = 300;
   /** The routes, as the first gateway knows them. */
   private final Map<Long, Route> routes = new ConcurrentHashMap<>();
 
-  StandInFleet(Coordinators coordinators, int firstPort, int hosts, int storagePerHost, long bootId) {
-this.coordinators = coordinators;
+  StandInFleet(
+      Coordinators coordinators, int firstPort, int hosts, int storagePerHost, long bootId) {
+    this.coordinators = coordinators;
     this.hosts = hosts;
     this.storagePerHost = storagePerHost;
     loopback = new Loopback(coordinators.transport(), coordinators.addresses(), firstPort, bootId);
@@ -65,7 +64,7 @@ this.coordinators = coordinators;
 
   /** The leader has a connection to and from each node, and cannot be split. */
   static void checkOpenFileLimit(int hosts, int storagePerHost) throws IOException {
-    long needed = FILES_A_PROCESS + hosts * 2 * (storagePerHost + 2L);
+    long needed = FILES_A_PROCESS + hosts * 2L * (storagePerHost + 2L);
     if (openFileLimit() < needed) {
       throw new IOException(
           "%d hosts need `ulimit -n %d`, and the limit is %d; raise it, or lower --hosts"
@@ -80,18 +79,19 @@ this.coordinators = coordinators;
   }
 
   /** Starts the storage and disk nodes of the first hosts. */
-void launch(int count) throws IOException {
-for (int first = 0; first < count; first += hostsAShard) {
-Process shard = launch(first, Math.min(first + hostsAShard, count));
+  void launch(int count) throws IOException {
+    for (int first = 0; first < count; first += hostsAShard) {
+      Process shard = launch(first, Math.min(first + hostsAShard, count));
       shards.add(shard);
       Thread.ofPlatform()
           .daemon()
           .start(() -> shard.inputReader(UTF_8).lines().forEach(this::hear));
     }
-    }
+  }
 
-void awaitLeases(int hostCount) throws IOException {
-Pause.until("every stand-in to hold a lease",
+  void awaitLeases(int hostCount) throws IOException {
+    Pause.until(
+        "every stand-in to hold a lease",
         Duration.ofMinutes(2),
         () -> {
           if (!shards.stream().allMatch(Process::isAlive)) {
@@ -102,22 +102,24 @@ Pause.until("every stand-in to hold a lease",
   }
 
   /** Starts gateways on the first hosts, all at once. */
-void startGateways(int count) throws IOException {
-for (int number = 0; number < count; number++) {
-NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
-NodeIdentity identity = loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT);
-var gateway = new StandInGateway(identity, loop, loopback.clientOf(identity, loop), number == 0 ? this::follow : null);
-loopback.listen(gateway, loop);
-loop.execute(gateway::start);
-gateways.add(gateway);
-}
-}
+  void startGateways(int count) throws IOException {
+    for (int number = 0; number < count; number++) {
+      NettyLoop loop = gatewayLoops.get(number % gatewayLoops.size());
+      NodeIdentity identity = loopback.identity(Role.GATEWAY, number, Loopback.GATEWAY_SLOT);
+      var gateway =
+          new StandInGateway(
+              identity, loop, loopback.clientOf(identity, loop), number == 0 ? this::follow : null);
+      loopback.listen(gateway, loop);
+      loop.execute(gateway::start);
+      gateways.add(gateway);
+    }
+  }
 
-Set<Long> regionIds() {
-return Set.copyOf(routes.keySet());
-}
+  Set<Long> regionIds() {
+    return Set.copyOf(routes.keySet());
+  }
 
-/** The index up to which {@link #isServed} knows the routes. */
+  /** The index up to which {@link #isServed} knows the routes. */
   long routesIndex() {
     return gateways.getFirst().index();
   }
@@ -208,13 +210,11 @@ return Set.copyOf(routes.keySet());
             "--cluster-id=" + coordinators.clusterId(),
             "--port=" + loopback.firstPort(),
             "--boot=" + loopback.bootId(),
-"--first-host=" + firstHost,
+            "--first-host=" + firstHost,
             "--end-host=" + endHost,
             "--storage-per-host=" + storagePerHost,
             "--coordinator-port=" + coordinators.addresses().getFirst().port());
-    return coordinators.processOf(arguments)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+    return coordinators.processOf(arguments).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
   private void hear(String line) {
@@ -254,9 +254,11 @@ return Set.copyOf(routes.keySet());
 
   private void follow(CatalogDelta delta) {
     delta.routes().forEach(route -> routes.put(route.regionId(), route));
-if (delta.complete()) {
-routes.keySet().retainAll(delta.routes().stream().map(Route::regionId).collect(Collectors.toSet()));
-}
+    if (delta.complete()) {
+      routes
+          .keySet()
+          .retainAll(delta.routes().stream().map(Route::regionId).collect(Collectors.toSet()));
+    }
     delta.removed().forEach(routes::remove);
   }
 }

@@ -1,6 +1,4 @@
 package io.tallow.bench.coordinator;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -12,16 +10,19 @@ import io.tallow.wire.Request;
 import io.tallow.wire.node.CatalogReader;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the catalog's feed as a real gateway does, and keeps only its place in it. */
 final class StandInGateway extends StandIn {
   private static final int POLL_MILLIS = 500;
-private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
   /** Without one it unpacks nothing, since a few cores cannot do that for hundreds of gateways. */
-private final @Nullable Consumer<CatalogDelta> listener;
+  private final @Nullable Consumer<CatalogDelta> listener;
+
   private volatile long index;
 
   StandInGateway(
@@ -31,7 +32,6 @@ private final @Nullable Consumer<CatalogDelta> listener;
       @Nullable Consumer<CatalogDelta> listener) {
     super(identity, loop, coordinator);
     this.listener = listener;
-    
   }
 
   long index() {
@@ -41,7 +41,7 @@ private final @Nullable Consumer<CatalogDelta> listener;
   @Override
   void start() {
     presence.register(identity);
-poll();
+    poll();
   }
 
   @Override
@@ -55,19 +55,20 @@ poll();
   }
 
   private void poll() {
-    new CatalogReader(listener == null ? (_, _) -> {} : CatalogDelta::addAll)
-.read(new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), coordinator, CALL_LIMIT)
-.whenComplete((delta, _) -> {
-if (delta == null) {
-loop.schedule(PAUSE_AFTER_FAILURE, this::poll);
-return;
-}
-if (listener != null) {
-listener.accept(delta);
-}
-index = delta.index();
-poll();
-});
-}
-
+    CatalogReader reader = listener == null ? new CatalogReader((_, _) -> {}) : CatalogReader.WHOLE;
+reader
+        .read(
+            new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), coordinator, CALL_LIMIT)
+        .whenComplete((delta, _) -> {
+          if (delta == null) {
+            loop.schedule(PAUSE_AFTER_FAILURE, this::poll);
+            return;
+          }
+          if (listener != null) {
+            listener.accept(delta);
+          }
+          index = delta.index();
+          poll();
+        });
+  }
 }

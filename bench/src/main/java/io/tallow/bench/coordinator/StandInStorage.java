@@ -61,7 +61,7 @@ final class StandInStorage extends StandIn {
   @Override
   void start() {
     presence.registerWhileUnprobed(identity, () -> lease != 0);
-insist(new CoordinatorRequest.AcquireLease(identity, 0))
+    insist(new CoordinatorRequest.AcquireLease(identity, 0))
         .thenCompose(granted -> {
           lease = granted.id();
           return openSegment(1);

@@ -21,8 +21,12 @@ final class HeapTrimmer {
   private HeapTrimmer() {}
 
   /** Trims only if the JVM's flags make such a collection run beside the node's work. */
-  static void start() {
+  static void start(NodeKind kind) {
     keepRoomForZgc();
+    if (kind == NodeKind.COORDINATOR) {
+      keepHeap();
+      return;
+    }
     Thread.ofPlatform().daemon().name("heap-trimmer").start(HeapTrimmer::run);
   }
 
@@ -37,6 +41,15 @@ final class HeapTrimmer {
       long most = Runtime.getRuntime().maxMemory() / 4 * 3;
       flags.setVMOption("SoftMaxHeapSize", String.valueOf(Math.min(soft, most)));
     }
+  }
+
+  /**
+   * On a virtual machine, memory that was given back can be so slow to touch again that one
+   * collection costs a leader its place. See journal/the-leader-by-tables-and-hosts.md.
+   */
+  private static void keepHeap() {
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption("MaxHeapFreeRatio", "100");
   }
 
   private static void run() {

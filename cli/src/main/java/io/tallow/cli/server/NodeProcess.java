@@ -79,7 +79,7 @@ final class NodeProcess {
       folder.label(clusterId);
     }
     transport.join(clusterId);
-    HeapTrimmer.start();
+    HeapTrimmer.start(options.role);
     if (options.role != NodeKind.STORAGE && options.role != NodeKind.GATEWAY) {
       Thread.ofPlatform().name("folder").daemon().start(() -> failure.complete(folder.awaitLoss()));
     }

@@ -56,7 +56,7 @@ public final class RebalanceBudget {
   private final Map<Long, Long> givenAt = new HashMap<>();
 
   private final Set<Long> opening = new HashSet<>();
-private int free;
+  private int free;
 
   public RebalanceBudget(
       Term term,
@@ -83,19 +83,22 @@ private int free;
   void renew() {
     byRegion.values().removeIf(cure -> ledger.find(cure.procedure()) == null);
     opening.clear();
-for (Region region : state.regions().opening()) {
+    for (Region region : state.regions().opening()) {
       if (!includes(region)) {
         opening.add(region.lease());
       }
     }
     freeOn.clear();
-    long atEase = state.leases().all().stream().filter(lease -> freeOn(lease.id()) > 0).limit(MOST_PLACES / PLACES_FOR_EACH_NODE_AT_EASE).count();
+    long atEase =
+        state.leases().all().stream()
+            .filter(lease -> freeOn(lease.id()) > 0)
+            .limit(MOST_PLACES / PLACES_FOR_EACH_NODE_AT_EASE)
+            .count();
 
-free =
+    free =
         atEase == 0 || liveness.isRecovering(AFTER_A_FAILOVER)
             ? 0
-            : Math.clamp(
-                PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
+            : Math.clamp(PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
     if (executor.backlog() > LARGEST_BACKLOG) {
       free = Math.min(free, FEWEST_PLACES);
     }
@@ -116,20 +119,20 @@ free =
   /** Whether a cure that gives this lease work may start now. */
   public boolean admits(long lease) {
     return free > 0 && freeOn(lease) > 0;
-}
+  }
 
-private int freeOn(long lease) {
-return freeOn.computeIfAbsent(lease, this::placesOn);
-}
+  private int freeOn(long lease) {
+    return freeOn.computeIfAbsent(lease, this::placesOn);
+  }
 
-private int placesOn(long leaseId) {
-Lease lease = state.leases().findLive(leaseId);
-if (lease == null || !liveness.isAtEase(lease) || opening.contains(leaseId)) {
-return 0;
-}
-// A node that has few regions has run little of its code, and must show that it copes.
-return Math.min(1 + state.regions().countOwnedBy(leaseId) / 2, PLACES_ON_A_NODE);
-}
+  private int placesOn(long leaseId) {
+    Lease lease = state.leases().findLive(leaseId);
+    if (lease == null || !liveness.isAtEase(lease) || opening.contains(leaseId)) {
+      return 0;
+    }
+    // A node that has few regions has run little of its code, and must show that it copes.
+    return Math.min(1 + state.regions().countOwnedBy(leaseId) / 2, PLACES_ON_A_NODE);
+  }
 
   /** Takes a place on a lease until the next renewal. */
   public void take(long lease) {

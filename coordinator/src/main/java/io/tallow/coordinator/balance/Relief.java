@@ -55,7 +55,7 @@ public final class Relief {
     moveUnopened();
     liveness.leasesStandingAside().forEach(this::relieve);
 
-if (context.config().autoBalance()) {
+    if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
     }
   }

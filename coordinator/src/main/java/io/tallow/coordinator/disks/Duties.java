@@ -1,15 +1,13 @@
 package io.tallow.coordinator.disks;
-import io.tallow.coordinator.state.PlacedRegions;
 
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
-import io.tallow.coordinator.state.Regions;
+import io.tallow.coordinator.state.PlacedRegions;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.RegionDuties;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,15 +50,13 @@ public final class Duties {
               && known.regionIds().get(at) == id
               && known.versions().get(at) == placed.placementVersion(i);
       if (isKnown) {
-unchanged.add(known.regionIds().get(at));
-} else {
-news.add(id);
-}
+        unchanged.add(known.regionIds().get(at));
+      } else {
+        news.add(id);
+      }
     }
     // The node must also hear where the others that it holds belong, if they still exist.
-    request.regionIds().stream()
-        .filter(id -> !placed.contains(id))
-        .forEach(news::add);
+    request.regionIds().stream().filter(id -> !placed.contains(id)).forEach(news::add);
     List<DiskDuties.RegionDuty> changed =
         state.regions().findAll(news).stream()
             .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.health;
-import java.util.Comparator;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -16,7 +15,7 @@ import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,8 +30,8 @@ public final class Liveness {
   /** Signalled when a node may have become usable. */
   public static final Object CAPACITY = "capacity";
 
-/** The same for those who wait for one node. */
-public record Usable(String node) {}
+  /** The same for those who wait for one node. */
+  public record Usable(String node) {}
 
   /** The {@link #load} from which requests queue on a node. */
   public static final int SATURATED = 80;
@@ -58,7 +57,7 @@ public record Usable(String node) {}
   private final TopologyMemo<Boolean> isOnOneHost;
   private final long firstIdOfTerm;
   private List<String> standingAside = List.of();
-private long reviewedAt;
+  private long reviewedAt;
   private Duration unwatchedBeforeTerm = Duration.ZERO;
   private long leaseLostAt = Health.NEVER;
 
@@ -120,13 +119,15 @@ private long reviewedAt;
   }
 
   /** The live leases of the nodes that {@link #shouldStandAside}, as of the last review. */
-public List<Lease> leasesStandingAside() {
-return standingAside.stream().flatMap(name -> Stream.ofNullable(state.findNode(name)))
-.flatMap(node -> Stream.ofNullable(state.leases().findLive(node.lease())))
-.sorted(Comparator.comparingLong(Lease::id)).toList();
-}
+  public List<Lease> leasesStandingAside() {
+    return standingAside.stream()
+        .flatMap(name -> Stream.ofNullable(state.findNode(name)))
+        .flatMap(node -> Stream.ofNullable(state.leases().findLive(node.lease())))
+        .sorted(Comparator.comparingLong(Lease::id))
+        .toList();
+  }
 
-/** Whether the node, or most of the cluster, has more work than time. */
+  /** Whether the node, or most of the cluster, has more work than time. */
   public boolean isBehind(String node) {
     NodeWatch watch = health.find(node);
     return health.strained || (watch != null && health.isBehind(watch));
@@ -331,21 +332,23 @@ return standingAside.stream().flatMap(name -> Stream.ofNullable(state.findNode(n
     new Review(health, config.self()).run(this::isDraining);
     followBlackout();
     Map<Role, Verdicts> verdicts = new EnumMap<>(Role.class);
-List<String> impaired = new ArrayList<>();
-for (NodeWatch node : health.nodes()) {
-if (health.isUp(node)) {
-verdicts.computeIfAbsent(node.identity.role(), _ -> new Verdicts()).add(node.finding.verdict());
-}
-if (node.finding.verdict().isImpaired()) {
-impaired.add(node.identity.name());
-}
-}
-usual.clear();
-verdicts.forEach((role, all) -> usual.put(role, all.usual()));
-standingAside = impaired.stream().filter(this::shouldStandAside).toList();
-}
+    List<String> impaired = new ArrayList<>();
+    for (NodeWatch node : health.nodes()) {
+      if (health.isUp(node)) {
+        verdicts
+            .computeIfAbsent(node.identity.role(), _ -> new Verdicts())
+            .add(node.finding.verdict());
+      }
+      if (node.finding.verdict().isImpaired()) {
+        impaired.add(node.identity.name());
+      }
+    }
+    usual.clear();
+    verdicts.forEach((role, all) -> usual.put(role, all.usual()));
+    standingAside = impaired.stream().filter(this::shouldStandAside).toList();
+  }
 
-private boolean isDraining(String name) {
+  private boolean isDraining(String name) {
     Node node = state.findNode(name);
     return node != null && node.draining();
   }

@@ -1,8 +1,4 @@
 package io.tallow.coordinator.health;
-import org.jspecify.annotations.Nullable;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.ArrayList;
 
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
@@ -12,10 +8,14 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.node.SyncTimer;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the evidence of one moment into a verdict on every node. Silence is judged against the
@@ -39,52 +39,54 @@ final class Review {
   private final boolean disksAreToBlame;
   private final List<NodeWatch> up = new ArrayList<>();
 
-/** These medians matter only for a node that does badly by itself, so they are found on demand. */
-private final Map<Role, Long> usualSyncs = new EnumMap<>(Role.class);
+  /**
+   * These medians matter only for a node that does badly by itself, so they are found on demand.
+   */
+  private final Map<Role, Long> usualSyncs = new EnumMap<>(Role.class);
 
-private @Nullable Long usualWait;
+  private @Nullable Long usualWait;
 
-private final Set<NodeWatch> farFromTheirDisks;
+  private final Set<NodeWatch> farFromTheirDisks;
 
   Review(Health health, NodeIdentity leader) {
     this.health = health;
     now = health.now;
     List<NodeWatch> complaining = new ArrayList<>();
-List<NodeWatch> far = new ArrayList<>();
-List<String> useless = new ArrayList<>();
-int storage = 0;
-int behind = 0;
-int waitingMore = 0;
-// One pass, since a large cluster's evidence does not fit a core's cache.
-for (NodeWatch node : health.nodes()) {
-Probe.Reply reply = node.reply;
-if (reply == null || !health.isUp(node)) {
-continue;
-}
-up.add(node);
-noteLoad(node);
-if (!reply.complaints().isEmpty()) {
-complaining.add(node);
-}
-if (node.identity.role() == Role.STORAGE) {
-storage++;
-behind += health.isBehind(node) ? 1 : 0;
-waitingMore += node.cores().waiting() > node.cores().running() ? 1 : 0;
-if (node.uselessSince != NEVER) {
-useless.add(node.identity.host());
-}
-if (reply.syncMillis() > 2 * SyncTimer.SLOW.toMillis()) {
-far.add(node);
-}
-}
-}
-disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
-health.strained = behind * 2 > storage;
-health.tight = waitingMore * 2 > storage;
-blame = new Blame(health, complaining, leader);
-farFromTheirDisks = standingOut(far);
+    List<NodeWatch> far = new ArrayList<>();
+    List<String> useless = new ArrayList<>();
+    int storage = 0;
+    int behind = 0;
+    int waitingMore = 0;
+    // One pass, since a large cluster's evidence does not fit a core's cache.
+    for (NodeWatch node : health.nodes()) {
+      Probe.Reply reply = node.reply;
+      if (reply == null || !health.isUp(node)) {
+        continue;
+      }
+      up.add(node);
+      noteLoad(node);
+      if (!reply.complaints().isEmpty()) {
+        complaining.add(node);
+      }
+      if (node.identity.role() == Role.STORAGE) {
+        storage++;
+        behind += health.isBehind(node) ? 1 : 0;
+        waitingMore += node.cores().waiting() > node.cores().running() ? 1 : 0;
+        if (node.uselessSince != NEVER) {
+          useless.add(node.identity.host());
+        }
+        if (reply.syncMillis() > 2 * SyncTimer.SLOW.toMillis()) {
+          far.add(node);
+        }
+      }
+    }
+    disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
+    health.strained = behind * 2 > storage;
+    health.tight = waitingMore * 2 > storage;
+    blame = new Blame(health, complaining, leader);
+    farFromTheirDisks = standingOut(far);
 
-health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
+    health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
   }
 
   /** Takes whether an operator has taken a node out of use. */
@@ -232,12 +234,12 @@ health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
 
   /** If many hosts' rounds are slow, or cores are short, moving regions would not help. */
   private Set<NodeWatch> standingOut(List<NodeWatch> far) {
-if (far.isEmpty()) {
-return Set.of();
-}
-List<NodeWatch> disks = ofRole(up, Role.DISK);
+    if (far.isEmpty()) {
+      return Set.of();
+    }
+    List<NodeWatch> disks = ofRole(up, Role.DISK);
 
-long hosts = far.stream().map(health::hostOf).distinct().count();
+    long hosts = far.stream().map(health::hostOf).distinct().count();
     boolean standOut =
         3 * hosts <= health.hosts().size()
             && !health.strained
@@ -247,27 +249,30 @@ long hosts = far.stream().map(health::hostOf).distinct().count();
   }
 
   private boolean hasSlowDisk(NodeWatch node) {
-    
+
     Probe.Reply reply = node.reply;
     return (reply != null && reply.disk() != null && reply.disk().slow())
-        || (syncMillis(node) > SyncTimer.SLOW.toMillis() && syncMillis(node) > TIMES_THE_USUAL * usualSyncFor(node));
-}
+        || (syncMillis(node) > SyncTimer.SLOW.toMillis()
+            && syncMillis(node) > TIMES_THE_USUAL * usualSyncFor(node));
+  }
 
-private long usualSyncFor(NodeWatch node) {
-long ofCoordinators = usualSync(Role.COORDINATOR);
-return node.identity.role() == Role.DISK ? Math.max(ofCoordinators, usualSync(Role.DISK)) : ofCoordinators;
-}
+  private long usualSyncFor(NodeWatch node) {
+    long ofCoordinators = usualSync(Role.COORDINATOR);
+    return node.identity.role() == Role.DISK
+        ? Math.max(ofCoordinators, usualSync(Role.DISK))
+        : ofCoordinators;
+  }
 
-private long usualSync(Role role) {
-return usualSyncs.computeIfAbsent(role, _ -> median(ofRole(up, role), Review::syncMillis));
-}
+  private long usualSync(Role role) {
+    return usualSyncs.computeIfAbsent(role, _ -> median(ofRole(up, role), Review::syncMillis));
+  }
 
-private long usualWait() {
-if (usualWait == null) {
-usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
-}
-return usualWait;
-}
+  private long usualWait() {
+    if (usualWait == null) {
+      usualWait = median(List.copyOf(health.hosts()), Review::unexplainedWait);
+    }
+    return usualWait;
+  }
 
   private static long syncMillis(NodeWatch node) {
     return node.reply == null ? 0 : node.reply.syncMillis();

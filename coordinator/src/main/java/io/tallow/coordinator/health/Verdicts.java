@@ -15,7 +15,8 @@ final class Verdicts {
   HealthState usual() {
     HealthState median = at((total - 1) / 2);
     // The others could not carry the work of more than a third that only seem unproven.
-    boolean fewProven = median == HealthState.HEALTHY && at((2 * total - 1) / 3) != HealthState.HEALTHY;
+    boolean fewProven =
+        median == HealthState.HEALTHY && at((2 * total - 1) / 3) != HealthState.HEALTHY;
     return fewProven ? HealthState.PROBATION : median;
   }
 

@@ -31,7 +31,7 @@ final class CatalogFeed {
   private record Poll(
       long ticket,
       FetchCatalog request,
-      CompletableFuture<CatalogDelta> reply,
+      CompletableFuture<CompletableFuture<CatalogDelta>> reply,
       Loop.Timer expiry) {}
 
   private final Workspace workspace;
@@ -39,6 +39,7 @@ final class CatalogFeed {
   private final CatalogHistory history;
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
   private final CatalogPages pages;
+  private final CatalogReferrals referrals;
   private Loop.@Nullable Timer nextRound;
   private long nextRoundAt;
   private long lastRoundAt;
@@ -54,23 +55,28 @@ final class CatalogFeed {
     term = workspace.term();
     history = workspace.committed().history();
     pages = new CatalogPages(term.environment().loop(), history);
+    referrals = new CatalogReferrals(workspace);
     lastRoundAt = term.nanoTime();
     urgentIndex = history.latest();
   }
 
   CompletableFuture<CatalogDelta> fetch(FetchCatalog request) {
-    CatalogDelta page = pages.laterPage(request);
+    CompletableFuture<CatalogDelta> page = pages.laterPage(request);
     if (page != null) {
-      return CompletableFuture.completedFuture(page);
+      return page;
     }
     long since = request.sinceIndex();
     if (request.linearizable()) {
-      return workspace.answer(() -> pages.firstPage(request));
+      return workspace.answer(() -> pages.firstPage(request)).thenCompose(first -> first);
+    }
+    CatalogDelta referral = request.mayRefer() && !history.reaches(since) ? referrals.next() : null;
+    if (referral != null) {
+      return CompletableFuture.completedFuture(referral);
     }
     if (request.waitMillis() <= 0 || since == 0) {
-      return CompletableFuture.completedFuture(pages.firstPage(request));
+      return pages.firstPage(request);
     }
-    CompletableFuture<CatalogDelta> reply = workspace.promise();
+    CompletableFuture<CompletableFuture<CatalogDelta>> reply = workspace.promise();
     long ticket = tickets++;
     Loop.Timer expiry =
         term.schedule(
@@ -83,7 +89,7 @@ final class CatalogFeed {
     if (since < history.latest()) {
       requestRound(since < urgentIndex);
     }
-    return reply;
+    return reply.thenCompose(first -> first);
   }
 
   void applied(Entry entry) {
@@ -123,7 +129,7 @@ final class CatalogFeed {
             .filter(poll -> poll.request().sinceIndex() < history.latest())
             .collect(Collectors.groupingBy(Poll::request, LinkedHashMap::new, Collectors.toList()));
     behind.forEach((request, alike) -> {
-      CatalogDelta delta = pages.firstPage(request);
+      CompletableFuture<CatalogDelta> delta = pages.firstPage(request);
       for (Poll poll : alike) {
         polls.remove(poll.ticket());
         poll.expiry().cancel();

@@ -46,8 +46,8 @@ final class HeirNamer {
   /** The heirs that suit all their owners. A new owner gets a new heir, so that stays true. */
   private final TopologyMemo<Set<Long>> fitting;
 
-/** The heirs that are lost or draining, and 0, which stands for none. */
-private final TopologyMemo<List<Long>> ended;
+  /** The heirs that are lost or draining, and 0, which stands for none. */
+  private final TopologyMemo<List<Long>> ended;
 
   /**
    * A review goes on in each round for as long as it replaces heirs that are in the wrong place.
@@ -59,7 +59,13 @@ private final TopologyMemo<List<Long>> ended;
     this.workspace = workspace;
     state = workspace.state();
     fitting = new TopologyMemo<>(state, HashSet::new);
-ended = new TopologyMemo<>(state, () -> Stream.concat(Stream.of(0L), state.regions().heirs().stream().filter(this::hasEnded)).toList());
+    ended =
+        new TopologyMemo<>(
+            state,
+            () ->
+                Stream.concat(
+                        Stream.of(0L), state.regions().heirs().stream().filter(this::hasEnded))
+                    .toList());
   }
 
   void start() {
@@ -67,8 +73,14 @@ ended = new TopologyMemo<>(state, () -> Stream.concat(Stream.of(0L), state.regio
   }
 
   private void round() {
-    List<Long> unfit = Stream.concat(ended.get().stream(), workspace.liveness().leasesStandingAside().stream().map(Lease::id))
-.filter(heir -> state.regions().countLeftTo(heir) > 0).sorted().distinct().toList();
+    List<Long> unfit =
+        Stream.concat(
+                ended.get().stream(),
+                workspace.liveness().leasesStandingAside().stream().map(Lease::id))
+            .filter(heir -> state.regions().countLeftTo(heir) > 0)
+            .sorted()
+            .distinct()
+            .toList();
     boolean review = ++rounds % ROUNDS_BETWEEN_REVIEWS == 0 || reviewing || reviews.isMidway();
     if (cures.free() == 0 || (unfit.isEmpty() && !review)) {
       return;
@@ -86,15 +98,16 @@ ended = new TopologyMemo<>(state, () -> Stream.concat(Stream.of(0L), state.regio
   }
 
   private boolean hasEnded(long heir) {
-Lease lease = state.leases().findLive(heir);
-return lease == null || state.isDraining(lease);
-}
+    Lease lease = state.leases().findLive(heir);
+    return lease == null || state.isDraining(lease);
+  }
 
-private boolean stays(long heir) {
-return !hasEnded(heir) && !workspace.liveness().shouldStandAside(state.leases().get(heir).node().name());
-}
+  private boolean stays(long heir) {
+    return !hasEnded(heir)
+        && !workspace.liveness().shouldStandAside(state.leases().get(heir).node().name());
+  }
 
-/**
+  /**
    * Regions whose heir is in the wrong host, rack or cell, and then the excess of each heir that
    * has too many, which may have nowhere to go.
    */

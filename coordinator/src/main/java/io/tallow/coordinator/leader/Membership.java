@@ -134,7 +134,8 @@ final class Membership implements Prober.Listener {
       // Being able to call the leader is no sign of life: others may be unable to call it.
       if (isNews) {
         prober.watch(identity.name());
-        becameUsable(identity.name()); }
+        becameUsable(identity.name());
+      }
       return Done.DONE;
     });
   }
@@ -230,7 +231,7 @@ final class Membership implements Prober.Listener {
 
   @Override
   public void becameUsable(String node) {
-workspace.mayBeUsable(node);
+    workspace.mayBeUsable(node);
   }
 
   private CompletableFuture<CoordinatorRequest.Lease> granted(long id) {
@@ -252,14 +253,14 @@ workspace.mayBeUsable(node);
             || !known.identity().equals(identity)
             || !Objects.equals(known.identity().rack(), identity.rack());
     // Every node joins at once after a blackout, and one that has stayed can displace no other.
-if (known == null || !known.identity().address().equals(identity.address())) {
-state.nodes().stream()
+    if (known == null || !known.identity().address().equals(identity.address())) {
+      state.nodes().stream()
           .filter(other -> other.identity().address().equals(identity.address()))
           .filter(other -> !other.name().equals(identity.name()))
           .toList()
           .forEach(other -> displace(other, identity));
-}
-if (isNews) {
+    }
+    if (isNews) {
       workspace.change(new Change.NodeJoined(identity));
     }
     return isNews;

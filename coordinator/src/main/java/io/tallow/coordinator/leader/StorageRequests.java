@@ -1,6 +1,5 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;

@@ -156,11 +156,11 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   void mayBeUsable(String node) {
-executor.signal(Liveness.CAPACITY);
-executor.signal(new Liveness.Usable(node));
-}
+    executor.signal(Liveness.CAPACITY);
+    executor.signal(new Liveness.Usable(node));
+  }
 
-Priorities priorities() {
+  Priorities priorities() {
     return priorities;
   }
 

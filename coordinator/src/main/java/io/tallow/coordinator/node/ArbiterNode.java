@@ -58,13 +58,12 @@ public final class ArbiterNode implements Replica {
 
   @Override
   public Supplier<byte[]> snapshot() {
-    Committed.Snapshot snapshot = committed.snapshot();
-    return () -> Codec.encode(snapshot);
+    return committed.snapshot()::encode;
   }
 
   @Override
   public void restore(byte[] snapshot) {
-    committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
+    committed = new Committed(Committed.Snapshot.decode(snapshot));
     committed.requireSpokenBy(VersionRange.OF_THIS_BUILD);
   }
 

@@ -199,15 +199,15 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   @Override
   public Supplier<byte[]> snapshot() {
-    Committed.Snapshot snapshot = committed.snapshot();
-    return () -> Codec.encode(snapshot);
+    return committed.snapshot()::encode;
   }
 
   @Override
   public void restore(byte[] snapshot) {
     resign();
-    spare = null;
-    committed = new Committed(Codec.decode(snapshot, Committed.Snapshot.class));
+    Committed.Snapshot decoded = Committed.Snapshot.decode(snapshot);
+    spare = new SpareState(environment.loop(), decoded);
+    committed = new Committed(decoded);
     pages = new CatalogPages(environment.loop(), committed.history());
     committed.requireSpokenBy(config.versions());
   }
@@ -218,7 +218,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     consensus.close();
   }
 
-  /** Checks on a timer, so that the replay of a cold start is not done twice. */
+  /** A leader uses its spare up. */
   private void keepSpare() {
     if (leader == null && followed != null && spare == null) {
       spare = new SpareState(environment.loop(), committed.snapshot());
@@ -262,9 +262,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
       fetch.requireSpeaks(committed.cluster().version());
-      CatalogDelta later = pages.laterPage(fetch);
+      CompletableFuture<CatalogDelta> later = pages.laterPage(fetch);
       if (later != null || mayServeAsFollower(fetch)) {
-        return CompletableFuture.completedFuture(later != null ? later : pages.firstPage(fetch));
+        return later != null ? later : pages.firstPage(fetch);
       }
     }
     return new Introductions(environment.network(), consensus)
@@ -272,16 +272,17 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   /**
-   * A gateway comes to a follower when it cannot reach the leader. Any news is then better than
-   * none, since regions check every request (S5). Without news it is sent on, to keep trying the
-   * leader. A copy's routes would lead to the original's nodes (S17).
+   * A gateway comes to a follower when it is referred there, or cannot reach the leader. Any news
+   * is then better than none, since regions check every request (S5). Without news it is sent on,
+   * to keep trying the leader. A copy's routes would lead to the original's nodes (S17).
    */
   private boolean mayServeAsFollower(CoordinatorRequest.FetchCatalog fetch) {
     CatalogHistory history = committed.history();
-    // A whole catalog is costly, and the leader builds one for all who start together.
+    // Only the leader knows whether a follower is current enough for a gateway to start from.
     return !fetch.linearizable()
         && fetch.sinceIndex() < history.latest()
-        && (history.reaches(fetch.sinceIndex()) || followed == null)
+        && fetch.referredAt() <= committed.cluster().index()
+        && (history.reaches(fetch.sinceIndex()) || followed == null || fetch.referredAt() > 0)
         && !relocation.mayBeACopy(committed.cluster());
   }
 }

@@ -1,10 +1,9 @@
 package io.tallow.coordinator.placement;
-import io.tallow.coordinator.state.Node;
-import java.util.function.LongPredicate;
 
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Role;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -121,10 +121,12 @@ public final class OwnerChooser {
       return choose(region.group());
     }
     Set<Long> near = cells.computeIfAbsent(state.cellOf(region), this::leasesIn);
-Candidate chosen = familiar(region.group(), near::contains);
+    Candidate chosen = familiar(region.group(), near::contains);
     if (chosen == null) {
       chosen =
-          near.stream().flatMap(lease -> Stream.ofNullable(see(lease))).filter(candidate -> candidate.room > 0 && candidate.regions < ceiling)
+          near.stream()
+              .flatMap(lease -> Stream.ofNullable(see(lease)))
+              .filter(candidate -> candidate.room > 0 && candidate.regions < ceiling)
               .min(
                   Comparator.comparing((Candidate each) -> !mayTakeMore(each))
                       .thenComparing(BY_EMPTINESS))
@@ -161,38 +163,46 @@ Candidate chosen = familiar(region.group(), near::contains);
   }
 
   private @Nullable Candidate familiar(Region.Group group, LongPredicate wanted) {
-Candidate companion = companion(group, wanted);
-return companion == null && spread.isAtLimit(group.databaseId()) ? emptiestOfTenant(group.databaseId(), wanted) : companion;
-}
+    Candidate companion = companion(group, wanted);
+    return companion == null && spread.isAtLimit(group.databaseId())
+        ? emptiestOfTenant(group.databaseId(), wanted)
+        : companion;
+  }
 
-private @Nullable Candidate companion(Region.Group group, LongPredicate wanted) {
-Candidate last = lastChoice.get(group);
-if (last != null && wanted.test(last.lease) && hasRoom(last)) {
-return last;
-}
-for (long owner : state.regions().ownersOf(group)) {
-Candidate candidate = wanted.test(owner) ? see(owner) : null;
-if (candidate != null && hasRoom(candidate)) {
-return candidate;
-}
-}
-return null;
-}
+  private @Nullable Candidate companion(Region.Group group, LongPredicate wanted) {
+    Candidate last = lastChoice.get(group);
+    if (last != null && wanted.test(last.lease) && hasRoom(last)) {
+      return last;
+    }
+    for (long owner : state.regions().ownersOf(group)) {
+      Candidate candidate = wanted.test(owner) ? see(owner) : null;
+      if (candidate != null && hasRoom(candidate)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
 
-private @Nullable Candidate emptiestOfTenant(long databaseId, LongPredicate wanted) {
+  private @Nullable Candidate emptiestOfTenant(long databaseId, LongPredicate wanted) {
 
-Candidate best = null;
-for (long lease : spread.leases(databaseId)) {
-// Seeing a lease costs far more than counting its regions, of which it can only have more.
-Candidate candidate = wanted.test(lease) && (best == null || state.regions().countOwnedBy(lease) <= best.regions) ? see(lease) : null;
-if (candidate != null && hasRoom(candidate) && (best == null || BY_EMPTINESS.compare(candidate, best) < 0)) {
-best = candidate;
-}
-}
-return best;
-}
+    Candidate best = null;
+    for (long lease : spread.leases(databaseId)) {
+      // Seeing a lease costs far more than counting its regions, of which it can only have more.
+      Candidate candidate =
+          wanted.test(lease)
+                  && (best == null || state.regions().countOwnedBy(lease) <= best.regions)
+              ? see(lease)
+              : null;
+      if (candidate != null
+          && hasRoom(candidate)
+          && (best == null || BY_EMPTINESS.compare(candidate, best) < 0)) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
 
-private Candidate emptiest() {
+  private Candidate emptiest() {
     // On a tie, one that has taken none yet goes first, so that a table is spread out.
     while (emptiestFirst.isEmpty()
         || emptiestFirst.first().regions + Math.min(emptiestFirst.first().taken, 1) > unseenFloor) {
@@ -211,10 +221,12 @@ private Candidate emptiest() {
   }
 
   private Set<Long> leasesIn(int cell) {
-return state.sites().inCell(cell, Role.STORAGE).stream().map(Node::lease).collect(Collectors.toSet());
-}
+    return state.sites().inCell(cell, Role.STORAGE).stream()
+        .map(Node::lease)
+        .collect(Collectors.toSet());
+  }
 
-private boolean seeRoomFor(int count) {
+  private boolean seeRoomFor(int count) {
     while (roomSeen < count) {
       if (!seeAnother()) {
         return false;

@@ -1,11 +1,10 @@
 package io.tallow.coordinator.procedures;
-import java.util.LinkedHashMap;
-import io.tallow.coordinator.health.Liveness;
-import io.tallow.coordinator.state.Node;
 
+import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.client.LogSealer;
 import io.tallow.procedure.Outcome;
@@ -13,9 +12,9 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,37 +77,44 @@ public sealed interface Failover extends Task {
       }
       String node = state.leases().get(leaseId).node().name();
       boolean anywhere = !context.liveness().isAfterBlackout();
-Map<Long, Long> owners = anywhere ? heirsOf(context, regions) : atHome(context, node, regions);
-if (owners.isEmpty()) {
-return anywhere ? context.waitForNodes("a storage node with room") : new Outcome.Wait<>(new Liveness.Usable(node), node + " to start again");
-}
-List<Change> changes = new ArrayList<>();
-owners.forEach((region, owner) -> changes.add(new Change.RegionAssigned(region, owner)));
-return owners.size() == regions.size() && promised.isEmpty() ? context.done(changes) : context.next(this, changes);
-}
+      Map<Long, Long> owners =
+          anywhere ? heirsOf(context, regions) : atHome(context, node, regions);
+      if (owners.isEmpty()) {
+        return anywhere
+            ? context.waitForNodes("a storage node with room")
+            : new Outcome.Wait<>(new Liveness.Usable(node), node + " to start again");
+      }
+      List<Change> changes = new ArrayList<>();
+      owners.forEach((region, owner) -> changes.add(new Change.RegionAssigned(region, owner)));
+      return owners.size() == regions.size() && promised.isEmpty()
+          ? context.done(changes)
+          : context.next(this, changes);
+    }
 
-/** If the other nodes cannot hold them all, the rest wait: they would run out of memory too. */
-private static Map<Long, Long> heirsOf(Context context, List<Region> regions) {
-for (int count = regions.size(); count > 0; count /= 2) {
-Map<Long, Long> heirs = context.heirs().choose(regions.subList(0, count), _ -> true);
-if (heirs != null) {
-return heirs;
-}
-}
-return Map.of();
-}
+    /** If the other nodes cannot hold them all, the rest wait: they would run out of memory too. */
+    private static Map<Long, Long> heirsOf(Context context, List<Region> regions) {
+      for (int count = regions.size(); count > 0; count /= 2) {
+        Map<Long, Long> heirs = context.heirs().choose(regions.subList(0, count), _ -> true);
+        if (heirs != null) {
+          return heirs;
+        }
+      }
+      return Map.of();
+    }
 
-/** After a blackout every node has a failover waiting here, so none may search all leases. */
-private static Map<Long, Long> atHome(Context context, String name, List<Region> regions) {
-Node node = context.state().findNode(name);
-Lease home = node == null ? null : context.state().leases().findLive(node.lease());
-Liveness liveness = context.liveness();
-Map<Long, Long> owners = new LinkedHashMap<>();
-if (home != null && (liveness.canServe(home) || (liveness.canOpen(home) && liveness.areDisksFull()))) {
-regions.stream().limit(context.state().roomOf(home)).forEach(region -> owners.put(region.id(), home.id()));
-}
-return owners;
-}
-}
-
+    /** After a blackout every node has a failover waiting here, so none may search all leases. */
+    private static Map<Long, Long> atHome(Context context, String name, List<Region> regions) {
+      Node node = context.state().findNode(name);
+      Lease home = node == null ? null : context.state().leases().findLive(node.lease());
+      Liveness liveness = context.liveness();
+      Map<Long, Long> owners = new LinkedHashMap<>();
+      if (home != null
+          && (liveness.canServe(home) || (liveness.canOpen(home) && liveness.areDisksFull()))) {
+        regions.stream()
+            .limit(context.state().roomOf(home))
+            .forEach(region -> owners.put(region.id(), home.id()));
+      }
+      return owners;
+    }
+  }
 }

@@ -1,14 +1,21 @@
 package io.tallow.coordinator.replica;
+import io.tallow.wire.node.CatalogPacking;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import io.tallow.wire.PackedEntries;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,21 +30,29 @@ public final class CatalogPages {
   private static final int PAGE_BYTES = 2 << 20;
 
   private static final int MOST_EDITIONS = 8;
-  private static final Duration SHARED_FOR = Duration.ofSeconds(3);
+  public static final Duration SHARED_FOR = Duration.ofSeconds(3);
   private static final Duration KEPT_FOR = Duration.ofSeconds(10);
 
-  private static final class Edition {
+  /** Smaller answers are sent as they are. */
+  private static final int FEWEST_PACKED_ROUTES = 16;
+
+  private final class Edition {
     final long since;
     final CatalogDelta whole;
     final List<CatalogDelta> pages;
-    final long madeAt;
+    final Map<Integer, CompletableFuture<CatalogDelta>> sent = new HashMap<>();
+    final long madeAt = loop.nanoTime();
     Loop.Timer expiry = () -> {};
 
-    Edition(long since, CatalogDelta whole, List<CatalogDelta> pages, long madeAt) {
+    Edition(long since, CatalogDelta whole, List<CatalogDelta> pages) {
       this.since = since;
       this.whole = whole;
       this.pages = pages;
-      this.madeAt = madeAt;
+    }
+
+    CompletableFuture<CatalogDelta> page(int number) {
+      // An asker that hangs up must not cancel it for the others.
+      return sent.computeIfAbsent(number, _ -> packed(pages.get(number))).copy();
     }
   }
 
@@ -53,34 +68,44 @@ public final class CatalogPages {
   }
 
   /** The later page that the request asks for, or null if it must start from the first. */
-  public @Nullable CatalogDelta laterPage(FetchCatalog request) {
+  public @Nullable CompletableFuture<CatalogDelta> laterPage(FetchCatalog request) {
     CatalogDelta.Page page = request.page();
     Edition edition = page == null ? null : editions.get(page.edition());
     if (page == null || edition == null) {
       return null;
     }
     keep(page.edition(), edition);
-    return edition.pages.get(page.number());
+    return edition.page(page.number());
   }
 
   /** The whole answer, if it is small or the asker takes no pages. */
-  public CatalogDelta firstPage(FetchCatalog request) {
+  public CompletableFuture<CatalogDelta> firstPage(FetchCatalog request) {
     long since = history.reaches(request.sinceIndex()) ? request.sinceIndex() : 0;
-    Edition edition = request.linearizable() ? null : shared(since, request.sinceIndex());
+    Edition edition =
+        request.linearizable()
+            ? null
+            : shared(since, Math.max(request.sinceIndex(), request.referredAt() - 1));
     if (edition == null) {
       CatalogDelta whole = history.since(request.sinceIndex());
       List<CatalogDelta> pages = new Cutter(whole).cut();
       if (pages.size() == 1) {
-        return whole;
+        return request.page() == null ? completedFuture(whole) : packed(whole);
       }
       long id = loop.random().nextLong(1, Long.MAX_VALUE);
       for (int number = 0; number < pages.size(); number++) {
         pages.set(number, pages.get(number).as(new CatalogDelta.Page(id, number, pages.size())));
       }
-      edition = new Edition(since, whole, pages, loop.nanoTime());
+      edition = new Edition(since, whole, pages);
       keep(id, edition);
     }
-    return request.page() == null ? edition.whole : edition.pages.getFirst();
+    return request.page() == null ? completedFuture(edition.whole) : edition.page(0);
+  }
+
+  private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
+    boolean isSmall = answer.page() == null && answer.routes().size() < FEWEST_PACKED_ROUTES;
+    return isSmall || answer.version() < PackedEntries.SINCE
+        ? completedFuture(answer)
+        : loop.adopt(CompletableFuture.supplyAsync(() -> CatalogPacking.pack(answer), loop.workers()));
   }
 
   private @Nullable Edition shared(long since, long reached) {

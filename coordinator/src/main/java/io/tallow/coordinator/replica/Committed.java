@@ -4,18 +4,51 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
+import io.tallow.coordinator.state.PackedCatalog;
+import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Ledger;
+import io.tallow.wire.Codec;
+import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the coordinators have agreed on. It changes only by applying entries. */
 public final class Committed {
   /** The version of entries and snapshots. */
   public static final int FORMAT = 1;
 
-  /** All of it, as immutable values. */
+  /**
+   * All of it, as immutable values.
+   *
+   * @param packed only in the stored form, where it takes the place of the tables and regions
+   */
   public record Snapshot(
-      int format, long sequence, ClusterState.Image cluster, Ledger.Image<Task> ledger) {}
+      int format,
+      long sequence,
+      ClusterState.Image cluster,
+      Ledger.Image<Task> ledger,
+      @Since(PackedCatalog.SINCE) @Nullable PackedCatalog packed) {
+    public static Snapshot decode(byte[] bytes) {
+      Snapshot stored = Codec.decode(bytes, Snapshot.class);
+      if (stored.packed == null) {
+        return stored;
+      }
+      PackedCatalog.Part all = stored.packed.unpack();
+      return stored.with(stored.cluster.with(all.tables(), all.regions()), null);
+    }
+
+    public byte[] encode() {
+      return Codec.encode(
+          cluster.version() < PackedCatalog.SINCE
+              ? this
+              : with(cluster.with(List.of(), List.of()), PackedCatalog.of(cluster)));
+    }
+
+    private Snapshot with(ClusterState.Image image, @Nullable PackedCatalog catalog) {
+      return new Snapshot(format, sequence, image, ledger, catalog);
+    }
+  }
 
   private final ClusterState cluster;
   private final Ledger<Task> ledger;
@@ -23,7 +56,7 @@ public final class Committed {
   private long sequence;
 
   public Committed() {
-    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image()));
+    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image(), null));
   }
 
   public Committed(Snapshot snapshot) {
@@ -53,7 +86,7 @@ public final class Committed {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image());
+    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image(), null);
   }
 
   public ClusterState cluster() {

@@ -138,7 +138,11 @@ public final class Catalog {
   void put(Table table) {
     Table old = tables.put(table.id(), table);
     if (old == null || !old.schema().equals(table.schema())) {
-      charges.add(table.schema().databaseId(), old == null ? CatalogBytes.of(table.schema()) : CatalogBytes.growth(old.schema(), table.schema()));
+      charges.add(
+          table.schema().databaseId(),
+          old == null
+              ? CatalogBytes.of(table.schema())
+              : CatalogBytes.growth(old.schema(), table.schema()));
     }
     if (old != null && old.schema().version() != table.schema().version()) {
       lastRevisions.put(table.id(), TableRevision.between(old.schema(), table.schema()));

@@ -53,6 +53,28 @@ public final class ClusterState {
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
             List.of(), List.of(), null, false, null, null, null, null);
+
+    public Image with(List<Table> otherTables, List<Region> otherRegions) {
+      return new Image(
+          index,
+          nextId,
+          nodes,
+          leases,
+          closures,
+          databases,
+          otherTables,
+          tokens,
+          otherRegions,
+          version,
+          builds,
+          failovers,
+          statementKeys,
+          founding,
+          spentKeys,
+          sessionLocks,
+          history,
+          pendingTables);
+    }
   }
 
   private static final int FAILOVERS_KEPT = 1000;
@@ -316,9 +338,10 @@ public final class ClusterState {
 
   /** The first entry of a lease's log that anyone may still read. It never goes down. */
   public long retainedFrom(Lease lease) {
-    boolean ownsNothing =
-        regions.countOwnedBy(lease.id()) == 0 && regions.promisedTo(lease.id()).isEmpty();
-    boolean spent = lease.phase() == Lease.Phase.SEALED && ownsNothing;
+    boolean spent =
+        lease.phase() == Lease.Phase.SEALED
+            && regions.countOwnedBy(lease.id()) == 0
+            && regions.promisedTo(lease.id()).isEmpty();
     long first = spent ? Math.max(lease.endEntry(), lease.flushedBefore()) : lease.flushedBefore();
     for (Region region : regions.replaying(lease.id())) {
       for (Span span : region.contents().replay()) {

@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All regions, and the ways to look them up. */
 public final class Regions {
-  
 
-private record Owner(int regions, long lease) {}
+  private record Owner(int regions, long lease) {}
 
   private record Standing(long lease, Tenure.Stage stage) {}
 
@@ -206,11 +205,11 @@ private record Owner(int regions, long lease) {}
   }
 
   /** It is kept up from then on, since each disk node asks again and again. */
-public PlacedRegions onDisk(String disk) {
-return onDisks.computeIfAbsent(disk, _ -> new PlacedRegions(placedOn(disk)));
-}
+  public PlacedRegions onDisk(String disk) {
+    return onDisks.computeIfAbsent(disk, _ -> new PlacedRegions(placedOn(disk)));
+  }
 
-public int countPlacedOn(String disk) {
+  public int countPlacedOn(String disk) {
     return byDisk.count(disk);
   }
 
@@ -361,10 +360,13 @@ public int countPlacedOn(String disk) {
   /** Touches only the indexes whose keys differ, since a failover changes thousands of regions. */
   private void refile(Slot slot, @Nullable Region old, @Nullable Region now) {
     long id = slot.region.id();
-    if (old == null || now == null || old.lease() != now.lease() || old.contents().placementVersion() != now.contents().placementVersion()) {
-onRefiled.accept(id);
-}
-var change = new Refiling(slot, old, now);
+    if (old == null
+        || now == null
+        || old.lease() != now.lease()
+        || old.contents().placementVersion() != now.contents().placementVersion()) {
+      onRefiled.accept(id);
+    }
+    var change = new Refiling(slot, old, now);
     change.in(byTable, region -> List.of(region.tableId()));
     change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
     change.in(
@@ -414,22 +416,25 @@ var change = new Refiling(slot, old, now);
   }
 
   private void refileOnDisks(@Nullable Region old, @Nullable Region now) {
-if (onDisks.isEmpty() || (old != null && now != null && old.contents().placementVersion() == now.contents().placementVersion())) {
-return;
-}
-if (old != null) {
-keptOnDisksOf(old).forEach(placed -> placed.remove(old.id()));
-}
-if (now != null) {
-keptOnDisksOf(now).forEach(placed -> placed.add(now));
-}
-}
+    if (onDisks.isEmpty()
+        || (old != null
+            && now != null
+            && old.contents().placementVersion() == now.contents().placementVersion())) {
+      return;
+    }
+    if (old != null) {
+      keptOnDisksOf(old).forEach(placed -> placed.remove(old.id()));
+    }
+    if (now != null) {
+      keptOnDisksOf(now).forEach(placed -> placed.add(now));
+    }
+  }
 
-private Stream<PlacedRegions> keptOnDisksOf(Region region) {
-return region.contents().disks().stream().flatMap(disk -> Stream.ofNullable(onDisks.get(disk)));
-}
+  private Stream<PlacedRegions> keptOnDisksOf(Region region) {
+    return region.contents().disks().stream().flatMap(disk -> Stream.ofNullable(onDisks.get(disk)));
+  }
 
-private void countIfVisible(@Nullable Region region, int step) {
+  private void countIfVisible(@Nullable Region region, int step) {
     if (region != null && !region.hidden()) {
       visible.merge(
           new Standing(region.lease(), region.tenure().stage()),

@@ -6,7 +6,6 @@ import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.wire.Address;
-import io.tallow.wire.Codec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +23,7 @@ final class StillConsensus implements Consensus {
   static byte[] snapshotOf(List<Change> changes) {
     var committed = new Committed();
     committed.apply(new Entry(Committed.FORMAT, 1, 1, changes, List.of()), _ -> {});
-    return Codec.encode(committed.snapshot());
+    return committed.snapshot().encode();
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.wire.node.CatalogPacking;
 
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.state.PackedCatalog;
 import io.tallow.model.version.Tagged;
+import io.tallow.wire.PackedEntries;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
 import java.lang.reflect.ParameterizedType;
@@ -31,12 +34,14 @@ final class TagListing {
     Stream.of(
             Entry.class,
             Committed.Snapshot.class,
+            PackedCatalog.Part.class,
             BackupIndex.Header.class,
             BackupIndex.TableCopy.class,
             SplitNote.class)
         .forEach(stored::visit);
     var sent = new TagListing("sent");
     sent.visit(Request.class);
+    sent.visit(CatalogPacking.Entries.class);
     for (Class<?> request : Tagged.casesOf(Request.class).toList()) {
       sent.add(
           nameOf(request) + " is answered with " + sent.visit(Replies.typeOfReply(request)),

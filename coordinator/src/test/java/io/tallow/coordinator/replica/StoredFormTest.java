@@ -42,8 +42,7 @@ class StoredFormTest {
     assertThat(committed.apply(entry, _ -> {})).isTrue();
     assertThat(committed.apply(entry, _ -> {})).as("a repeated entry").isFalse();
     Committed.Snapshot snapshot = committed.snapshot();
-    Committed restored =
-        new Committed(Codec.decode(Codec.encode(snapshot), Committed.Snapshot.class));
+    Committed restored = new Committed(Committed.Snapshot.decode(snapshot.encode()));
     assertThat(restored.snapshot()).isEqualTo(snapshot);
   }
 }

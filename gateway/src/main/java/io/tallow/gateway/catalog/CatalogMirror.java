@@ -150,8 +150,7 @@ public final class CatalogMirror {
 
   /** The limit is for each page. */
   private CompletableFuture<Catalog> fetch(FetchCatalog request, Duration limit) {
-    return CatalogReader.read(request, page -> coordinator.call(page, limit))
-        .thenApply(this::apply);
+    return CatalogReader.WHOLE.read(request, coordinator, limit).thenApply(this::apply);
   }
 
   /** A delta covers all since an index that the mirror had reached, so any later one applies. */

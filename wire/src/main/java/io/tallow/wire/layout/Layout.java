@@ -2,8 +2,10 @@ package io.tallow.wire.layout;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
+import java.io.ByteArrayOutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,17 @@ public abstract class Layout {
 
   public final Object decode(Source.Message message) {
     return read(new Source(message));
+  }
+
+  /** Encodes a value that travels or is stored inside another. */
+  public final byte[] toBytes(Object value) {
+    var bytes = new ByteArrayOutputStream();
+    encode(value).copyTo(bytes::write);
+    return bytes.toByteArray();
+  }
+
+  public final Object fromBytes(byte[] bytes) {
+    return decode((offset, length) -> Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   public abstract void write(Sink out, Object value);

@@ -1,8 +1,8 @@
 package io.tallow.wire.netty;
-import io.tallow.wire.runtime.Destination;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.HashSet;
@@ -50,79 +50,81 @@ public final class SpreadNetwork implements Network {
   }
 
   @Override
-public Destination destination(Address to) {
-Helper helper = helperFor(to);
-return helper == null ? own.destination(to) : new HelpedDestination(helper, to);
-}
+  public Destination destination(Address to) {
+    Helper helper = helperFor(to);
+    return helper == null ? own.destination(to) : new HelpedDestination(helper, to);
+  }
 
-/** An address whose connection a helper runs. */
-private static final class HelpedDestination implements Destination {
-private final Helper helper;
-private final Address to;
+  /** An address whose connection a helper runs. */
+  private static final class HelpedDestination implements Destination {
+    private final Helper helper;
+    private final Address to;
 
-/** It belongs to the helper's loop. */
-private @Nullable Destination direct;
+    /** It belongs to the helper's loop. */
+    private @Nullable Destination direct;
 
-HelpedDestination(Helper helper, Address to) {
-this.helper = helper;
-this.to = to;
-}
+    HelpedDestination(Helper helper, Address to) {
+      this.helper = helper;
+      this.to = to;
+    }
 
-@Override
-public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
-var call = new HelpedCall<>(helper.loop(), receiver);
-helper.loop().toHelper(() -> {
-if (direct == null) {
-direct = helper.network().destination(to);
-}
-call.sent = direct.send(request, now, deadline, call);
-});
-return call;
-}
-}
+    @Override
+    public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
+      var call = new HelpedCall<>(helper.loop(), receiver);
+      helper
+          .loop()
+          .toHelper(() -> {
+            if (direct == null) {
+              direct = helper.network().destination(to);
+            }
+            call.sent = direct.send(request, now, deadline, call);
+          });
+      return call;
+    }
+  }
 
-/** Hears a call's end on the helper's loop, and tells the caller on the node's. */
-private static final class HelpedCall<R> implements Destination.Receiver<R>, Destination.Sent {
-private final HelperLoop loop;
-private final Destination.Receiver<R> caller;
+  /** Hears a call's end on the helper's loop, and tells the caller on the node's. */
+  private static final class HelpedCall<R> implements Destination.Receiver<R>, Destination.Sent {
+    private final HelperLoop loop;
+    private final Destination.Receiver<R> caller;
 
-/** It belongs to the helper's loop. */
-Destination.Sent sent = () -> {};
+    /** It belongs to the helper's loop. */
+    Destination.Sent sent = () -> {};
 
-private boolean cancelled;
+    private boolean cancelled;
 
-HelpedCall(HelperLoop loop, Destination.Receiver<R> caller) {
-this.loop = loop;
-this.caller = caller;
-}
+    HelpedCall(HelperLoop loop, Destination.Receiver<R> caller) {
+      this.loop = loop;
+      this.caller = caller;
+    }
 
-@Override
-public void answered(R reply) {
-loop.toNode(() -> {
-if (!cancelled) {
-caller.answered(reply);
-}
-});
-}
+    @Override
+    public void answered(R reply) {
+      loop.toNode(() -> {
+        if (!cancelled) {
+          caller.answered(reply);
+        }
+      });
+    }
 
-@Override
-public void failed(Throwable failure) {
-loop.toNode(() -> {
-if (!cancelled) {
-caller.failed(failure);
-}
-});
-}
+    @Override
+    public void failed(Throwable failure) {
+      loop.toNode(() -> {
+        if (!cancelled) {
+          caller.failed(failure);
+        }
+      });
+    }
 
-@Override
-public void cancel() {
-cancelled = true;
-loop.toHelper(() -> sent.cancel());
-}
-}
+    @Override
+    public void cancel() {
+      cancelled = true;
+      loop.toHelper(() -> sent.cancel());
+    }
+  }
 
-@Override
-public void connect(Address to) {
+  @Override
+  public void connect(Address to) {
     Helper helper = helperFor(to);
     if (helper == null) {
       own.connect(to);

@@ -1,34 +1,66 @@
 package io.tallow.wire.node;
 
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Puts a catalog together from its pages. */
 public final class CatalogReader {
-  private CatalogReader() {}
+  public static final CatalogReader WHOLE = new CatalogReader(CatalogPacking::addAll);
+
+  /** For each page. The leader is asked after all if the follower takes longer. */
+  private static final Duration FOLLOWER_LIMIT = Duration.ofSeconds(2);
+
+  private final BiConsumer<CatalogDelta, CatalogDelta> gather;
+
+  /** {@code gather} adds a page's entries to the answer so far. */
+  public CatalogReader(BiConsumer<CatalogDelta, CatalogDelta> gather) {
+    this.gather = gather;
+  }
+
+  /**
+   * Gives the whole answer of the leader, or of a follower that it names. The limit is for a page.
+   */
+  public CompletableFuture<CatalogDelta> read(
+      FetchCatalog request, CoordinatorClient coordinator, Duration limit) {
+    Function<FetchCatalog, CompletableFuture<CatalogDelta>> leader =
+        page -> coordinator.call(page, limit);
+    return read(request.allowingReferral(), leader)
+        .thenCompose(answer -> {
+          Address referral = answer.referral();
+          if (referral == null) {
+            return CompletableFuture.completedFuture(answer);
+          }
+          CoordinatorClient follower = coordinator.only(referral);
+          return read(request.referred(answer.index()), page -> follower.call(page, FOLLOWER_LIMIT))
+              .exceptionallyCompose(_ -> read(request, leader));
+        });
+  }
 
   /** Gives the whole answer to a request. {@code ask} makes one call. */
-  public static CompletableFuture<CatalogDelta> read(
+  public CompletableFuture<CatalogDelta> read(
       FetchCatalog request, Function<FetchCatalog, CompletableFuture<CatalogDelta>> ask) {
     return ask.apply(request.at(CatalogDelta.Page.FIRST))
         .thenCompose(first -> goOn(request, ask, first, first));
   }
 
   /** A coordinator that lacks the edition starts again, with a first page or a whole answer. */
-  private static CompletableFuture<CatalogDelta> goOn(
+  private CompletableFuture<CatalogDelta> goOn(
       FetchCatalog request,
       Function<FetchCatalog, CompletableFuture<CatalogDelta>> ask,
       CatalogDelta earlier,
       CatalogDelta reply) {
     CatalogDelta.Page page = reply.page();
-    if (page == null) {
+    if (page == null && reply.packed() == null) {
       return CompletableFuture.completedFuture(reply);
     }
-    CatalogDelta gathered = page.number() == 0 ? reply.emptied() : earlier;
-    gathered.addAll(reply);
-    return page.isLast()
+    CatalogDelta gathered = page == null || page.number() == 0 ? reply.emptied() : earlier;
+    gather.accept(gathered, reply);
+    return page == null || page.isLast()
         ? CompletableFuture.completedFuture(gathered)
         : ask.apply(request.at(page.next()))
             .thenCompose(next -> goOn(request, ask, gathered, next));

@@ -50,6 +50,11 @@ public final class CoordinatorClient {
     return version >= wanted;
   }
 
+  /** Returns a client that asks only this coordinator. */
+  CoordinatorClient only(Address coordinator) {
+    return new CoordinatorClient(loop, network, List.of(coordinator));
+  }
+
   /** Takes a committed cluster version, from a probe or the catalog feed. */
   public void learnVersion(int committed) {
     version = Math.max(version, committed);

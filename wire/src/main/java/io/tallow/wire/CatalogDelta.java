@@ -146,7 +146,6 @@ public record CatalogDelta(
     tokens.addAll(part.tokens);
     removed.addAll(part.removed);
     revisions.addAll(part.revisions);
-    
   }
 
   /** The tables that are new or changed, whole. {@code known} gives the receiver's by id. */

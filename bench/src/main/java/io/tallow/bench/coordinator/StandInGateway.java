@@ -56,7 +56,7 @@ final class StandInGateway extends StandIn {
 
   private void poll() {
     CatalogReader reader = listener == null ? new CatalogReader((_, _) -> {}) : CatalogReader.WHOLE;
-reader
+    reader
         .read(
             new CoordinatorRequest.FetchCatalog(index, false, POLL_MILLIS), coordinator, CALL_LIMIT)
         .whenComplete((delta, _) -> {

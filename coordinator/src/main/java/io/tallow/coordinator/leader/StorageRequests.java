@@ -39,15 +39,10 @@ final class StorageRequests {
     if (lease != null) {
       Segment last = lease.lastSegment();
       if (last == null || last.id() < next.id()) {
-<<<<<<< HEAD
         for (Segment segment : request.segments()) {
           workspace.change(new Change.SegmentOpened(state.readdressed(segment)));
         }
-        workspace.executor().signal(Liveness.CAPACITY);
-=======
-        workspace.change(new Change.SegmentOpened(state.readdressed(next)));
         workspace.mayBeUsable(lease.node().name());
->>>>>>> 33757b6a (Let a waiting failover look only at its own node)
       }
     }
     return workspace.answer(() -> new CoordinatorRequest.Rolled(lease != null));

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.replica;
-import io.tallow.wire.node.CatalogPacking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +6,7 @@ import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
 import io.tallow.wire.PackedEntries;
+import io.tallow.wire.node.CatalogPacking;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +105,8 @@ public final class CatalogPages {
     boolean isSmall = answer.page() == null && answer.routes().size() < FEWEST_PACKED_ROUTES;
     return isSmall || answer.version() < PackedEntries.SINCE
         ? completedFuture(answer)
-        : loop.adopt(CompletableFuture.supplyAsync(() -> CatalogPacking.pack(answer), loop.workers()));
+        : loop.adopt(
+            CompletableFuture.supplyAsync(() -> CatalogPacking.pack(answer), loop.workers()));
   }
 
   private @Nullable Edition shared(long since, long reached) {

@@ -1,13 +1,12 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.wire.node.CatalogPacking;
 
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.PackedCatalog;
 import io.tallow.model.version.Tagged;
-import io.tallow.wire.PackedEntries;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Replies;
+import io.tallow.wire.node.CatalogPacking;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;

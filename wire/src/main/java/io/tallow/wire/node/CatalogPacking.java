@@ -1,12 +1,11 @@
 package io.tallow.wire.node;
-import io.tallow.wire.Route;
-import io.tallow.wire.NodeIdentity;
-import io.tallow.wire.PackedEntries;
-import io.tallow.wire.CatalogDelta;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
-import io.tallow.model.version.Since;
+import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.PackedEntries;
+import io.tallow.wire.Route;
 import io.tallow.wire.layout.Layout;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,7 +18,10 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** Compresses the catalog's feed. Every gateway is sent it, so its size decides how soon the last one learns of a large failover. */
+/**
+ * Compresses the catalog's feed. Every gateway is sent it, so its size decides how soon the last
+ * one learns of a large failover.
+ */
 public final class CatalogPacking {
   private static final int NO_OWNER = -1;
 
@@ -32,8 +34,8 @@ public final class CatalogPacking {
 
   private CatalogPacking() {}
 
-public static CatalogDelta pack(CatalogDelta delta) {
-var entries = new Entries(delta.tables(), new ArrayList<>(), new ArrayList<>());
+  public static CatalogDelta pack(CatalogDelta delta) {
+    var entries = new Entries(delta.tables(), new ArrayList<>(), new ArrayList<>());
     IdentityHashMap<NodeIdentity, Integer> numbers = new IdentityHashMap<>();
     long lastId = 0;
     for (Route route : delta.routes()) {
@@ -61,12 +63,12 @@ var entries = new Entries(delta.tables(), new ArrayList<>(), new ArrayList<>());
   }
 
   /** Adds all of a page's entries, packed or not. */
-static void addAll(CatalogDelta delta, CatalogDelta page) {
-delta.addAll(page);
-PackedEntries packed = page.packed();
-if (packed == null) {
-return;
-}
+  static void addAll(CatalogDelta delta, CatalogDelta page) {
+    delta.addAll(page);
+    PackedEntries packed = page.packed();
+    if (packed == null) {
+      return;
+    }
     Entries entries;
     try (var in = new InflaterInputStream(new ByteArrayInputStream(packed.deflated()))) {
       entries = (Entries) Layout.of(Entries.class).fromBytes(in.readAllBytes());

@@ -189,7 +189,7 @@ final class TestRegion {
     return rows;
   }
 
-  private ScanResult scan(ScanPlan plan, RegionStore.Snapshot snapshot) {
+  ScanResult scan(ScanPlan plan, RegionStore.Snapshot snapshot) {
     if (sieveBytes == 0) {
       return engine.scan(plan, List.of(snapshot)).join();
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement with room for 2,000 values gives the same rows as one that holds them all. */
 class SpillingTest {
@@ -53,7 +52,6 @@ class SpillingTest {
   }
 
   @Test
-  @ExpectedToFail("Of the window functions, only lag and lead run on storage nodes")
   void aRollingMeanOfEachSeriesNeedsNoDisk() {
     tight.run(
         "SELECT max(mean) FROM (SELECT avg(power) OVER (PARTITION BY farm, turbine ORDER BY time ROWS 9 PRECEDING) AS mean FROM fleet) means");

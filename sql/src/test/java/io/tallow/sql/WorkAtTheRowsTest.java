@@ -2,11 +2,15 @@ package io.tallow.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What cluster version 5 sends to the storage nodes gives the answers that the gateway gives. */
@@ -65,6 +69,85 @@ class WorkAtTheRowsTest {
           .anyMatch(
               scan -> scan.output() instanceof ScanPlan.WholeSeries steps && steps.gaps() != null);
     }
+  }
+
+  /** {@code $BY} stands for the partition, and {@code $W} for that in the order of time. */
+  static Stream<String> windows() {
+    String ramps =
+        "(SELECT farm, turbine, time, power - lag(power) OVER ($W) AS ramp FROM fleet) t";
+    return Stream.of(
+            "SELECT farm, sum(x) FROM (SELECT farm, sum(power) OVER ($W ROWS 3 PRECEDING) x FROM fleet) t GROUP BY 1",
+            "SELECT sum(x) FROM (SELECT median(power) OVER ($W DESC RANGE '5 minutes' PRECEDING) x FROM fleet) t",
+            "SELECT sum(x * y) FROM (SELECT rank() OVER ($BY ORDER BY power) x, lead(power, 2) OVER ($W) y FROM fleet) t",
+            "SELECT sum(x) FROM (SELECT power - min(power) OVER ($BY, date_bin('10 minutes', time)) x FROM fleet) t",
+            """
+            SELECT length, count(*) FROM (
+              SELECT count(*) AS length FROM (
+                SELECT farm, turbine, sum(CASE WHEN ramp < 0 THEN 1 ELSE 0 END) OVER ($W) AS rise FROM $RAMPS) u
+              GROUP BY $TAGS, rise) v GROUP BY 1
+            """,
+            "SELECT turbine, time, ramp FROM $RAMPS WHERE ramp > 5",
+            "SELECT turbine, time, ramp FROM $RAMPS ORDER BY ramp DESC NULLS LAST, time, turbine LIMIT 3",
+            "SELECT node, max(ramp) FROM $RAMPS JOIN assets USING (turbine) GROUP BY 1",
+            "SELECT node, sum(ramp * rated) FROM $RAMPS JOIN assets USING (turbine) GROUP BY 1",
+            "SELECT sum(x) FROM (SELECT lag(power * rated) OVER ($W) x FROM fleet JOIN assets USING (turbine)) t",
+            "SELECT count(DISTINCT turbine) FROM $RAMPS WHERE ramp > 5",
+            "SELECT * FROM (SELECT turbine, time, rank() OVER ($BY ORDER BY power DESC) r FROM fleet) t WHERE r <= 2",
+            "SELECT * FROM (SELECT turbine, power, row_number() OVER ($BY ORDER BY power) r FROM fleet) t WHERE r < 4",
+            "SELECT sum(power) FROM (SELECT DISTINCT ON ($TAGS) power FROM fleet ORDER BY $TAGS, power) t",
+            "SELECT DISTINCT ON ($TAGS) turbine, time FROM fleet ORDER BY $TAGS, power, time LIMIT 3")
+        .map(query ->
+            query
+                .replace("$RAMPS", ramps)
+                .replace("$W", "$BY ORDER BY time")
+                .replace("$BY", "PARTITION BY $TAGS"))
+        .flatMap(query ->
+            Stream.of("farm, turbine", "turbine").map(tags -> query.replace("$TAGS", tags)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("windows")
+  void windowsOfEachSeriesRunOnItsOwner(String query) {
+    noRowTravelsUnlessItsTurbineIsInTwoFarms(query);
+  }
+
+  @Test
+  void aPercentileOfAWindowBringsNoRows() {
+    noRowTravelsUnlessItsTurbineIsInTwoFarms(
+        "SELECT farm, median(x) FROM (SELECT farm, lag(power) OVER (PARTITION BY turbine ORDER BY time) x FROM fleet) t GROUP BY 1");
+  }
+
+  @ParameterizedTest
+  @MethodSource("windows")
+  void theGatewayDoesWhatIsTooLargeForAnOwner(String query) {
+    Client client = withRows(new Random(5), true);
+    List<String> expected = client.run(TABLES + query);
+    client.backend.refusal =
+        scan ->
+            scan.output() instanceof ScanPlan.WholeSeries steps
+                    && steps.first() instanceof ScanPlan.RawRows
+                ? new TallowException(ErrorCode.LIMIT_EXCEEDED, "it needs too much memory")
+                : null;
+
+    assertThat(client.run(TABLES + query)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aNameThatIsRepeatedWhileAnotherIsFreedIsOnePartition() {
+    Client client = new Client();
+    client.backend.add(1, "a", "t1", 1.0);
+    client.backend.add(1, "a", "t2", 7.0);
+    client.backend.add(2, "b", "t2", 7.0);
+    client.backend.beforeScan =
+        _ -> {
+          if (client.backend.scans.size() == 1) {
+            client.backend.rows.removeLast();
+            client.backend.add(2, "b", "t1", 5.0);
+          }
+        };
+
+    assertThat(client.run("SELECT median(power) FROM fleet GROUP BY turbine"))
+        .containsExactlyInAnyOrder("3", "7");
   }
 
   @Test

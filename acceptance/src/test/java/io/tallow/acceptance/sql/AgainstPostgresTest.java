@@ -27,6 +27,7 @@ class AgainstPostgresTest {
   private final Readings readings = new Readings(SEED);
   private final RandomQueries queries = new RandomQueries(SEED);
   private final RandomRelations relations = new RandomRelations(SEED);
+  private final RandomRelations windows = new RandomRelations(SEED);
   private SqlCluster cluster;
   private String database;
   private Connection tallow;
@@ -123,9 +124,13 @@ class AgainstPostgresTest {
       for (int i = 0; i < count; i++) {
         comparison.check(i % 3 == 0 ? relations.next() : queries.next());
       }
+      for (int i = 0; i < count / 8; i++) {
+        comparison.check(windows.windowOnOwners());
+      }
       assertThat(comparison.differences()).as("%s, in %s, seed %d", stage, zone, SEED).isEmpty();
     }
-    assertThat(comparison.answeredWithRows()).isGreaterThan(QUERIES_IN_STAGE * 2 / 3);
+    assertThat(comparison.answeredWithRows())
+        .isGreaterThan(QUERIES_IN_STAGE * 2 / 3 + QUERIES_IN_STAGE / 8);
   }
 
   private void useZone(String zone) throws SQLException {

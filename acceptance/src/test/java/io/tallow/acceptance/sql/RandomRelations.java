@@ -33,6 +33,9 @@ final class RandomRelations {
   private final Random random;
   private final RandomExpressions expressions;
 
+  /** While it is set, every window has this partition. */
+  private String seriesPartition;
+
   RandomRelations(long seed) {
     random = new Random(seed);
     expressions = new RandomExpressions(random);
@@ -66,6 +69,22 @@ final class RandomRelations {
       case 4, 5 -> repeating();
       default -> step(depth, false);
     };
+  }
+
+  /** Any window of each series, under a step that sends it to the storage nodes. */
+  String windowOnOwners() {
+    seriesPartition =
+        "PARTITION BY "
+            + pick("farm, turbine", "farm, turbine", "turbine", expand("turbine, farm, {key}"));
+    String rows = "(" + windows(0) + ") w (" + ALL + ", x, y)";
+    seriesPartition = null;
+    return pick(
+            "SELECT * FROM %s WHERE x IS NOT NULL OR y IS NOT NULL",
+            "SELECT * FROM %s WHERE x IS NOT NULL OR y IS NOT NULL",
+            "SELECT * FROM %s ORDER BY power DESC, time, farm, turbine LIMIT 40",
+            "SELECT DISTINCT ON (turbine) * FROM %s ORDER BY turbine, wind, time, farm",
+            "SELECT status, count(x), count(y) FROM %s GROUP BY 1")
+        .formatted(rows);
   }
 
   /**
@@ -423,12 +442,14 @@ final class RandomRelations {
   /** With {@code total}, only rows that are alike in every column are peers. */
   private String window(int depth, boolean total) {
     String partition =
-        pick(
-            "",
-            "PARTITION BY farm",
-            "PARTITION BY farm, turbine",
-            "PARTITION BY farm, turbine",
-            expand("PARTITION BY {key}"));
+        seriesPartition != null
+            ? seriesPartition
+            : pick(
+                "",
+                "PARTITION BY farm",
+                "PARTITION BY farm, turbine",
+                "PARTITION BY farm, turbine",
+                expand("PARTITION BY {key}"));
     String exclusion = pick("", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES");
     boolean ofSeries = depth == 0 && partition.endsWith("farm, turbine");
     if (total && !(ofSeries && random.nextBoolean())) {

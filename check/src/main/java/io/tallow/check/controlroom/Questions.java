@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
@@ -65,12 +66,13 @@ final class Questions {
   }
 
   Question any() {
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
       case 0, 1 -> ofPower();
       case 2 -> againstSetPoints();
       case 3 -> againstCurve();
       case 4, 5 -> ofRamps();
       case 6 -> ofFilledGaps();
+      case 9, 10 -> ofFrames();
       default -> weighted();
     };
   }
@@ -132,6 +134,35 @@ final class Questions {
         "ramp",
         "(SELECT farm, turbine, time, power - %s AS ramp FROM fleet f%s) f%s"
             .formatted(ramp, where(), assets()));
+  }
+
+  private Question ofFrames() {
+    boolean byName = random.nextBoolean();
+    boolean takesHighest = random.nextBoolean();
+    int before = random.nextInt(60);
+    int after = random.nextInt(10);
+    for (List<Row> partition :
+        rows().stream()
+            .collect(Collectors.groupingBy(row -> byName ? row.series.name() : row.series.number()))
+            .values()) {
+      for (Row row : partition) {
+        partition.stream()
+            .filter(
+                other -> other.second >= row.second - before && other.second <= row.second + after)
+            .map(Row::power)
+            .filter(Objects::nonNull)
+            .reduce(takesHighest ? Math::max : Integer::sum)
+            .ifPresent(value -> add(row.series, row.second, value));
+      }
+    }
+    String framed =
+        "%s(power) OVER (PARTITION BY %s ORDER BY time RANGE BETWEEN '%d s' PRECEDING AND '%d s' FOLLOWING)"
+            .formatted(
+                takesHighest ? "max" : "sum", byName ? "turbine" : "farm, turbine", before, after);
+    return aggregated(
+        "framed",
+        "(SELECT farm, turbine, time, %s AS framed FROM fleet f%s) f%s"
+            .formatted(framed, where(), assets()));
   }
 
   private Question ofFilledGaps() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Aggregates each series by the cheapest means that the plan allows. */
 final class GroupCollector extends SeriesCollector {
+
   private final ScanPlan.Groups plan;
   private final SeriesGroups groups = new SeriesGroups();
   private final int[] firsts;
@@ -37,6 +38,8 @@ final class GroupCollector extends SeriesCollector {
 
   private final @Nullable String summaryName;
   private Aggregator aggregator;
+  private @Nullable FirstTagGroups percentiles;
+  private WholeSeriesScan.@Nullable Reducer wholeSeries;
   private @Nullable Slice slice;
   private @Nullable StoredMinutesReader stored;
   private @Nullable SeriesMinutes minutes;
@@ -67,6 +70,9 @@ final class GroupCollector extends SeriesCollector {
   @Override
   void startSlice(Slice slice) {
     this.slice = slice;
+    if (percentiles != null) {
+      percentiles.startSlice(slice.selection().keys(), columns.spansAllTimes(slice));
+    }
     RegionView view = slice.view();
     summarized = null;
     minutes = null;
@@ -109,6 +115,9 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   boolean startSeries(SeriesMerger series) {
+    if (percentiles != null) {
+      percentiles.startSeries(series.series().key());
+    }
     if (!tags.areAsBefore(keyTags)) {
       groups.key = SeriesGroups.UNKNOWN;
     }
@@ -127,6 +136,9 @@ final class GroupCollector extends SeriesCollector {
       aggregator.add(window(series).filtered());
     }
     addCountedRows(series);
+    if (percentiles != null) {
+      percentiles.endWindow();
+    }
     account();
     return true;
   }
@@ -193,10 +205,29 @@ final class GroupCollector extends SeriesCollector {
     }
   }
 
+  /** Makes it settle the plan's quantiles where it can, as one of so many workers. */
+  GroupCollector settlingQuantiles(int workers) {
+    // Half of the memory is left for pages, and a list may double before it is measured.
+    percentiles = new FirstTagGroups(aggregator, memory.largest() / (4L * COPIES * workers));
+    return this;
+  }
+
+  /** Makes it keep nothing, and hand on its answer between series instead. */
+  GroupCollector handingOnTo(WholeSeriesScan.Reducer reducer) {
+    wholeSeries = reducer;
+    return this;
+  }
+
   @Override
-  void clear() {
-    groups.key = SeriesGroups.UNKNOWN;
-    aggregator = new Aggregator(plan, columns.timeId());
+  void betweenSeries(boolean endsSlice) {
+    if (percentiles != null && endsSlice) {
+      percentiles.endSlice();
+    }
+    if (wholeSeries != null && (endsSlice || answerBytes() >= BATCH_BYTES)) {
+      wholeSeries.add(aggregator.toPartial(ScanStatistics.NONE));
+      groups.key = SeriesGroups.UNKNOWN;
+      aggregator = new Aggregator(plan, columns.timeId());
+    }
   }
 
   @Override
@@ -211,6 +242,9 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   ScanResult finish(List<Piece> unvisited, ScanStatistics statistics) {
+    if (percentiles != null) {
+      percentiles.endScan();
+    }
     return aggregator.toPartial(statistics);
   }
 }

@@ -25,7 +25,7 @@ final class PageCollector extends SeriesCollector {
   private final long limit;
   private final long pageRows;
   private final long pageBytes;
-  private RowBuffer page;
+  private final RowBuffer page;
   private @Nullable Resume stop;
 
   PageCollector(
@@ -88,11 +88,6 @@ final class PageCollector extends SeriesCollector {
     Selection slice = merger.selection();
     KeyRange keys = new KeyRange(series.key(), slice.keys().last());
     return new Resume(keys, slice.minTime(), slice.maxTime(), series.copyOfTags(), time);
-  }
-
-  @Override
-  void clear() {
-    page = new RowBuffer(wanted);
   }
 
   @Override

@@ -227,7 +227,7 @@ final class Scan {
                       && wholeSeries == null
                       && !allotment.sieves();
               return walk(
-                  mustKeepOrder(slices) ? List.of(slices) : divide(slices, parallelism),
+                  mustKeepOrder(slices) ? List.of(slices) : sharesOf(slices),
                   regionCount,
                   isSmall ? Runnable::run : allotment.turns());
             },
@@ -256,6 +256,17 @@ final class Scan {
         && isPaged()
         && ((rows.limit() <= rows.pageRows() && plan.rowFilter() == null)
             || !ScanColumns.all(slices, columns::spansAllTimes));
+  }
+
+  private boolean settlesQuantiles() {
+    return hasWholeSeries
+        && plan.output() instanceof ScanPlan.Groups groups
+        && groups.quantiles() != null;
+  }
+
+  private List<List<Slice>> sharesOf(List<Slice> slices) {
+    List<List<Slice>> shares = divide(slices, parallelism);
+    return settlesQuantiles() ? FirstTagGroups.align(shares) : shares;
   }
 
   private static long workOf(List<? extends Piece> pieces) {
@@ -306,13 +317,12 @@ final class Scan {
 
   /** Last values are few, and a scan for them may read a series twice, so they wait for its end. */
   private @Nullable Collector ofWholeSeries() {
-    if (wholeSeries == null
-        || !hasWholeSeries
-        || !(collector(1) instanceof SeriesCollector collector)) {
+    if (wholeSeries == null || !hasWholeSeries || columns.needsOnlyLast()) {
       return null;
     }
-    collector.handOnTo(wholeSeries.newReducer());
-    return collector;
+    return plan.output() instanceof ScanPlan.RawRows rows
+        ? new WholeRowsCollector(columns, allotment.memory(), rows, wholeSeries.newReducer())
+        : ((GroupCollector) collector(1)).handingOnTo(wholeSeries.newReducer());
   }
 
   private Collector collector(int partCount) {
@@ -320,6 +330,8 @@ final class Scan {
     return switch (plan.output()) {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
           new LatestCollector(columns, memory, groups, lastValues, setAside);
+      case ScanPlan.Groups groups when settlesQuantiles() ->
+          new GroupCollector(columns, memory, groups, summaries).settlingQuantiles(partCount);
       case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
         long share = memory.largest() / (allotment.sieves() ? 24 : 12);

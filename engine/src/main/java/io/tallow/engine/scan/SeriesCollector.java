@@ -11,17 +11,13 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
-import io.tallow.model.scan.ScanResult;
-import io.tallow.model.scan.ScanStatistics;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A collector that takes one series at a time, and each in windows of time. */
 abstract sealed class SeriesCollector extends Collector
-    permits GroupCollector, PageCollector, TopRowsCollector {
+    permits GroupCollector, WholeRowsCollector, PageCollector, TopRowsCollector {
   /** The more fields a scan reads, the shorter its windows are. */
   private static final int WINDOW_CELLS = 128 << 10;
 
@@ -34,7 +30,7 @@ abstract sealed class SeriesCollector extends Collector
   private static final int WORK_PER_SERIES = 24;
 
   /** Whole series are handed on in batches that stay in the processor's cache. */
-  private static final long BATCH_BYTES = 128 << 10;
+  static final long BATCH_BYTES = 128 << 10;
 
   final SeriesTags tags;
   final Samples[] buffers;
@@ -43,7 +39,6 @@ abstract sealed class SeriesCollector extends Collector
   private @Nullable CompletableFuture<?> awaited;
   private int longestWindow;
   private long windowTextBytes;
-  private @Nullable Consumer<ScanResult> wholeSeries;
 
   SeriesCollector(ScanColumns columns, Reservation memory) {
     super(columns, memory);
@@ -52,22 +47,8 @@ abstract sealed class SeriesCollector extends Collector
     Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
   }
 
-  /** Makes it keep nothing, and hand on its answer between series instead. */
-  final void handOnTo(Consumer<ScanResult> receiver) {
-    wholeSeries = receiver;
-  }
-
-  /** Forgets the answer so far. */
-  void clear() {
-    throw new UnsupportedOperationException("its answer depends on all series together");
-  }
-
-  private void handOn(long leastBytes) {
-    if (wholeSeries != null && answerBytes() >= leastBytes) {
-      wholeSeries.accept(finish(List.of(), ScanStatistics.NONE));
-      clear();
-    }
-  }
+  /** Called before each series of a slice, and after its last. */
+  void betweenSeries(boolean endsSlice) {}
 
   void startSlice(Slice slice) {}
 
@@ -114,7 +95,7 @@ abstract sealed class SeriesCollector extends Collector
           return SliceWalk.Progress.FULL;
         }
       } else if (series.nextSeries()) {
-        handOn(BATCH_BYTES);
+        betweenSeries(false);
         tags.moveTo(series.series());
         boolean isWanted = filter == null || Evaluator.select(filter, tags).length > 0;
         awaited = isWanted ? prepare(series) : null;
@@ -123,7 +104,7 @@ abstract sealed class SeriesCollector extends Collector
         }
         isInSeries = isWanted && startSeries(series);
       } else {
-        handOn(0);
+        betweenSeries(true);
         isInSeries = false;
         isInSlice = false;
         return SliceWalk.Progress.DONE;

@@ -5,11 +5,11 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import io.tallow.model.scan.ScanStatistics;
+import io.tallow.model.scan.SeriesBatch;
 import io.tallow.model.scan.WholeSeriesSteps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -32,7 +32,7 @@ final class WholeSeriesScan {
   }
 
   /** Returns where one more worker sends the first output for whole series. */
-  Consumer<ScanResult> newReducer() {
+  Reducer newReducer() {
     reducers.add(new Reducer());
     return reducers.getLast();
   }
@@ -48,7 +48,7 @@ final class WholeSeriesScan {
 
   private ScanResult merged(ScanResult rest) {
     Reducer last = new Reducer();
-    last.accept(rest);
+    last.add(rest);
     last.steps.addSeriesWithoutRows();
     List<ScanResult> parts = new ArrayList<>();
     reducers.forEach(each -> parts.add(each.steps.finish(ScanStatistics.NONE)));
@@ -56,18 +56,26 @@ final class WholeSeriesScan {
     return ScanResults.merge(plan, parts);
   }
 
-  private final class Reducer implements Consumer<ScanResult> {
-    final WholeSeriesSteps steps = newSteps.get();
-    long charged;
+  /** Takes one worker's series through the steps. */
+  final class Reducer {
+    private final WholeSeriesSteps steps = newSteps.get();
+    private long charged;
 
-    @Override
-    public void accept(ScanResult series) {
+    void add(ScanResult series) {
+      run(() -> steps.add(series));
+    }
+
+    void add(SeriesBatch series) {
+      run(() -> steps.add(series));
+    }
+
+    private void run(Runnable adding) {
       // A nested turn gives its memory back at once, which a slice of many series needs.
       var _ =
           Scratch.during(
               allotment.memory(),
               () -> {
-                steps.add(series);
+                adding.run();
                 return steps;
               });
       long bytes = steps.heapBytes() * Collector.COPIES;

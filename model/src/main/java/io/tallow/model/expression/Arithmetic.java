@@ -22,7 +22,7 @@ final class Arithmetic {
   static Vector multiply(Operands operands) {
     return combine(
         operands,
-        (x, y) -> notUnderflown(x * y, x, y),
+        (x, y) -> checked(Operation.MULTIPLY, x * y, x, y),
         Math::multiplyExact,
         Math::unsignedMultiplyExact);
   }
@@ -30,7 +30,7 @@ final class Arithmetic {
   static Vector divide(Operands operands) {
     return combine(
         operands,
-        (x, y) -> Double.isNaN(x) ? x : notUnderflown(x / divisor(y), x, y),
+        (x, y) -> checked(Operation.DIVIDE, x / y, x, y),
         (x, y) -> Math.divideExact(x, divisor(y)),
         (x, y) -> Long.divideUnsigned(x, divisor(y)));
   }
@@ -48,14 +48,7 @@ final class Arithmetic {
   }
 
   static Vector abs(Operands operands) {
-    if (!(operands.vector(0) instanceof Vector.Doubles(double[] values, var nulls, int size))) {
-      return map(operands, Math::abs, Math::absExact, x -> x);
-    }
-    double[] results = new double[size];
-    for (int row = 0; row < size; row++) {
-      results[row] = Math.abs(values[row]);
-    }
-    return new Vector.Doubles(results, nulls, size);
+    return map(operands, Math::abs, Math::absExact, x -> x);
   }
 
   static Vector roundDecimal(Operands operands) {
@@ -86,6 +79,22 @@ final class Arithmetic {
       throw Failures.invalidArgument(
           "a negative number raised to a non-integer power yields a complex result");
     }
+  }
+
+  /** Returns the result of one of the four operators, unless PostgreSQL would refuse it. */
+  static double checked(Operation operation, double result, double x, double y) {
+    return switch (operation) {
+      case DIVIDE -> Double.isNaN(x) ? x : notUnderflown(notOverflown(result, x, divisor(y)), x, y);
+      case MULTIPLY -> notUnderflown(notOverflown(result, x, y), x, y);
+      default -> notOverflown(result, x, y);
+    };
+  }
+
+  private static double notOverflown(double result, double x, double y) {
+    if (!Double.isFinite(result) && Double.isFinite(x) && Double.isFinite(y)) {
+      throw Failures.outOfRange(ValueType.DOUBLE);
+    }
+    return result;
   }
 
   /** Zero is a true result only if an operand is zero or infinite. */
@@ -162,13 +171,8 @@ final class Arithmetic {
   static Vector combineDoubles(Operands operands, DoubleBinaryOperator operator) {
     double[] left = operands.doubles(0);
     double[] right = operands.doubles(1);
-    return operands.toDoubles(row -> {
-      double result = operator.applyAsDouble(left[row], right[row]);
-      if (!Double.isFinite(result) && Double.isFinite(left[row]) && Double.isFinite(right[row])) {
-        throw Failures.outOfRange(ValueType.DOUBLE);
-      }
-      return result;
-    });
+    return operands.toDoubles(
+        row -> notOverflown(operator.applyAsDouble(left[row], right[row]), left[row], right[row]));
   }
 
   private static Vector combine(
@@ -176,7 +180,14 @@ final class Arithmetic {
       DoubleBinaryOperator onDoubles,
       LongBinaryOperator onSigned,
       LongBinaryOperator onUnsigned) {
-    Vector plain = PlainArithmetic.combine(operands);
+    ValueType type = operands.resultType();
+    boolean isLong = type == ValueType.BIGINT || type == ValueType.TIMESTAMP;
+    Vector plain =
+        switch (operands.operation()) {
+          case ADD -> isLong ? PlainArithmetic.sums(operands) : null;
+          case SUBTRACT -> isLong ? PlainArithmetic.differences(operands) : null;
+          default -> null;
+        };
     if (plain != null) {
       return plain;
     }

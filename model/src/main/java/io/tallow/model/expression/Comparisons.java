@@ -84,7 +84,8 @@ final class Comparisons {
     return new Vector.Longs(truth, values.nulls(), truth.length);
   }
 
-  private static long isLess(long left, long right) {
+  /** Gives 1 or 0, without a branch. */
+  static long isLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }

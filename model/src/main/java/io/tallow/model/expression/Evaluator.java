@@ -20,6 +20,9 @@ public final class Evaluator {
       case Expression.Lookup lookup -> Lookups.evaluate(lookup, rows);
       case Expression.Call call -> {
         Scratch.work(rows.size());
+        if (PlainArithmetic.isOfDoubles(call)) {
+          yield PlainArithmetic.ofDoubles(call, rows);
+        }
         RowFunction function = RowFunction.of(call);
         yield function == null ? call(call, rows) : RowByRow.evaluate(call, function, rows);
       }
@@ -66,7 +69,7 @@ public final class Evaluator {
       case MODULO -> Arithmetic.modulo(new Operands(call, rows));
       case NEGATE -> Arithmetic.negate(new Operands(call, rows));
       case ABS -> Arithmetic.abs(new Operands(call, rows));
-      case FLOOR -> PlainArithmetic.floor(new Operands(call, rows));
+      case FLOOR -> mapDoubles(call, rows, Math::floor);
       case CEIL -> mapDoubles(call, rows, Math::ceil);
       case ROUND -> mapDoubles(call, rows, Math::rint);
       case ROUND_DECIMAL -> Arithmetic.roundDecimal(new Operands(call, rows));

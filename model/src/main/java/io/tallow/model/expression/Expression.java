@@ -125,13 +125,7 @@ public sealed interface Expression {
     /** This value, {@code count} times. */
     public Vector repeat(int count) {
       if (type.storage() == ValueType.Storage.TEXTS) {
-        @Nullable String[] values = new String[count];
-        Arrays.fill(values, 0, Math.min(count, 1), text);
-        // Copies pass the collector's barrier once, and a fill once for each place.
-        for (int filled = 1; filled < count; filled *= 2) {
-          System.arraycopy(values, 0, values, filled, Math.min(filled, count - filled));
-        }
-        return new Vector.Texts(values, count);
+        return Runs.whole(count).spread(new Vector.Texts(new @Nullable String[] {text}, 1));
       }
       boolean[] nulls = null;
       if (bits == null) {

@@ -16,47 +16,35 @@ final class Lookups {
   private final Vector[] sorted;
   private final ValueType[] types;
   private final int[] found;
-  private boolean isAnyMissing;
 
-  private Lookups(Expression.Lookup lookup, Rows rows) {
+  private Lookups(Expression.Lookup lookup, Vector[] keys, int size) {
     this.lookup = lookup;
-    keys = new Vector[lookup.keys().size()];
-    Arrays.setAll(keys, key -> Evaluator.evaluate(lookup.keys().get(key), rows));
+    this.keys = keys;
     sorted = lookup.sorted().toArray(Vector[]::new);
     types = new ValueType[keys.length];
     Arrays.setAll(types, key -> lookup.keys().get(key).type());
-    found = new int[rows.size()];
+    found = new int[size];
   }
 
   static Vector evaluate(Expression.Lookup lookup, Rows rows) {
     Scratch.work(rows.size());
-    Lookups search = new Lookups(lookup, rows);
-    search.narrow(0, 0, rows.size(), 0, lookup.values().size());
-    if (!search.isAnyMissing) {
-      return lookup.values().take(search.found);
+    Vector[] keys = new Vector[lookup.keys().size()];
+    Arrays.setAll(keys, key -> Evaluator.evaluate(lookup.keys().get(key), rows));
+    if (lookup.values().size() == 0) {
+      return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
     }
-    return lookup.values().size() == 0
-        ? Expression.Constant.nullOf(lookup.type()).repeat(rows.size())
-        : search.withNulls();
+    Runs runs =
+        keys[keys.length - 1] instanceof Vector.Texts ? Runs.inColumns(keys, rows.size()) : null;
+    if (runs == null) {
+      return new Lookups(lookup, keys, rows.size()).values();
+    }
+    Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
+    return runs.spread(new Lookups(lookup, keys, runs.count()).values());
   }
 
-  private Vector withNulls() {
-    boolean[] stored = lookup.values() instanceof Vector.Texts ? null : lookup.values().nulls();
-    boolean[] nulls = new boolean[found.length];
-    for (int row = 0; row < found.length; row++) {
-      nulls[row] = found[row] == NONE || (stored != null && stored[found[row]]);
-      found[row] = nulls[row] ? 0 : found[row];
-    }
-    return switch (lookup.values().take(found)) {
-      case Vector.Longs longs -> new Vector.Longs(longs.values(), nulls, found.length);
-      case Vector.Doubles doubles -> new Vector.Doubles(doubles.values(), nulls, found.length);
-      case Vector.Texts texts -> {
-        for (int row = 0; row < found.length; row++) {
-          texts.values()[row] = nulls[row] ? null : texts.values()[row];
-        }
-        yield texts;
-      }
-    };
+  private Vector values() {
+    narrow(0, 0, found.length, 0, lookup.values().size());
+    return lookup.values().takeOrNull(found);
   }
 
   /** The table's rows from {@code low} up to {@code high} agree with these in all earlier keys. */
@@ -67,7 +55,7 @@ final class Lookups {
       return;
     }
     for (int row = from, end; row < to; row = end) {
-      end = endOfRun(values, row, to);
+      end = Runs.endOfRun(values, row, to);
       if (low == high || values.isNull(row)) {
         set(row, end, NONE);
       } else if (key + 1 < keys.length) {
@@ -106,7 +94,7 @@ final class Lookups {
           || place == table.length
           || (needsEqual && table[place] != rank)
           || (nulls != null && nulls[row])) {
-        isAnyMissing = true;
+
         found[row] = NONE;
       } else {
         found[row] = low + place;
@@ -152,7 +140,7 @@ final class Lookups {
   }
 
   private void set(int from, int to, int match) {
-    isAnyMissing |= match == NONE;
+
     for (int row = from; row < to; row++) {
       found[row] = match;
     }
@@ -183,32 +171,5 @@ final class Lookups {
 
   private int compare(int key, int tableRow, int row) {
     return ValueOrder.compare(types[key], sorted[key], tableRow, keys[key], row);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Equal copies only cost another search.
-  private static int endOfRun(Vector values, int from, int to) {
-    int end = from + 1;
-    switch (values) {
-      case Vector.Texts(var texts, _) -> {
-        while (end < to && texts[end] == texts[from]) {
-          end++;
-        }
-      }
-      case Vector.Longs(long[] longs, var nulls, _) -> {
-        while (end < to
-            && longs[end] == longs[from]
-            && (nulls == null || nulls[end] == nulls[from])) {
-          end++;
-        }
-      }
-      case Vector.Doubles(double[] doubles, var nulls, _) -> {
-        while (end < to
-            && doubles[end] == doubles[from]
-            && (nulls == null || nulls[end] == nulls[from])) {
-          end++;
-        }
-      }
-    }
-    return end;
   }
 }

@@ -24,7 +24,7 @@ final class Operands {
     this.vectors = new Vector[call.arguments().size()];
     for (int i = 0; i < vectors.length; i++) {
       vectors[i] = Evaluator.evaluate(call.argument(i), rows);
-      nulls = union(nulls, vectors[i].nulls());
+      nulls = union(nulls, vectors[i].nulls(), size);
     }
   }
 
@@ -38,7 +38,8 @@ final class Operands {
     }
   }
 
-  private boolean @Nullable [] union(boolean @Nullable [] left, boolean @Nullable [] right) {
+  static boolean @Nullable [] union(
+      boolean @Nullable [] left, boolean @Nullable [] right, int size) {
     if (left == null || right == null) {
       return left == null ? right : left;
     }

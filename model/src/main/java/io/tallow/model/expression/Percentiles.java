@@ -1,16 +1,13 @@
 package io.tallow.model.expression;
 
-import io.tallow.model.memory.Scratch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /** Exact percentiles of doubles, and the form in which many doubles are packed as a text. */
 public final class Percentiles {
   private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
   private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
-  private static final int FEW = 16;
 
   private Percentiles() {}
 
@@ -60,46 +57,6 @@ public final class Percentiles {
     for (int i = 0; i < keys.length; i++) {
       keys[i] = keyOf(keys[i]);
     }
-    return at(position(keys.length, fraction, continuous), rank -> select(keys, (int) rank));
-  }
-
-  /** The key that sorting would put at a position. It reorders the keys, in about linear time. */
-  public static long select(long[] keys, int position) {
-    int from = 0;
-    int last = keys.length - 1;
-    // An order that defeats the choice of pivots is sorted after all.
-    for (int tries = 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(last));
-        last - from > FEW && tries > 0;
-        tries--) {
-      Scratch.work(last - from);
-      long one = keys[from];
-      long other = keys[last];
-      long pivot =
-          Math.clamp(keys[(from + last) >>> 1], Math.min(one, other), Math.max(one, other));
-      int low = from;
-      int high = last;
-      while (low <= high) {
-        while (keys[low] < pivot) {
-          low++;
-        }
-        while (keys[high] > pivot) {
-          high--;
-        }
-        if (low <= high) {
-          long moved = keys[low];
-          keys[low++] = keys[high];
-          keys[high--] = moved;
-        }
-      }
-      if (position <= high) {
-        last = high;
-      } else if (position >= low) {
-        from = low;
-      } else {
-        return pivot;
-      }
-    }
-    Arrays.sort(keys, from, last + 1);
-    return keys[position];
+    return at(position(keys.length, fraction, continuous), new Selector(keys, keys.length)::keyAt);
   }
 }

@@ -18,8 +18,18 @@ final class TimeFunctions {
   static Vector bucket(Expression.Bucket bucket, Rows rows) {
     Vector.Longs times = (Vector.Longs) Evaluator.evaluate(bucket.input(), rows);
     long[] starts = new long[rows.size()];
+    long[] values = times.values();
+    boolean[] nulls = times.nulls();
+    // Neighbouring rows mostly share their bucket, and a division is slow.
+    long start = 0;
+    long end = 0;
     for (int row = 0; row < starts.length; row++) {
-      starts[row] = times.isNull(row) ? 0 : bucket.floor(times.values()[row]);
+      long time = values[row];
+      if ((time < start || time >= end) && (nulls == null || !nulls[row])) {
+        start = bucket.floor(time);
+        end = start + bucket.width();
+      }
+      starts[row] = start;
     }
     return new Vector.Longs(starts, times.nulls(), starts.length);
   }

@@ -15,6 +15,37 @@ public sealed interface Vector {
   /** The given rows, in the given order. */
   Vector take(int[] rows);
 
+  /** Like {@link #take}, but a negative number gives a null. The vector must not be empty. */
+  default Vector takeOrNull(int[] rows) {
+    int signs = 0;
+    for (int row : rows) {
+      signs |= row;
+    }
+    if (signs >= 0) {
+      return take(rows);
+    }
+    boolean[] own = this instanceof Texts ? null : nulls();
+    boolean[] nulls = new boolean[rows.length];
+    int[] present = new int[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i] < 0 || (own != null && own[rows[i]])) {
+        nulls[i] = true;
+      } else {
+        present[i] = rows[i];
+      }
+    }
+    return switch (take(present)) {
+      case Longs longs -> new Longs(longs.values(), nulls, rows.length);
+      case Doubles doubles -> new Doubles(doubles.values(), nulls, rows.length);
+      case Texts texts -> {
+        for (int i = 0; i < rows.length; i++) {
+          texts.values()[i] = nulls[i] ? null : texts.values()[i];
+        }
+        yield texts;
+      }
+    };
+  }
+
   /** Null flags by row, or null when no row is null. */
   boolean @Nullable [] nulls();
 

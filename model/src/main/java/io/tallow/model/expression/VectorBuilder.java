@@ -74,16 +74,21 @@ public final class VectorBuilder {
   }
 
   public void addAll(Vector source) {
-    int count = source.size();
+    addRange(source, 0, source.size());
+  }
+
+  /** Appends so many rows of a vector, from one of them on. */
+  public void addRange(Vector source, int from, int count) {
     reserve(count);
-    switch (source) {
-      case Vector.Longs vector -> System.arraycopy(vector.values(), 0, longs, size, count);
-      case Vector.Doubles vector -> System.arraycopy(vector.values(), 0, doubles, size, count);
-      case Vector.Texts vector -> System.arraycopy(vector.values(), 0, texts, size, count);
+    switch (storage) {
+      case LONGS -> System.arraycopy(((Vector.Longs) source).values(), from, longs, size, count);
+      case DOUBLES ->
+          System.arraycopy(((Vector.Doubles) source).values(), from, doubles, size, count);
+      case TEXTS -> System.arraycopy(((Vector.Texts) source).values(), from, texts, size, count);
     }
     boolean[] sourceNulls = source instanceof Vector.Texts ? null : source.nulls();
     if (sourceNulls != null) {
-      System.arraycopy(sourceNulls, 0, nullFlags(), size, count);
+      System.arraycopy(sourceNulls, from, nullFlags(), size, count);
     }
     size += count;
   }

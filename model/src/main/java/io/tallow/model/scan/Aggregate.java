@@ -52,10 +52,10 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
      */
     @Since(5)
     WEIGHTED_SQUARES,
-    /** A packed {@link Sample} of doubles. */
+    /** A {@link Sample} of doubles. It is read from the state, and the result is null. */
     @Since(5)
     SAMPLE,
-    /** A packed {@link Bracket} of doubles, within the plan's {@link GroupBounds}. */
+    /** The same for a {@link Bracket}, within the plan's {@link GroupBounds}. */
     @Since(5)
     BRACKET
   }

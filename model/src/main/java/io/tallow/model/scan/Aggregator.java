@@ -1,5 +1,8 @@
 package io.tallow.model.scan;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -31,6 +34,7 @@ public final class Aggregator {
   private final long bytesPerGroup;
   private final MinuteGroups minuteGroups;
   private int reservedGroups;
+  private int firstWholeGroup;
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
   public Aggregator(ScanPlan.Groups plan, int timeColumnId) {
@@ -69,6 +73,12 @@ public final class Aggregator {
         bracket.setBounds(ranges.next());
       }
     }
+  }
+
+  /** Whether a refusal, perhaps another node's, was for the number of groups. */
+  public static boolean isForTooManyGroups(Throwable refusal) {
+    return String.valueOf(TallowException.unwrap(refusal).getMessage())
+        .contains(GroupTable.TOO_MANY);
   }
 
   /** The position of the key that is a bucket of the time, or a negative number. */
@@ -172,6 +182,13 @@ public final class Aggregator {
     accumulate(groupsOf(rows), rows);
   }
 
+  /** Also returns each row's group. Groups are numbered in order of first appearance. */
+  int[] addAndNumber(Rows rows) {
+    int[] groupOfRow = groupsOf(rows);
+    accumulate(groupOfRow, rows);
+    return groupOfRow;
+  }
+
   /** Adds rows that are known to differ in their plain keys. The first such need no hashing. */
   public void addDistinct(Rows rows) {
     if (groups.size() > 0 || bucket != null) {
@@ -185,6 +202,34 @@ public final class Aggregator {
       groupOfRow[row] = row;
     }
     accumulate(groupOfRow, rows);
+  }
+
+  /** Makes its samples keep all values. Until that ends, it must get only rows of new groups. */
+  public void keepAllValues() {
+    firstWholeGroup = groups.size();
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator instanceof SampleAccumulator sample) {
+        sample.keepsAll = true;
+      }
+    }
+  }
+
+  /** Ends {@link #keepAllValues}. Groups that are complete are settled, and the others sampled. */
+  public void dropValues(boolean areComplete) {
+    Iterator<List<Quantile>> wanted = requireNonNull(plan.quantiles()).iterator();
+    for (Accumulator accumulator : accumulators) {
+      if (accumulator instanceof SampleAccumulator sample) {
+        sample.keepsAll = false;
+        List<Quantile> quantiles = wanted.next();
+        for (int group = firstWholeGroup; group < groups.size(); group++) {
+          if (areComplete) {
+            sample.settle(group, quantiles);
+          } else {
+            sample.shorten(group);
+          }
+        }
+      }
+    }
   }
 
   public int keyCount() {

@@ -4,6 +4,8 @@ import io.tallow.model.expression.Percentiles;
 
 /** BRACKET. The cells and the list are the components of a {@link Bracket}. */
 final class BracketAccumulator extends ListAccumulator {
+  static final int WIDTH = 5;
+
   private static final int BELOW = 1;
   private static final int AT_LOW = 2;
   private static final int AT_HIGH = 3;
@@ -14,7 +16,7 @@ final class BracketAccumulator extends ListAccumulator {
   private long[] highs = {};
 
   BracketAccumulator(Aggregate aggregate) {
-    super(aggregate, 5);
+    super(aggregate, WIDTH);
   }
 
   void setBounds(GroupBounds.Range range) {

@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
  * pivot, and the part after it among the prefixes that start there. The pivot moves to a frame's
  * end whenever a start has reached it, so each row is added to one suffix and one prefix.
  */
-public final class FrameAggregator {
+final class FrameAggregator {
   private final Aggregate aggregate;
   private final int size;
   private final Accumulator rows;
   private final Accumulator results;
   private final int[] targets;
 
-  public FrameAggregator(Aggregate aggregate, Rows input) {
+  FrameAggregator(Aggregate aggregate, Rows input) {
     this.aggregate = aggregate;
     this.size = input.size();
     this.targets = IntStream.range(0, size).toArray();
@@ -29,7 +29,7 @@ public final class FrameAggregator {
   }
 
   /** Adds to each row's result the rows from its start up to its end. Neither may ever go back. */
-  public void add(int[] starts, int[] ends) {
+  void add(int[] starts, int[] ends) {
     Accumulator suffixes = empty();
     Accumulator prefixes = empty();
     int pivot = 0;
@@ -63,7 +63,7 @@ public final class FrameAggregator {
     }
   }
 
-  public Vector finish() {
+  Vector finish() {
     return results.finish(results.state(size), size);
   }
 

@@ -24,7 +24,7 @@ public record Gaps(int bucketKey, long[] buckets, List<Filled> filled) {
   public record Filled(Expression value, boolean interpolated) {}
 
   /** Hands on the filled rows of a few series at a time. */
-  void fill(ScanPlan.Groups plan, ScanResult.Page groups, Consumer<Rows> receiver) {
+  void fill(ScanPlan.Groups plan, ScanResult.Page groups, Consumer<ScanResult.Page> receiver) {
     List<Expression> keys = new ArrayList<>(plan.keys());
     List<Vector> values = new ArrayList<>(groups.columns().subList(0, keys.size()));
     keys.remove(bucketKey);
@@ -48,7 +48,7 @@ public record Gaps(int bucketKey, long[] buckets, List<Filled> filled) {
     }
   }
 
-  private Rows rowsOf(ScanPlan.Groups plan, Rows groups, int[] starts) {
+  private ScanResult.Page rowsOf(ScanPlan.Groups plan, Rows groups, int[] starts) {
     var rows = new FilledBuckets((Vector.Longs) groups.column(bucketKey), starts, buckets);
     Scratch.work(rows.buckets().size());
     List<Vector> columns = new ArrayList<>();
@@ -65,6 +65,6 @@ public record Gaps(int bucketKey, long[] buckets, List<Filled> filled) {
               ? rows.interpolate((Vector.Doubles) values)
               : rows.carryForward(values));
     }
-    return Rows.of(rows.buckets().size(), columns);
+    return new ScanResult.Page(columns, rows.buckets().size(), List.of(), ScanStatistics.NONE);
   }
 }

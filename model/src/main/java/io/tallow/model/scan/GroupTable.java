@@ -10,6 +10,7 @@ import java.util.Arrays;
  * is a group, and only their count is kept.
  */
 final class GroupTable {
+  static final String TOO_MANY = "the query makes more than ";
   private static final int ABSENT = -1;
 
   private final int maxGroups;
@@ -93,9 +94,7 @@ final class GroupTable {
     if (groupCount > maxGroups) {
       throw new TallowException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the query makes more than "
-              + maxGroups
-              + " groups: narrow its time range or use wider buckets");
+          TOO_MANY + maxGroups + " groups: narrow its time range or use wider buckets");
     }
   }
 

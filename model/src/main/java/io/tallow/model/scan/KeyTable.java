@@ -2,22 +2,20 @@ package io.tallow.model.scan;
 
 import io.tallow.model.bytes.HashSlots;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Runs;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
 public final class KeyTable {
   public static final int ABSENT = -1;
   private static final int BYTES_PER_VALUE = 32;
-  private static final int LONG_RUN = 16;
 
   private final ValueType[] types;
   private final VectorBuilder[] columns;
@@ -55,42 +53,14 @@ public final class KeyTable {
     if (unhashed > 0) {
       hashFirstKeys();
     }
-    int[] starts = longRuns(values, count);
-    if (starts == null) {
+    Runs runs = Runs.inColumns(values, count);
+    if (runs == null) {
       return numberEach(values, count);
     }
+    int[] firstRows = runs.firstRows();
     Vector[] firsts = new Vector[values.length];
-    Arrays.setAll(firsts, i -> values[i].take(starts));
-    int[] ofRun = numberEach(firsts, starts.length);
-    int[] numbers = new int[count];
-    for (int run = 0; run < starts.length; run++) {
-      Arrays.fill(
-          numbers, starts[run], run + 1 < starts.length ? starts[run + 1] : count, ofRun[run]);
-    }
-    return numbers;
-  }
-
-  /** Where each run of the very same texts starts, as tags have them. Null if runs are short. */
-  @SuppressWarnings("ReferenceEquality")
-  private static int @Nullable [] longRuns(Vector[] values, int count) {
-    if (count < LONG_RUN || !Arrays.stream(values).allMatch(Vector.Texts.class::isInstance)) {
-      return null;
-    }
-    BitSet starts = new BitSet();
-    starts.set(0);
-    for (Vector column : values) {
-      int changes = 0;
-      @Nullable String[] texts = ((Vector.Texts) column).values();
-      for (int row = 1; row < count; row++) {
-        if (texts[row] != texts[row - 1]) {
-          if (++changes > LONG_RUN + row / LONG_RUN) {
-            return null;
-          }
-          starts.set(row);
-        }
-      }
-    }
-    return starts.stream().toArray();
+    Arrays.setAll(firsts, i -> values[i].take(firstRows));
+    return runs.spread(numberEach(firsts, firstRows.length));
   }
 
   private int[] numberEach(Vector[] values, int count) {

@@ -2,17 +2,13 @@ package io.tallow.model.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.memory.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * Keeps a list of numbers for each group. The last cell is its length. The result is a text of the
- * other cells and then the list.
- */
+/** Keeps a list of numbers for each group. The last cell is its length. */
 abstract sealed class ListAccumulator extends Accumulator
     permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
@@ -42,10 +38,17 @@ abstract sealed class ListAccumulator extends Accumulator
     long[] list = lists[group];
     int length = lengthOf(group);
     if (length + more > list.length) {
-      lists[group] = Arrays.copyOf(list, Math.max(length + more, length + length / 2));
+      lists[group] = Arrays.copyOf(list, Math.max(length + more, 2 * length));
       heapBytes += (long) Long.BYTES * (lists[group].length - list.length);
     }
     return lists[group];
+  }
+
+  /** Replaces a group's list, and frees its room. */
+  final void replace(int group, long[] list) {
+    heapBytes += (long) Long.BYTES * (list.length - listOf(group, 0).length);
+    lists[group] = list;
+    setLength(group, list.length);
   }
 
   final void append(int group, long number) {
@@ -83,10 +86,6 @@ abstract sealed class ListAccumulator extends Accumulator
 
   @Override
   void finish(ScanResult.State state, int group, VectorBuilder results) {
-    long[] list = requireNonNull(state.lists()).get(group);
-    long[] all = new long[width - 1 + list.length];
-    System.arraycopy(state.cells(), group * width, all, 0, width - 1);
-    System.arraycopy(list, 0, all, width - 1, list.length);
-    results.addText(Percentiles.pack(all, all.length));
+    results.addNull();
   }
 }

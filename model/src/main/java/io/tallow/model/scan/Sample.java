@@ -1,26 +1,35 @@
 package io.tallow.model.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Percentiles;
-import java.util.Arrays;
+import io.tallow.model.expression.Selector;
 
 /**
- * The result of SAMPLE: how many values a group has, and the {@linkplain Percentiles#keyOf keys} of
- * some that were drawn at random.
+ * What SAMPLE knows of a group: how many values it has, and the {@linkplain Percentiles#keyOf keys}
+ * of some that were drawn at random.
+ *
+ * @param isSettled whether one worker had all of the group's values. The keys are then those of the
+ *     plan's quantiles.
  */
-public record Sample(long count, long[] keys) {
-  public static Sample unpack(String packed) {
-    long[] all = Percentiles.unpack(packed);
-    return new Sample(all[0], Arrays.copyOfRange(all, 2, all.length));
+public record Sample(long count, long[] keys, boolean isSettled) {
+
+  public static Sample in(ScanResult.State state, int group) {
+    int cell = group * SampleAccumulator.WIDTH;
+    return new Sample(
+        state.cells()[cell],
+        requireNonNull(state.lists()).get(group),
+        state.cells()[cell + SampleAccumulator.HALVINGS] == SampleAccumulator.SETTLED);
   }
 
-  public boolean isWhole() {
-    return keys.length == count;
+  public boolean isExact() {
+    return isSettled || keys.length == count;
   }
 
-  /** The key at a position of the sorted sample, or the least or greatest long beyond its ends. */
-  public long keyAt(long position) {
-    return position < 0
-        ? Long.MIN_VALUE
-        : position >= keys.length ? Long.MAX_VALUE : Percentiles.select(keys, (int) position);
+  /** A quantile of an exact sample, which has this position among the plan's. */
+  public double valueOf(Quantile quantile, int position) {
+    return isSettled
+        ? Percentiles.valueOf(keys[position])
+        : quantile.among(count, new Selector(keys, keys.length)::keyAt);
   }
 }

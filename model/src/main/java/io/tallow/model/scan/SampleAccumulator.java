@@ -1,6 +1,9 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
+import io.tallow.model.expression.Selector;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -8,7 +11,11 @@ import java.util.SplittableRandom;
  * grown too long. The cells are the count of all values and the number of halvings.
  */
 final class SampleAccumulator extends ListAccumulator {
-  private static final int HALVINGS = 1;
+  static final int WIDTH = 3;
+  static final int HALVINGS = 1;
+
+  /** In the place of the halvings, marks a group whose list is its quantiles. */
+  static final int SETTLED = -1;
 
   /** A group of no more values is kept whole. */
   private static final int LEAST_LENGTH = 256;
@@ -18,17 +25,57 @@ final class SampleAccumulator extends ListAccumulator {
    */
   private final SplittableRandom random = new SplittableRandom(1);
 
+  /** While this is set, it is given only groups that have kept all their values, and drops none. */
+  boolean keepsAll;
+
   SampleAccumulator(Aggregate aggregate) {
-    super(aggregate, 3);
+    super(aggregate, WIDTH);
+  }
+
+  /** Replaces all values of a group, which will get no more, by some of its quantiles. */
+  void settle(int group, List<Quantile> quantiles) {
+    int count = lengthOf(group);
+    if (count > 0) {
+      Selector selector = new Selector(listOf(group, 0), count);
+      long[] keys = new long[quantiles.size()];
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = Percentiles.keyOf(toBits(quantiles.get(i).among(count, selector::keyAt)));
+      }
+      replace(group, keys);
+      cells[group * width + HALVINGS] = SETTLED;
+    }
+  }
+
+  /** Makes a group that has kept all its values as short as any other. */
+  void shorten(int group) {
+    thin(group, excessOf(group, lengthOf(group)));
+    replace(group, Arrays.copyOf(listOf(group, 0), lengthOf(group)));
+  }
+
+  private void addAll(int group, long[] bits, int from, int to) {
+    long[] list = listOf(group, to - from);
+    int length = lengthOf(group);
+    for (int row = from; row < to; row++) {
+      list[length++] = Percentiles.keyOf(bits[row]);
+    }
+    setLength(group, length);
   }
 
   @Override
   void add(int group, Samples samples, int from, int to) {
     cells[group * width] += to - from;
+    if (keepsAll) {
+      addAll(group, samples.numbers, from, to);
+      return;
+    }
     long length = lengthOf(group) + ((long) (to - from) >> halvingsOf(group));
     thin(group, halvingsOf(group) + excessOf(group, length));
     int halvings = halvingsOf(group);
-    double logOfMiss = halvings == 0 ? 0 : Math.log(1 - 1.0 / (double) (1L << halvings));
+    if (halvings == 0) {
+      addAll(group, samples.numbers, from, to);
+      return;
+    }
+    double logOfMiss = Math.log(1 - 1.0 / (double) (1L << halvings));
     for (long row = from + gap(logOfMiss); row < to; row += 1 + gap(logOfMiss)) {
       append(group, Percentiles.keyOf(samples.numbers[(int) row]));
     }
@@ -36,16 +83,28 @@ final class SampleAccumulator extends ListAccumulator {
 
   /** How many values to pass over before the next one that is taken. */
   private long gap(double logOfMiss) {
-    return logOfMiss == 0 ? 0 : (long) (Math.log(1 - random.nextDouble()) / logOfMiss);
+    return (long) (Math.log(1 - random.nextDouble()) / logOfMiss);
   }
 
   @Override
   void merge(int group, ScanResult.State other, int otherGroup) {
-    long[] theirs = listIn(other, otherGroup).clone();
+    long[] theirs = listIn(other, otherGroup);
     int theirHalvings = (int) other.cells()[otherGroup * width + HALVINGS];
+    if (cells[group * width] == 0) {
+      // Sharing is safe, since a state is merged only once.
+      System.arraycopy(other.cells(), otherGroup * width, cells, group * width, HALVINGS + 1);
+      replace(group, theirs);
+      return;
+    }
+    if (theirHalvings == SETTLED || halvingsOf(group) == SETTLED) {
+      throw new IllegalStateException("a group was settled without some of its values");
+    }
     cells[group * width] += other.cells()[otherGroup * width];
     thin(group, Math.max(halvingsOf(group), theirHalvings));
-    append(group, theirs, 0, thin(theirs, theirs.length, halvingsOf(group) - theirHalvings));
+    int own = lengthOf(group);
+    append(group, theirs, 0, theirs.length);
+    setLength(
+        group, thin(listOf(group, 0), own, lengthOf(group), halvingsOf(group) - theirHalvings));
     thin(group, halvingsOf(group) + excessOf(group, lengthOf(group)));
   }
 
@@ -74,15 +133,18 @@ final class SampleAccumulator extends ListAccumulator {
 
   private void thin(int group, int halvings) {
     if (halvings > halvingsOf(group)) {
-      setLength(group, thin(listOf(group, 0), lengthOf(group), halvings - halvingsOf(group)));
+      setLength(group, thin(listOf(group, 0), 0, lengthOf(group), halvings - halvingsOf(group)));
       cells[group * width + HALVINGS] = halvings;
     }
   }
 
-  /** Moves those that survive so many halvings to the front, and returns their number. */
-  private int thin(long[] list, int length, int halvings) {
-    int kept = 0;
-    for (int i = 0; i < length; i++) {
+  /** Moves those of a range that survive so many halvings to its front, and returns their end. */
+  private int thin(long[] list, int from, int to, int halvings) {
+    if (halvings == 0) {
+      return to;
+    }
+    int kept = from;
+    for (int i = from; i < to; i++) {
       if ((random.nextLong() & ((1L << halvings) - 1)) == 0) {
         list[kept++] = list[i];
       }

@@ -118,20 +118,26 @@ public record ScanPlan(
     }
   }
 
-  /** One row for each distinct value of the keys. More than {@code maxGroups} is an error. */
+  /**
+   * One row for each distinct value of the keys. More than {@code maxGroups} is an error.
+   *
+   * @param quantiles for each SAMPLE, what is wanted of it. It is given only if no group has two
+   *     values of the first tag, so that a worker which has read all series of one can settle it.
+   */
   public record Groups(
       List<Expression> keys,
       List<Aggregate> aggregates,
       int maxGroups,
       @Nullable FirstBuckets firstBuckets,
-      @Since(5) @Nullable GroupBounds bounds)
+      @Since(5) @Nullable GroupBounds bounds,
+      @Since(5) @Nullable List<List<Quantile>> quantiles)
       implements Output {
     public Groups(
         List<Expression> keys,
         List<Aggregate> aggregates,
         int maxGroups,
         @Nullable FirstBuckets firstBuckets) {
-      this(keys, aggregates, maxGroups, firstBuckets, null);
+      this(keys, aggregates, maxGroups, firstBuckets, null, null);
     }
 
     public Groups(List<Expression> keys, List<Aggregate> aggregates, int maxGroups) {
@@ -147,15 +153,17 @@ public record ScanPlan(
 
   /**
    * Work on whole series, done where they are stored. It takes the rows of the first output, whose
-   * columns it names by position, adds a column for each neighbour, and filters them.
+   * columns it names by position, through some steps. Before cluster version 5, the only steps are
+   * to add a column for each neighbour and then to filter.
    *
    * @param first all rows in one page, or groups that never span two series
-   * @param series what tells the series apart, if there are neighbours
+   * @param series what tells the series apart
    * @param time what orders the rows of a series, if there are neighbours; it never repeats there
-   * @param then groups, or all rows in one page
-   * @param gaps if there are any, they are filled in place of finding neighbours
+   * @param then groups, or rows in one page
+   * @param gaps if there are any, they are filled before the steps
    * @param weighing if there is one, the first output has the tags, its bucket, a count and spans,
    *     and {@code then} groups the rows that a {@link Weigher} makes of the tags and the spans
+   * @param steps if they are given, they take the place of the neighbours and the filter
    */
   public record WholeSeries(
       Output first,
@@ -165,8 +173,10 @@ public record ScanPlan(
       @Nullable Expression filter,
       Output then,
       @Since(5) @Nullable Weighing weighing,
-      @Since(5) @Nullable Gaps gaps)
+      @Since(5) @Nullable Gaps gaps,
+      @Since(5) @Nullable List<SeriesStep> steps)
       implements Output {
+
     public WholeSeries(
         Output first,
         List<Expression> series,
@@ -174,7 +184,30 @@ public record ScanPlan(
         List<Neighbour> neighbours,
         @Nullable Expression filter,
         Output then) {
-      this(first, series, time, neighbours, filter, then, null, null);
+      this(first, series, time, neighbours, filter, then, null, null, null);
+    }
+
+    /** The steps, in whichever form they were sent. */
+    public List<SeriesStep> allSteps() {
+      if (steps != null) {
+        return steps;
+      }
+      List<SeriesStep> all = new ArrayList<>();
+      if (time != null) {
+        all.add(
+            new SeriesStep.Window(
+                List.of(),
+                List.of(new RowOrder(time, false, false)),
+                neighbours.stream().map(Neighbour::toFunction).toList()));
+      }
+      if (filter != null) {
+        all.add(new SeriesStep.Filter(filter));
+      }
+      return all;
+    }
+
+    public WholeSeries giving(Output other) {
+      return new WholeSeries(first, series, time, neighbours, filter, other, weighing, gaps, steps);
     }
   }
 
@@ -185,7 +218,14 @@ public record ScanPlan(
    * @param fallback the value where there is no such row
    */
   public record Neighbour(
-      Expression value, int distance, boolean ignoreNulls, Expression fallback) {}
+      Expression value, int distance, boolean ignoreNulls, Expression fallback) {
+
+    private WindowFunction toFunction() {
+      Expression rows = Expression.Constant.of(ValueType.BIGINT, distance);
+      return new WindowFunction(
+          WindowFunction.Kind.LEAD, List.of(value, rows, fallback), ignoreNulls, null, Frame.ALL);
+    }
+  }
 
   public static ScanPlan of(
       TableSchema schema,

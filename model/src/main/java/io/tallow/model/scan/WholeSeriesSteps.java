@@ -3,9 +3,9 @@ package io.tallow.model.scan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Runs;
 import io.tallow.model.expression.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class WholeSeriesSteps {
   private final ScanPlan first;
   private final ScanPlan.WholeSeries steps;
+  private final List<SeriesStep> middle;
   private final @Nullable Aggregator groups;
   private final List<ScanResult.Page> pages = new ArrayList<>();
+  private long pageRows;
   private long pageBytes;
 
   private final @Nullable WeighedSeries weighed;
@@ -52,6 +54,7 @@ public final class WholeSeriesSteps {
     this.weighed = weighed;
     steps = (ScanPlan.WholeSeries) plan.output();
     first = plan.giving(steps.first());
+    middle = steps.allSteps();
     groups =
         steps.then() instanceof ScanPlan.Groups then
             ? new Aggregator(then, Aggregator.NO_TIME)
@@ -69,30 +72,60 @@ public final class WholeSeriesSteps {
     }
     ScanResult.Page page = ScanResults.finish(first, List.of(series));
     if (steps.gaps() != null) {
-      steps.gaps().fill((ScanPlan.Groups) steps.first(), page, this::filterAndKeep);
-      return;
+      steps.gaps().fill((ScanPlan.Groups) steps.first(), page, this::addUngathered);
+    } else {
+      addUngathered(page);
     }
-    List<Vector> columns = new ArrayList<>(page.columns());
-    Rows rows = Rows.of(page.size(), columns);
-    if (!steps.neighbours().isEmpty()) {
-      Neighbours neighbours = new Neighbours(rows, steps.series(), requireNonNull(steps.time()));
-      steps.neighbours().forEach(each -> columns.add(neighbours.valuesOf(each)));
-    }
-    filterAndKeep(rows);
   }
 
-  private void filterAndKeep(Rows rows) {
-    Rows kept = steps.filter() == null ? rows : rows.subset(Evaluator.select(steps.filter(), rows));
-    if (groups != null) {
-      groups.add(kept);
+  /** The same for raw rows that have come series by series. */
+  public void add(SeriesBatch series) {
+    SeriesBatch rows = series;
+    for (int step = 0; step < middle.size() && rows.size() > 0; step++) {
+      rows = rows.after(middle.get(step));
+    }
+    if (rows.size() == 0) {
       return;
     }
+    if (groups != null) {
+      groups.add(rows);
+    } else {
+      keep((ScanPlan.RawRows) steps.then(), rows);
+    }
+  }
+
+  private void addUngathered(ScanResult.Page page) {
+    add(
+        middle.stream().allMatch(SeriesStep.Filter.class::isInstance)
+            ? new SeriesBatch(Runs.whole(page.size()), page.columns().size(), page.columns()::get)
+            : SeriesBatch.gather(page.size(), page.columns(), steps.series()));
+  }
+
+  /** The columns of rows with a limit include all that their order reads. */
+  private void keep(ScanPlan.RawRows then, Rows rows) {
+    addPage(then, rows);
+    if (pageRows / 2 > then.limit()) {
+      ScanResult.Page all = ScanResults.concatenate(then, pages, ScanStatistics.NONE);
+      List<Integer> ids = then.columns().stream().map(Expression.Column::id).toList();
+      pages.clear();
+      pageRows = 0;
+      pageBytes = 0;
+      addPage(then, Rows.of(all.size(), id -> all.columns().get(ids.indexOf(id))));
+    }
+  }
+
+  private void addPage(ScanPlan.RawRows then, Rows rows) {
+    int[] best =
+        rows.size() > then.limit() ? new RowSorter(rows, then.order()).sorted(then.limit()) : null;
     List<Vector> wanted = new ArrayList<>();
-    for (Expression.Column column : ((ScanPlan.RawRows) steps.then()).columns()) {
-      wanted.add(kept.column(column.id()));
+    for (Expression.Column column : then.columns()) {
+      wanted.add(best == null ? rows.column(column.id()) : rows.column(column.id()).take(best));
       pageBytes += 2 * Long.BYTES * wanted.getLast().weight();
     }
-    pages.add(new ScanResult.Page(wanted, kept.size(), List.of(), ScanStatistics.NONE));
+    pages.add(
+        new ScanResult.Page(
+            wanted, best == null ? rows.size() : best.length, List.of(), ScanStatistics.NONE));
+    pageRows += pages.getLast().size();
   }
 
   /** Called on one of a scan's steps, after the whole first output has been added to any. */

@@ -4,8 +4,8 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Frame;
 import io.tallow.model.scan.ScanPlan.RowOrder;
-import io.tallow.sql.plan.WindowCall;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.Window;
@@ -14,33 +14,33 @@ import java.util.List;
 /** Binds the frame of a window that has this order. */
 record Frames(Binder binder, List<RowOrder> order) {
 
-  WindowCall.Frame bind(Window.Frame frame) {
-    if (frame.unit() == Window.Unit.GROUPS && order.isEmpty()) {
+  Frame bind(Window.Frame frame) {
+    if (frame.unit() == Frame.Unit.GROUPS && order.isEmpty()) {
       throw Errors.windowing("GROUPS mode requires an ORDER BY clause");
     }
-    return new WindowCall.Frame(
+    return new Frame(
         frame.unit(),
         bound(frame.unit(), frame.start()),
         bound(frame.unit(), frame.end()),
         frame.exclusion());
   }
 
-  private WindowCall.Bound bound(Window.Unit unit, Window.Bound bound) {
+  private Frame.Bound bound(Frame.Unit unit, Window.Bound bound) {
     Syntax offset = bound.offset();
     if (offset == null) {
-      return new WindowCall.Bound(bound.edge(), 0, List.of());
+      return new Frame.Bound(bound.edge(), 0, List.of());
     }
-    if (unit == Window.Unit.RANGE) {
-      return new WindowCall.Bound(bound.edge(), 0, range(bound.edge(), offset));
+    if (unit == Frame.Unit.RANGE) {
+      return new Frame.Bound(bound.edge(), 0, range(bound.edge(), offset));
     }
     Constant count = Ordering.constant(binder, offset, "a frame's offset");
     if (!count.hasValue() && !binder.context().describing()) {
       throw Errors.invalid("a frame's offset must not be null");
     }
-    return new WindowCall.Bound(bound.edge(), count.hasValue() ? count.asLong() : 0, List.of());
+    return new Frame.Bound(bound.edge(), count.hasValue() ? count.asLong() : 0, List.of());
   }
 
-  private List<Expression> range(Window.Edge edge, Syntax written) {
+  private List<Expression> range(Frame.Edge edge, Syntax written) {
     if (order.size() != 1) {
       throw Errors.windowing("RANGE with an offset requires exactly one ORDER BY column");
     }
@@ -71,7 +71,7 @@ record Frames(Binder binder, List<RowOrder> order) {
             .equals(Constant.TRUE)) {
       throw Errors.unsupported("a frame's offset that is not finite");
     }
-    String symbol = (edge == Window.Edge.PRECEDING) == first.descending() ? "+" : "-";
+    String symbol = (edge == Frame.Edge.PRECEDING) == first.descending() ? "+" : "-";
     Syntax own = new Syntax.Bound(key);
     return binder.unify(List.of(own, Syntax.Operator.of(symbol, own, offset)), "RANGE");
   }

@@ -6,7 +6,9 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Frame;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -54,7 +56,7 @@ record Ordering(Scope scope, Query query, List<RowOrder> order) {
   /** The rows whose rank is within reach. */
   private Node ranked(Node input, long reach) {
     Column rank = scope.ids().next(ValueType.BIGINT);
-    var call = new WindowCall(WindowCall.Kind.RANK, List.of(), false, null, WindowCall.Frame.ALL);
+    var call = new WindowCall(WindowFunction.Kind.RANK, List.of(), false, null, Frame.ALL);
     Expression within =
         Expressions.test(Operation.LESS_OR_EQUAL, rank, Constant.of(ValueType.BIGINT, reach));
     return Nodes.where(

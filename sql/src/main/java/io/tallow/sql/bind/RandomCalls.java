@@ -4,6 +4,8 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Frame;
+import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -58,8 +60,7 @@ final class RandomCalls {
     if (!node.equals(scope.relation().node())) {
       return Nodes.mapInputs(node, this::addTo);
     }
-    var call =
-        new WindowCall(WindowCall.Kind.ROW_NUMBER, List.of(), false, null, WindowCall.Frame.ALL);
+    var call = new WindowCall(WindowFunction.Kind.ROW_NUMBER, List.of(), false, null, Frame.ALL);
     return new Node.Window(node, List.of(), List.of(), Map.of(rowNumber, call));
   }
 

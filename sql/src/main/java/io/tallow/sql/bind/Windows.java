@@ -4,7 +4,9 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Frame;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -26,8 +28,10 @@ import java.util.stream.Collectors;
 
 /** The window functions of one SELECT, gathered by partition and order. */
 final class Windows {
-  private static final Map<String, WindowCall.Kind> FUNCTIONS =
-      EnumSet.complementOf(EnumSet.of(WindowCall.Kind.AGGREGATE)).stream()
+  private static final Map<String, WindowFunction.Kind> FUNCTIONS =
+      EnumSet.complementOf(
+              EnumSet.of(WindowFunction.Kind.AGGREGATE, WindowFunction.Kind.PERCENTILE))
+          .stream()
           .collect(Collectors.toMap(kind -> kind.name().toLowerCase(Locale.ROOT), kind -> kind));
 
   private static final int MOST_SORTINGS = 64;
@@ -61,10 +65,10 @@ final class Windows {
                 .map(key ->
                     new RowOrder(binder.bind(key.value()), key.descending(), key.nullsFirst()))
                 .toList());
-    WindowCall.Frame frame =
+    Frame frame =
         new Frames(binder, sorting.order)
             .bind(Objects.requireNonNullElse(window.frame(), Window.Frame.DEFAULT));
-    WindowCall.Kind kind = FUNCTIONS.get(call.name());
+    WindowFunction.Kind kind = FUNCTIONS.get(call.name());
     if (written.ignoreNulls() && (kind == null || !kind.picksAValue())) {
       throw Errors.windowing(call.name() + "() does not take IGNORE NULLS");
     }
@@ -100,7 +104,7 @@ final class Windows {
         call.withinGroup());
   }
 
-  private static List<Expression> arguments(WindowCall.Kind kind, Arguments arguments) {
+  private static List<Expression> arguments(WindowFunction.Kind kind, Arguments arguments) {
     return switch (kind) {
       case NTILE -> List.of(arguments.expect(1, 1).get(0, ValueType.BIGINT));
       case FIRST_VALUE, LAST_VALUE -> List.of(arguments.expect(1, 1).get(0));
@@ -124,7 +128,7 @@ final class Windows {
   }
 
   /** Binds it as an ordinary aggregate of a grouping of its own, and takes over its reductions. */
-  private Expression aggregate(Syntax.Call call, Sorting sorting, WindowCall.Frame frame) {
+  private Expression aggregate(Syntax.Call call, Sorting sorting, Frame frame) {
     if (call.distinct() || !call.orderBy().isEmpty() || call.withinGroup() != null) {
       throw Errors.unsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function");
     }
@@ -136,7 +140,8 @@ final class Windows {
     Map<Column, Expression> results = new HashMap<>();
     own.reductions()
         .forEach((reduction, column) -> {
-          var each = new WindowCall(WindowCall.Kind.AGGREGATE, List.of(), false, reduction, frame);
+          var each =
+              new WindowCall(WindowFunction.Kind.AGGREGATE, List.of(), false, reduction, frame);
           results.put(column, add(sorting, each, column.type()));
         });
     return Expressions.replace(value, results);

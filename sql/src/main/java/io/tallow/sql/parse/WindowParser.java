@@ -1,12 +1,14 @@
 package io.tallow.sql.parse;
 
+import io.tallow.model.scan.Frame.Edge;
+import io.tallow.model.scan.Frame.Exclusion;
+import io.tallow.model.scan.Frame.Unit;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.Window;
 import io.tallow.sql.syntax.Window.Bound;
-import io.tallow.sql.syntax.Window.Edge;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,7 @@ final class WindowParser {
   }
 
   private Window.Frame frame() {
-    Window.Unit unit = Window.Unit.valueOf(tokens.take().inCapitals());
+    Unit unit = Unit.valueOf(tokens.take().inCapitals());
     boolean hasEnd = tokens.accept("between");
     Bound start = bound();
     Bound end = new Bound(Edge.CURRENT_ROW, null);
@@ -84,17 +86,17 @@ final class WindowParser {
     return new Bound(offset == null ? Edge.UNBOUNDED_FOLLOWING : Edge.FOLLOWING, offset);
   }
 
-  private Window.Exclusion exclusion() {
+  private Exclusion exclusion() {
     if (!tokens.accept("exclude") || tokens.accept("no", "others")) {
-      return Window.Exclusion.NO_OTHERS;
+      return Exclusion.NO_OTHERS;
     }
     if (tokens.accept("current", "row")) {
-      return Window.Exclusion.CURRENT_ROW;
+      return Exclusion.CURRENT_ROW;
     }
     if (tokens.accept("group")) {
-      return Window.Exclusion.GROUP;
+      return Exclusion.GROUP;
     }
     tokens.expect("ties");
-    return Window.Exclusion.TIES;
+    return Exclusion.TIES;
   }
 }

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.model.scan.WindowFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +41,7 @@ record FirstRanks(Node input, List<RowOrder> order, long reach, List<Expression>
         filter.conditions().stream()
             .collect(partitioningBy(each -> Expressions.reads(each, rank.getKey()::equals)));
     List<Expression> onRank = requireNonNull(byUseOfRank.get(true));
-    return rank.getValue().kind() == WindowCall.Kind.RANK
+    return rank.getValue().kind() == WindowFunction.Kind.RANK
             && !wanted.contains(rank.getKey())
             && onRank.size() == 1
             && onRank.getFirst() instanceof Expression.Call test

@@ -1,5 +1,7 @@
 package io.tallow.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
@@ -8,6 +10,7 @@ import io.tallow.model.scan.ScanPlan.RowOrder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,20 +30,27 @@ final class FirstRows {
     this.ids = ids;
   }
 
+  /** Whether a step keeps no rows but the oldest or the newest of some series. */
+  static boolean suit(Node.Top top) {
+    Node.Table table = Nodes.tableOf(top.input());
+    return table != null
+        && top.reach() == 1
+        && top.partition().stream().allMatch(table::isOfSeries)
+        && withinSeries(top, table).filter(first -> first.key().equals(table.time())).isPresent();
+  }
+
+  private static Optional<RowOrder> withinSeries(Node.Top top, Node.Table table) {
+    return top.order().stream().filter(each -> !table.isOfSeries(each.key())).findFirst();
+  }
+
   /** Some rows of the step's input, among which are all that it keeps. */
   static Node candidates(Node.Top top, Set<Column> needed, ColumnIds ids) {
-    Node.Table table = Nodes.tableOf(top.input());
-    if (table == null
-        || top.reach() != 1
-        || !top.partition().stream().allMatch(table::isOfSeries)) {
+    if (!suit(top)) {
       return top.input();
     }
-    RowOrder withinSeries =
-        top.order().stream().filter(each -> !table.isOfSeries(each.key())).findFirst().orElse(null);
-    if (withinSeries == null || !withinSeries.key().equals(table.time())) {
-      return top.input();
-    }
-    FirstRows rows = new FirstRows(table.time(), withinSeries.descending(), ids);
+    Node.Table table = requireNonNull(Nodes.tableOf(top.input()));
+    FirstRows rows =
+        new FirstRows(table.time(), withinSeries(top, table).orElseThrow().descending(), ids);
     Column edgeTime = rows.reduced(table.time());
     List<Column> tags = table.tags();
     Map<Column, Expression> values = new LinkedHashMap<>();

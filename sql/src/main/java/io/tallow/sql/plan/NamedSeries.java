@@ -7,71 +7,120 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans groups over work on whole series that names every tag but the first, as {@code PARTITION BY
- * turbine} does where the key is {@code (farm, turbine)}.
+ * Plans work on whole series that names every tag but the first, as {@code PARTITION BY turbine}
+ * does where the key is {@code (farm, turbine)}.
  *
  * <p>It first asks which names occur in more than one series. The others are worked on where they
  * are stored, and only those on the gateway. It asks again afterwards, since a write may have
  * repeated another name meanwhile.
  */
 final class NamedSeries {
+  /** A larger answer is not held while the names are asked for again. */
+  private static final long MOST_ROWS = 1 << 20;
+
   private final Planner planner;
-  private final ColumnIds ids;
+
   private final Node input;
   private final Node source;
   private final Node.Table table;
-  private final List<Expression> keys;
-  private final List<Reduction> reductions;
 
   /** The tags that make a name. */
   private final List<Column> tags;
 
-  NamedSeries(
-      Planner planner,
-      ColumnIds ids,
-      Node input,
-      Node source,
-      List<Expression> keys,
-      List<Reduction> reductions) {
+  NamedSeries(Planner planner, Node input, Node source) {
     this.planner = planner;
-    this.ids = ids;
     this.input = input;
     this.source = source;
-    this.keys = keys;
-    this.reductions = reductions;
     table = requireNonNull(Nodes.tableOf(source));
     int firstTag = table.firstId() + table.schema().firstTagId();
     tags = table.tags().stream().filter(tag -> tag.id() != firstTag).toList();
   }
 
-  Plan plan() {
-    Plan outline = onOwners(input);
-    List<ValueType> types = outline.types();
+  /** The keys and then the reductions, which must be mergeable. */
+  Plan groups(List<Expression> keys, List<Reduction> reductions) {
+    Function<Node, Plan.Scan> onOwners =
+        rows -> WholeSeriesPlanner.groups(planner, chainOf(rows), keys, reductions);
+    return checked(
+        onOwners.apply(input),
+        isRepeated ->
+            new Plan.GroupWithScan(
+                planner.groupOnGateway(only(isRepeated), keys, reductions),
+                onOwners.apply(without(isRepeated))),
+        null);
+  }
+
+  /** The rows that a scan of the chain gives, and perhaps others of the chain's. */
+  Plan rows(List<Column> columns, Function<SeriesChain, Plan> scan) {
+    Plan whole = scan.apply(chainOf(input));
+    return checked(
+        whole,
+        isRepeated ->
+            new Plan.Concatenate(
+                whole.types(),
+                List.of(
+                    () -> planner.exactly(only(isRepeated), columns).plan(),
+                    () -> scan.apply(chainOf(without(isRepeated))))),
+        new Plan.Trial(MOST_ROWS, () -> planner.exactly(input, columns).plan()));
+  }
+
+  /** For an answer that cannot be merged from two places. */
+  Plan unlessRepeated(Function<SeriesChain, Plan> onOwners, Supplier<Plan> onGateway) {
+    return checked(onOwners.apply(chainOf(input)), _ -> onGateway.get(), null);
+  }
+
+  /** {@code inTwoPlaces} gets the condition that a series' name is repeated, if any is. */
+  private Plan checked(
+      Plan onOwners, Function<Expression, Plan> inTwoPlaces, Plan.@Nullable Trial trial) {
+    List<ValueType> types = onOwners.types();
     Plan repeated = repeatedNames();
+    BiFunction<Page, Page, Plan> askingAgain =
+        (before, answer) ->
+            new Plan.Staged(
+                repeated,
+                types,
+                after ->
+                    areSame(before, after)
+                        ? new Plan.Values(types, answer)
+                        : checked(onOwners, inTwoPlaces, trial),
+                () -> onOwners);
     return new Plan.Staged(
         repeated,
         types,
         before ->
             new Plan.Staged(
-                before.size() == 0 ? outline : inTwoPlaces(before),
+                before.size() == 0 ? onOwners : inTwoPlaces.apply(isAmong(before)),
                 types,
-                groups ->
-                    new Plan.Staged(
-                        repeated,
-                        types,
-                        after ->
-                            after.size() == before.size() ? new Plan.Values(types, groups) : plan(),
-                        () -> outline),
-                () -> outline),
-        () -> outline);
+                answer -> askingAgain.apply(before, answer),
+                () -> onOwners,
+                trial),
+        () -> onOwners);
+  }
+
+  /** Their number does not tell, since a DELETE can free one name while a write repeats another. */
+  private boolean areSame(Page before, Page after) {
+    return IntStream.range(0, tags.size())
+        .allMatch(tag ->
+            Arrays.equals(
+                ((Vector.Texts) before.column(tag)).values(),
+                0,
+                before.size(),
+                ((Vector.Texts) after.column(tag)).values(),
+                0,
+                after.size()));
   }
 
   /** In ascending order. Conditions on fields are left out, so that it reads only last values. */
@@ -82,7 +131,7 @@ final class NamedSeries {
                 each -> table.isOfSeries(each) || TimeRange.statedBy(each, table.time()) != null)
             .toList();
     Node series = Node.Group.distinct(Nodes.where(table, cheap), table.tags());
-    Column count = ids.next(ValueType.BIGINT);
+    Column count = planner.ids().next(ValueType.BIGINT);
     Node names =
         new Node.Group(
             series,
@@ -97,7 +146,7 @@ final class NamedSeries {
         .plan();
   }
 
-  private Plan inTwoPlaces(Page names) {
+  private Expression isAmong(Page names) {
     int[] complete =
         IntStream.range(0, names.size())
             .filter(row -> names.columns().stream().noneMatch(tag -> tag.isNull(row)))
@@ -114,10 +163,11 @@ final class NamedSeries {
     if (complete.length < names.size()) {
       tags.forEach(tag -> tests.add(Expressions.test(Operation.IS_NULL, tag)));
     }
-    Expression isRepeated = new Expression.Call(Operation.OR, tests, ValueType.BOOLEAN);
-    return new Plan.GroupWithScan(
-        planner.groupOnGateway(only(isRepeated), keys, reductions),
-        (Plan.Scan) onOwners(only(Expressions.test(Operation.NOT, isRepeated))));
+    return new Expression.Call(Operation.OR, tests, ValueType.BOOLEAN);
+  }
+
+  private Node without(Expression condition) {
+    return only(Expressions.test(Operation.NOT, condition));
   }
 
   private Node only(Expression condition) {
@@ -125,9 +175,7 @@ final class NamedSeries {
     return Nodes.upwards(input, step -> step.equals(source) ? some : step);
   }
 
-  private Plan onOwners(Node rows) {
-    return requireNonNull(
-        requireNonNull(WholeSeriesPlanner.ofNames(rows))
-            .groups(keys, reductions, planner.limits()));
+  private static SeriesChain chainOf(Node rows) {
+    return requireNonNull(SeriesChain.ofNames(rows));
   }
 }

@@ -7,7 +7,9 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.SeriesStep;
 import io.tallow.model.scan.WholeSeriesSteps;
+import io.tallow.model.scan.WindowFunction;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,32 +157,57 @@ public final class PlanText {
     addOutput(scan.output(), names, detail);
   }
 
+  private static void addStep(SeriesStep step, Consumer<String> detail) {
+    IntFunction<String> names = PlanText::position;
+    switch (step) {
+      case SeriesStep.Filter filter -> detail.accept("Filter: " + text(filter.condition(), names));
+      case SeriesStep.Window window ->
+          detail.accept(
+              "Window by (%s), in the order (%s): %s"
+                  .formatted(
+                      texts(window.partition(), names),
+                      orderText(window.order(), names),
+                      window.functions().stream()
+                          .map(PlanText::nameOf)
+                          .collect(Collectors.joining(", "))));
+      case SeriesStep.Best best ->
+          detail.accept(
+              "Keep: " + best.count() + " rows of each, by " + orderText(best.order(), names));
+      case SeriesStep.Group group -> addOutput(group.groups(), names, detail);
+    }
+  }
+
+  private static String nameOf(WindowFunction function) {
+    Aggregate aggregate = function.aggregate();
+    return (aggregate == null ? function.kind().name() : aggregate.function().name())
+        .toLowerCase(Locale.ROOT);
+  }
+
+  private static String orderText(List<ScanPlan.RowOrder> order, IntFunction<String> names) {
+    return order.stream()
+        .map(each -> text(each.key(), names) + (each.descending() ? " DESC" : ""))
+        .collect(Collectors.joining(", "));
+  }
+
   private static void addOutput(
       ScanPlan.Output output, IntFunction<String> names, Consumer<String> detail) {
     switch (output) {
       case ScanPlan.WholeSeries steps -> {
         addOutput(steps.first(), names, detail);
         detail.accept("Then, with whole series:");
-        for (ScanPlan.Neighbour each : steps.neighbours()) {
-          detail.accept(
-              "  Neighbour: " + text(each.value(), PlanText::position) + " at " + each.distance());
+        if (steps.gaps() != null) {
+          detail.accept("  Fill gaps");
         }
         if (steps.weighing() != null) {
           detail.accept("  Weigh by time, with the samples next to the range");
         }
-        if (steps.filter() != null) {
-          detail.accept("  Filter: " + text(steps.filter(), PlanText::position));
-        }
+        steps.allSteps().forEach(step -> addStep(step, line -> detail.accept("  " + line)));
         addOutput(steps.then(), PlanText::position, line -> detail.accept("  " + line));
       }
       case ScanPlan.RawRows rows -> {
         detail.accept("Columns: " + texts(rows.columns(), names));
         if (rows.limit() != ScanPlan.RawRows.NO_LIMIT) {
-          List<String> keys =
-              rows.order().stream()
-                  .map(order -> text(order.key(), names) + (order.descending() ? " DESC" : ""))
-                  .toList();
-          String which = keys.isEmpty() ? "any" : "by " + String.join(", ", keys);
+          String which = rows.order().isEmpty() ? "any" : "by " + orderText(rows.order(), names);
           detail.accept("Keep: " + rows.limit() + " rows, " + which);
         }
       }

@@ -1,7 +1,5 @@
 package io.tallow.sql.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -17,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,11 +27,17 @@ public final class Planner {
   /** Groups are held on storage nodes too, which have less memory to spare. */
   private static final int MOST_GROUPED_VALUES = 8_000_000;
 
+  /** About how many values one round of a paged scan brings from all regions together. */
+  private static final int PAGE_VALUES = 1 << 20;
+
+  private static final int FEWEST_PAGE_ROWS = 64;
+
   private final SqlLimits limits;
   private final ColumnIds ids;
   private final Function<Projection, Plan> later;
 
   private final boolean sendsNewSteps;
+  private final OwnersPlanner owners;
 
   /**
    * Makes a planner.
@@ -42,10 +47,29 @@ public final class Planner {
    */
   public Planner(
       SqlLimits limits, boolean sendsNewSteps, ColumnIds ids, Function<Projection, Plan> later) {
+    this(limits, sendsNewSteps, ids, later, true);
+  }
+
+  private Planner(
+      SqlLimits limits,
+      boolean sendsNewSteps,
+      ColumnIds ids,
+      Function<Projection, Plan> later,
+      boolean triesNames) {
+    this.owners = new OwnersPlanner(this, triesNames);
     this.limits = limits;
     this.sendsNewSteps = sendsNewSteps;
     this.ids = ids;
     this.later = later;
+  }
+
+  /** A planner for the part of {@link NamedSeries} that runs on the gateway. */
+  Planner withoutNames() {
+    return new Planner(limits, sendsNewSteps, ids, later, false);
+  }
+
+  ColumnIds ids() {
+    return ids;
   }
 
   SqlLimits limits() {
@@ -61,6 +85,11 @@ public final class Planner {
     var nothing = new ScanPlan.RawRows(List.of(), List.of(), Node.NO_LIMIT, 1);
     return ScanPlan.of(
         table, TimeRange.NONE.first(), TimeRange.NONE.last(), List.of(), null, null, nothing);
+  }
+
+  /** How many rows one node returns in a round of a scan that reads so many regions. */
+  public static int pageRows(int columns, int regions) {
+    return Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (columns + 1) / Math.max(1, regions));
   }
 
   public static ScanPlan.Groups groups(
@@ -92,9 +121,9 @@ public final class Planner {
       case Node.Filter(Node.Table table, var conditions) ->
           new ScanPlanner(table, conditions).rows(wanted, List.of(), Node.NO_LIMIT);
       case Node.Filter filter -> {
-        WholeSeriesPlanner series = WholeSeriesPlanner.of(filter);
-        if (series != null) {
-          yield series.rows(wanted, limits);
+        Layout onOwners = owners.filtered(filter, wanted);
+        if (onOwners != null) {
+          yield onOwners;
         }
         FirstRanks first = FirstRanks.of(filter, wanted);
         yield first != null
@@ -173,45 +202,20 @@ public final class Planner {
             ? null
             : new ScanPlanner(table, Nodes.conditionsOf(input))
                 .groups(keys, reductions, first, limits);
-    onStorage = onStorage == null ? overWholeSeries(input, keys, reductions) : onStorage;
+    onStorage = onStorage == null ? owners.groups(input, keys, reductions) : onStorage;
     Node.Group split =
         onStorage == null && sendsNewSteps
             ? SeriesPercentiles.inTwoSteps(input, keys, reductions, ids)
             : null;
     if (split != null) {
       onStorage =
-          overWholeSeries(
+          owners.groups(
               split.input(),
               List.copyOf(split.keys().values()),
               List.copyOf(split.reductions().values()));
     }
-    if (onStorage != null) {
-      return onStorage;
-    }
-    Plan.Group onGateway = groupOnGateway(input, keys, reductions);
-    List<Reduction> sampled = sendsNewSteps ? Reduction.sampled(reductions) : null;
-    return table == null || sampled == null
-        ? onGateway
-        : new Plan.Percentiles(
-            (Plan.Scan)
-                requireNonNull(
-                    new ScanPlanner(table, Nodes.conditionsOf(input))
-                        .groups(keys, sampled, null, limits)),
-            reductions,
-            onGateway);
-  }
-
-  private @Nullable Plan overWholeSeries(
-      Node input, List<Expression> keys, List<Reduction> reductions) {
-    WholeSeriesPlanner series =
-        sendsNewSteps ? WholeSeriesPlanner.withGaps(input) : WholeSeriesPlanner.of(input);
-    if (series != null) {
-      return series.groups(keys, reductions, limits);
-    }
-    WholeSeriesPlanner named = sendsNewSteps ? WholeSeriesPlanner.ofNames(input) : null;
-    return named == null || Reduction.mergeable(reductions) == null
-        ? null
-        : new NamedSeries(this, ids, input, named.source(), keys, reductions).plan();
+    onStorage = onStorage == null ? owners.percentiles(input, keys, reductions) : onStorage;
+    return onStorage == null ? groupOnGateway(input, keys, reductions) : onStorage;
   }
 
   Plan.Group groupOnGateway(Node input, List<Expression> keys, List<Reduction> reductions) {
@@ -220,7 +224,8 @@ public final class Planner {
     reductions.forEach(reduction -> inputs.addAll(reduction.inputs()));
     List<Expression> values = List.copyOf(inputs);
     Layout rows =
-        table != null && reductions.stream().allMatch(Planner::ignoresRepeats)
+        reductions.stream().allMatch(Planner::ignoresRepeats)
+                && (table != null || owners.canGroup(input))
             ? new Layout(group(input, values, List.of(), null), values)
             : exactly(input, values);
     return new Plan.Group(
@@ -246,10 +251,14 @@ public final class Planner {
       rows =
           new ScanPlanner(table, Nodes.conditionsOf(top.input()))
               .rows(needed, top.order(), top.reach());
-    } else if (top.input() instanceof Node.Group group) {
+    } else if (top.input() instanceof Node.Group group
+        && ScanPlanner.firstBuckets(top, group) != null) {
       rows = group(group, ScanPlanner.firstBuckets(top, group));
     } else {
-      rows = plan(FirstRows.candidates(top, needed, ids), needed);
+      rows =
+          Objects.requireNonNullElseGet(
+              owners.candidates(top, needed),
+              () -> plan(FirstRows.candidates(top, needed, ids), needed));
     }
     if (!keys.isEmpty()) {
       rows = rows.including(keys);

@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Plans what storage nodes do for a table and its conditions. */
 final class ScanPlanner {
 
-  /** About how many values one round of a paged scan brings from all regions together. */
-  private static final int PAGE_VALUES = 1 << 20;
-
-  private static final int FEWEST_PAGE_ROWS = 64;
-
   private final Node.Table table;
   private final Pushdown pushdown;
 
@@ -50,7 +45,7 @@ final class ScanPlanner {
     // Each value of the first tag is in one region, unless that was split.
     int regions =
         Math.clamp(pushdown.valuesOf(table.schema().firstTagId()), 1, Math.max(1, table.regions()));
-    return Math.max(FEWEST_PAGE_ROWS, PAGE_VALUES / (columns + 1) / regions);
+    return Planner.pageRows(columns, regions);
   }
 
   /** A scan that gives what was planned under other conditions. */
@@ -69,9 +64,14 @@ final class ScanPlanner {
 
   /** Whether no two of the series that it reads agree in all these values. */
   boolean tellSeriesApart(Collection<Expression> values) {
+    return values.containsAll(tagsThatVary());
+  }
+
+  /** The tags that the conditions do not fix to one value. */
+  List<Column> tagsThatVary() {
     return table.tags().stream()
-        .allMatch(
-            tag -> values.contains(tag) || pushdown.valuesOf(tag.id() - table.firstId()) == 1);
+        .filter(tag -> pushdown.valuesOf(tag.id() - table.firstId()) != 1)
+        .toList();
   }
 
   /** The keys and then the reductions, or null if storage nodes cannot compute one of those. */

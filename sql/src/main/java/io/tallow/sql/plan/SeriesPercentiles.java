@@ -24,7 +24,7 @@ final class SeriesPercentiles {
    */
   static Node.@Nullable Group inTwoSteps(
       Node input, List<Expression> keys, List<Reduction> reductions, ColumnIds ids) {
-    if (Nodes.tableOf(input) == null || Reduction.mergeable(reductions) != null) {
+    if (Reduction.mergeable(reductions) != null) {
       return null;
     }
     Map<Reduction, Column> gathered = new LinkedHashMap<>();

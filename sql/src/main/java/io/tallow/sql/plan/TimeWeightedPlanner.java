@@ -214,6 +214,7 @@ final class TimeWeightedPlanner {
                 null,
                 finishing(table.tags()),
                 weighing,
+                null,
                 null));
   }
 

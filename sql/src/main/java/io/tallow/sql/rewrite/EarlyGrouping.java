@@ -51,11 +51,12 @@ record EarlyGrouping(ColumnIds ids) {
   }
 
   private Node inTwoParts(Node.Group group, Node.Join join, Node.Side side) {
-    Node.Table table = Nodes.tableOf(join.side(side));
+    Node.Table table = tableUnderWindows(join.side(side));
     if (table == null) {
       return group;
     }
-    Parts parts = new Parts(Nodes.of(table));
+    Predicate<Column> isStored = Nodes.of(join.side(side));
+    Parts parts = new Parts(isStored);
     Map<Column, Expression> values = new LinkedHashMap<>();
     for (var each : group.reductions().entrySet()) {
       Expression value = parts.split(each.getValue());
@@ -71,13 +72,19 @@ record EarlyGrouping(ColumnIds ids) {
     // Without conditions the join only repeats rows, as for grouping sets, so any key gains.
     if (parts.keys.isEmpty()
         || !(join.conditions().isEmpty() || parts.keys.keySet().stream().allMatch(isCoarse))
-        || keys.keySet().stream().anyMatch(Nodes.of(table))) {
+        || keys.keySet().stream().anyMatch(isStored)) {
       return group;
     }
     Map<Column, Expression> earlyKeys = new LinkedHashMap<>();
     parts.keys.forEach((value, column) -> earlyKeys.put(column, value));
     Node early = new Node.Group(join.side(side), earlyKeys, parts.early);
     return Nodes.compute(new Node.Group(keyed.with(side, early), keys, parts.late), values);
+  }
+
+  private static Node.@Nullable Table tableUnderWindows(Node node) {
+    return node instanceof Node.Window || node instanceof Node.Filter
+        ? tableUnderWindows(Nodes.inputs(node).getFirst())
+        : Nodes.tableOf(node);
   }
 
   /** The keys and reductions before the join, and the reductions that finish them after it. */

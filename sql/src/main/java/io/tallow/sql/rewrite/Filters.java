@@ -3,6 +3,7 @@ package io.tallow.sql.rewrite;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -10,7 +11,6 @@ import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.TimeRange;
 import io.tallow.sql.plan.WeighedRange;
-import io.tallow.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -121,7 +121,7 @@ final class Filters {
   /** {@code row_number() = 1} asks for the first row of each partition, and nothing more. */
   private static @Nullable Node firstRows(Node.Window window, List<Expression> conditions) {
     var call = window.calls().entrySet().iterator().next();
-    if (window.calls().size() > 1 || call.getValue().kind() != WindowCall.Kind.ROW_NUMBER) {
+    if (window.calls().size() > 1 || call.getValue().kind() != WindowFunction.Kind.ROW_NUMBER) {
       return null;
     }
     Constant one = Constant.of(call.getKey().type(), 1);

@@ -81,9 +81,11 @@ final class ScannedJoins {
             each instanceof Reduction.TimeWeighted || Reduction.sampled(List.of(each)) != null);
   }
 
-  /** The same rows from only a table, filters and computed columns; or null. */
+  /** The same rows from only a table, filters, windows and computed columns; or null. */
   private static @Nullable Node withoutJoins(Node node) {
-    if (node instanceof Node.Filter || node instanceof Node.Compute) {
+    if (node instanceof Node.Filter
+        || node instanceof Node.Compute
+        || node instanceof Node.Window) {
       Node input = withoutJoins(Nodes.inputs(node).getFirst());
       return input == null ? null : Nodes.mapInputs(node, _ -> input);
     }

@@ -3,16 +3,15 @@ package io.tallow.sql.run;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.Bracket;
 import io.tallow.model.scan.GroupBounds;
-import io.tallow.model.scan.Sample;
+import io.tallow.model.scan.Quantile;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
@@ -21,22 +20,23 @@ import io.tallow.sql.plan.Refiltering;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds exact percentiles of groups that span series, without bringing their values here.
  *
- * <p>A first scan takes a random sample of each group, which settles the small groups. For each
- * other group, the sample gives two bounds that very likely enclose the percentile. A second scan
- * counts the values outside those bounds and returns the few inside. Its answer alone shows whether
- * the percentile is among them, so writes between the scans do no harm. If it is not, or if too
- * many values would come at once, the group waits for a further scan. Each scan gives one page.
+ * <p>A first scan takes a random sample of each group, which settles the small groups. Storage
+ * nodes also settle most groups that lie within one value of the first tag, since one worker sees
+ * all their values. For each other group, the sample gives two bounds that very likely enclose the
+ * percentile. A second scan counts the values outside those bounds and returns the few inside. Its
+ * answer alone shows whether the percentile is among them, so writes between the scans do no harm.
+ * If it is not, or if too many values would come at once, the group waits for a further scan. Each
+ * scan gives one page.
  */
 final class PercentilePages implements Pages {
   /**
@@ -51,9 +51,14 @@ final class PercentilePages implements Pages {
 
   private final Execution execution;
   private final Plan.Percentiles plan;
+  private final ScanPlan scan;
   private final ScanPlan.Groups groups;
   private final int keyCount;
-  private final List<Wanted> wanted = new ArrayList<>();
+  private final List<PercentileSearch> wanted = new ArrayList<>();
+
+  /** Several percentiles of one input share a sample. */
+  private final Map<Aggregate, List<Quantile>> quantiles = new LinkedHashMap<>();
+
   private final BitSet pending = new BitSet();
   private List<Vector> keys = List.of();
   private int size;
@@ -67,79 +72,24 @@ final class PercentilePages implements Pages {
   private boolean hasTakenNewGroups;
   private Pages next = this::sample;
 
-  /** One percentile, and its bounds in the scan that is under way. */
-  private final class Wanted {
-    final int column;
-    final Reduction.Percentile percentile;
-    @Nullable Sample[] samples = {};
-    GroupBounds.Range range = new GroupBounds.Range(new long[0], new long[0]);
-
-    Wanted(int column, Reduction.Percentile percentile) {
-      this.column = column;
-      this.percentile = percentile;
-    }
-
-    double position(long count) {
-      return Percentiles.position(count, percentile.fraction(), percentile.continuous());
-    }
-
-    double valueAmong(long count, LongUnaryOperator keyAt) {
-      return Percentiles.at(position(count), rank -> keyAt.applyAsLong(ascending(count, rank)));
-    }
-
-    long ascending(long count, long rank) {
-      return percentile.descending() ? count - 1 - rank : rank;
-    }
-
-    /** Returns about how many values lie between the bounds. */
-    long setBounds(int group) {
-      Sample sample = samples[group];
-      int length = sample == null ? 0 : sample.keys().length;
-      double share = percentile.descending() ? 1 - percentile.fraction() : percentile.fraction();
-      double margin = margins[group] * (1 + Math.sqrt(length * share * (1 - share)));
-      long low =
-          sample == null
-              ? Long.MIN_VALUE
-              : sample.keyAt((long) Math.floor(length * share - margin));
-      long high =
-          sample == null ? Long.MAX_VALUE : sample.keyAt((long) Math.ceil(length * share + margin));
-      range.lows()[group] = low;
-      range.highs()[group] = high;
-      long inside = 1;
-      for (int i = 0; sample != null && i < length; i++) {
-        inside += sample.keys()[i] > low && sample.keys()[i] < high ? 1 : 0;
-      }
-      return sample == null ? 0 : sample.count() * inside / (length + 1);
-    }
-
-    /** Returns false if the bounds have missed it. */
-    boolean addFrom(Page found, int group, VectorBuilder values) {
-      String packed = ((Vector.Texts) found.column(column)).values()[group];
-      if (packed == null) {
-        values.addNull();
-        return true;
-      }
-      Bracket bracket = Bracket.unpack(packed);
-      double position = position(bracket.count());
-      boolean isHeld =
-          bracket.holds(ascending(bracket.count(), (long) position))
-              && bracket.holds(ascending(bracket.count(), (long) Math.ceil(position)));
-      long low = group < size ? range.lows()[group] : Long.MIN_VALUE;
-      long high = group < size ? range.highs()[group] : Long.MAX_VALUE;
-      values.addDouble(valueAmong(bracket.count(), rank -> bracket.keyAt(rank, low, high)));
-      return isHeld;
-    }
-  }
+  /** A scan's groups, with the states of their aggregates. */
+  private record Found(Page rows, List<ScanResult.State> states, long values) {}
 
   private PercentilePages(Execution execution, Plan.Percentiles plan) {
     this.execution = execution;
     this.plan = plan;
-    groups = (ScanPlan.Groups) plan.samples().scan().output();
+    scan = plan.samples().scan();
+    groups =
+        (ScanPlan.Groups)
+            (scan.output() instanceof ScanPlan.WholeSeries steps ? steps.then() : scan.output());
     keyCount = groups.keys().size();
     mostValues = Math.min(MOST_VALUES_IN_A_SCAN, execution.mostHeld() / 2);
     for (int i = 0; i < plan.reductions().size(); i++) {
       if (plan.reductions().get(i) instanceof Reduction.Percentile percentile) {
-        wanted.add(new Wanted(keyCount + i, percentile));
+        List<Quantile> ofSample =
+            quantiles.computeIfAbsent(groups.aggregates().get(i), _ -> new ArrayList<>());
+        wanted.add(new PercentileSearch(i, percentile, ofSample.size()));
+        ofSample.add(wanted.getLast().quantile);
       }
     }
   }
@@ -156,20 +106,55 @@ final class PercentilePages implements Pages {
     return next.next();
   }
 
-  private CompletableFuture<Page> scan(List<Aggregate> aggregates, @Nullable GroupBounds bounds) {
-    var output = new ScanPlan.Groups(groups.keys(), aggregates, groups.maxGroups(), null, bounds);
-    return new ScanPages(
-            execution, new Plan.Scan(plan.samples().table(), plan.samples().scan().giving(output)))
-        .next();
+  private CompletableFuture<Found> read(ScanPlan rows, ScanPlan.Groups output) {
+    ScanPlan whole =
+        rows.giving(
+            rows.output() instanceof ScanPlan.WholeSeries steps ? steps.giving(output) : output);
+    return new ScanPages(execution, new Plan.Scan(plan.samples().table(), whole))
+        .readRound(
+            List.of(),
+            results -> {
+              var merged = (ScanResult.Partial) ScanResults.merge(whole, results);
+              ScanResult.Page page = ScanResults.finish(whole, List.of(merged));
+              return new Found(
+                  new Page(page.columns(), page.size(), true), merged.states(), merged.weight());
+            });
+  }
+
+  /** Whether the groups are those of a table's own rows, and name its columns by their ids. */
+  private boolean groupsStoredRows() {
+    return scan.output() instanceof ScanPlan.Groups && scan.table().rollup() == null;
+  }
+
+  /** The position of the first tag among the keys, or a negative number. */
+  private int firstTagKey() {
+    return groupsStoredRows()
+        ? groups.keys().indexOf(new Expression.Column(scan.table().firstTagId(), ValueType.TEXT))
+        : -1;
+  }
+
+  private boolean isOfFirstTag(ScanPlan.TagFilter filter) {
+    return filter.columnId() == scan.table().firstTagId();
   }
 
   private CompletableFuture<Page> sample() {
-    // Several percentiles of one input share a sample.
     List<Aggregate> distinct = groups.aggregates().stream().distinct().toList();
-    return scan(distinct, null)
-        .thenCompose(found ->
-            execution.work(
-                HeldRows.valuesIn(found) * wanted.size(), () -> takeSamples(found, distinct)))
+    boolean staysInFirstTag =
+        firstTagKey() >= 0
+            || (groupsStoredRows()
+                && scan.tagFilters().stream()
+                    .anyMatch(filter -> isOfFirstTag(filter) && filter.values().size() == 1));
+    var output =
+        new ScanPlan.Groups(
+            groups.keys(),
+            distinct,
+            groups.maxGroups(),
+            null,
+            null,
+            staysInFirstTag ? List.copyOf(quantiles.values()) : null);
+    return read(scan, output)
+        .thenCompose(
+            found -> execution.work(workOn(found.values()), () -> takeSamples(found, distinct)))
         .exceptionallyCompose(failure -> {
           if (!ScanPages.isTooLarge(failure) || Scratch.isTooSlow(failure)) {
             return failedFuture(failure);
@@ -181,19 +166,20 @@ final class PercentilePages implements Pages {
 
   /** Groups by a bucket of the time are taken in two halves, which together read each row once. */
   private Plan inLessMemory() {
-    ScanPlan all = plan.samples().scan();
-    long last = Math.min(all.maxTime(), execution.backend().wallNanos());
+
+    long last = Math.min(scan.maxTime(), execution.backend().wallNanos());
     for (Expression key : groups.keys()) {
-      if (key instanceof Expression.Bucket bucket
+      if (groupsStoredRows()
+          && key instanceof Expression.Bucket bucket
           && bucket.input() instanceof Expression.Column time
-          && time.id() == all.table().timeColumnId()
-          && all.minTime() > Long.MIN_VALUE
-          && bucket.floor(last) > all.minTime()) {
-        long middle = bucket.floor(all.minTime() / 2 + last / 2);
-        long cut = middle > all.minTime() ? middle : bucket.floor(last);
+          && time.id() == scan.table().timeColumnId()
+          && scan.minTime() > Long.MIN_VALUE
+          && bucket.floor(last) > scan.minTime()) {
+        long middle = bucket.floor(scan.minTime() / 2 + last / 2);
+        long cut = middle > scan.minTime() ? middle : bucket.floor(last);
         return new Plan.Concatenate(
             plan.types(),
-            List.of(() -> within(all.minTime(), cut - 1), () -> within(cut, all.maxTime())));
+            List.of(() -> within(scan.minTime(), cut - 1), () -> within(cut, scan.maxTime())));
       }
     }
     return plan.onGateway();
@@ -201,33 +187,31 @@ final class PercentilePages implements Pages {
 
   private Plan within(long first, long last) {
     Function<Plan.Scan, Plan> narrowed =
-        scan -> new Plan.Scan(scan.table(), scan.scan().within(first, last));
+        step -> new Plan.Scan(step.table(), step.scan().within(first, last));
     return new Plan.Percentiles(
         (Plan.Scan) narrowed.apply(plan.samples()),
         plan.reductions(),
         (Plan.Group) Refiltering.withScan(plan.onGateway(), narrowed));
   }
 
-  private Page takeSamples(Page found, List<Aggregate> distinct) {
-    sampledValues = HeldRows.valuesIn(found);
+  /** Each value that is counted for memory stands for several of a list. */
+  private long workOn(long values) {
+    return values * Execution.BYTES_PER_VALUE / Long.BYTES * wanted.size();
+  }
+
+  private Page takeSamples(Found found, List<Aggregate> distinct) {
+    sampledValues = found.values();
     execution.keep(sampledValues);
-    size = found.size();
-    keys = List.copyOf(found.columns().subList(0, keyCount));
+    size = found.rows().size();
+    keys = List.copyOf(found.rows().columns().subList(0, keyCount));
     List<Vector> columns = new ArrayList<>(keys);
     groups
         .aggregates()
-        .forEach(each -> columns.add(found.column(keyCount + distinct.indexOf(each))));
-    IdentityHashMap<Vector, @Nullable Sample[]> unpacked = new IdentityHashMap<>();
-    for (Wanted each : wanted) {
-      each.samples = unpacked.computeIfAbsent(columns.get(each.column), this::samplesIn);
-      VectorBuilder values = new VectorBuilder(ValueType.DOUBLE, size);
-      for (Sample sample : each.samples) {
-        values.addValue(
-            sample != null && sample.isWhole()
-                ? (Object) each.valueAmong(sample.count(), sample::keyAt)
-                : null);
-      }
-      columns.set(each.column, values.build());
+        .forEach(each -> columns.add(found.rows().column(keyCount + distinct.indexOf(each))));
+    for (PercentileSearch each : wanted) {
+      ScanResult.State state =
+          found.states().get(distinct.indexOf(groups.aggregates().get(each.reduction)));
+      columns.set(keyCount + each.reduction, each.takeSamples(state, size, pending));
     }
     margins = new double[size];
     Arrays.fill(
@@ -238,17 +222,21 @@ final class PercentilePages implements Pages {
         .take(IntStream.range(0, size).filter(group -> !pending.get(group)).toArray());
   }
 
-  private @Nullable Sample[] samplesIn(Vector packed) {
-    @Nullable Sample[] samples = new Sample[size];
-    for (int group = 0; group < size; group++) {
-      Sample sample =
-          packed.isNull(group) ? null : Sample.unpack(((Vector.Texts) packed).get(group));
-      samples[group] = sample;
-      if (sample != null && !sample.isWhole()) {
-        pending.set(group);
-      }
+  /** Leaves out the values of the first tag that none of these groups has. */
+  private ScanPlan scanFor(BitSet asked) {
+    if (firstTagKey() < 0) {
+      return scan;
     }
-    return samples;
+    Vector.Texts values = (Vector.Texts) keys.get(firstTagKey());
+    if (asked.stream().anyMatch(values::isNull)) {
+      return scan;
+    }
+    List<ScanPlan.TagFilter> filters = new ArrayList<>(scan.tagFilters());
+    filters.removeIf(this::isOfFirstTag);
+    filters.add(
+        new ScanPlan.TagFilter(
+            scan.table().firstTagId(), asked.stream().mapToObj(values::get).distinct().toList()));
+    return scan.ofSeries(filters, scan.seriesFilter());
   }
 
   private CompletableFuture<Page> narrow() {
@@ -261,11 +249,15 @@ final class PercentilePages implements Pages {
     aggregates.add(new Aggregate(Aggregate.Function.COUNT, null, null));
     BitSet asked = new BitSet();
     return execution
-        .work(sampledValues * wanted.size(), () -> boundsOf(asked))
-        .thenCompose(bounds -> scan(aggregates, bounds))
+        .work(workOn(sampledValues), () -> boundsOf(asked))
+        .thenCompose(bounds ->
+            read(
+                scanFor(asked),
+                new ScanPlan.Groups(
+                    groups.keys(), aggregates, groups.maxGroups(), null, bounds, null)))
         .handle((found, failure) -> {
           if (failure == null) {
-            return execution.work(HeldRows.valuesIn(found), () -> takeBrackets(found, asked));
+            return execution.work(workOn(found.values()), () -> takeBrackets(found, asked));
           }
           if (!ScanPages.isTooLarge(failure)
               || Scratch.isTooSlow(failure)
@@ -282,36 +274,33 @@ final class PercentilePages implements Pages {
    * Chooses the groups for the next scan. The others get equal bounds, between which nothing lies.
    */
   private GroupBounds boundsOf(BitSet asked) {
-    wanted.forEach(each -> each.range = new GroupBounds.Range(new long[size], new long[size]));
+    List<GroupBounds.Range> ranges = new ArrayList<>();
+    wanted.forEach(each -> ranges.add(each.clearBounds()));
     valuesAsked = 0;
     for (int group = pending.nextSetBit(0);
         group >= 0 && valuesAsked <= mostValues;
         group = pending.nextSetBit(group + 1)) {
       asked.set(group);
-      for (Wanted each : wanted) {
-        valuesAsked += 1 + each.setBounds(group);
+      for (PercentileSearch each : wanted) {
+        valuesAsked += 1 + each.setBounds(group, margins[group]);
       }
     }
-    return new GroupBounds(keys, size, wanted.stream().map(each -> each.range).toList());
+    return new GroupBounds(keys, size, ranges);
   }
 
-  private Page takeBrackets(Page found, BitSet asked) {
+  private Page takeBrackets(Found found, BitSet asked) {
     if (!hasTakenNewGroups) {
       hasTakenNewGroups = true;
-      asked.set(size, found.size());
+      asked.set(size, found.rows().size());
     }
     int[] rows = asked.stream().toArray();
-    List<Vector> columns = new ArrayList<>(found.take(rows).columns());
+    List<Vector> columns = new ArrayList<>(found.rows().take(rows).columns());
     long[] counts = ((Vector.Longs) columns.removeLast()).values();
     BitSet missed = new BitSet();
-    for (Wanted each : wanted) {
-      VectorBuilder values = new VectorBuilder(ValueType.DOUBLE, rows.length);
-      for (int group : rows) {
-        if (!each.addFrom(found, group, values)) {
-          missed.set(group);
-        }
-      }
-      columns.set(each.column, values.build());
+    for (PercentileSearch each : wanted) {
+      columns.set(
+          keyCount + each.reduction,
+          each.takeBrackets(found.states().get(each.reduction), rows, missed));
     }
     pending.andNot(asked);
     pending.or(missed);

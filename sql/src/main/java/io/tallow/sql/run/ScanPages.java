@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of a scan: one round over all regions, then each unfinished range in turn. */
@@ -23,11 +24,14 @@ final class ScanPages implements Pages {
   /** In values. It is sixteen times a usual round. */
   private static final long LEAST_MEMORY_FOR_FULL_ROUNDS = 16 << 20;
 
+  private static final int COPIES_OF_A_PAGE = 4;
+
   private final Execution execution;
 
   private final Deque<Resume> unfinished = new ArrayDeque<>();
   private ScanPlan plan;
   private TableSchema table;
+  private @Nullable Pages onGateway;
 
   ScanPages(Execution execution, Plan.Scan scan) {
     this.execution = execution;
@@ -53,22 +57,44 @@ final class ScanPages implements Pages {
 
   @Override
   public CompletableFuture<Page> next() {
-    return nextWith(List.of());
+    return onGateway == null ? nextWith(List.of()) : onGateway.next();
   }
 
   /** The next page, which also takes in other answers to the plan. */
   CompletableFuture<Page> nextWith(List<ScanResult> others) {
+    CompletableFuture<Page> page = readRound(others, this::pageOf);
+    if (!(plan.output() instanceof ScanPlan.WholeSeries)) {
+      return page;
+    }
+    return page.exceptionallyCompose(failure -> {
+      if (!isTooLarge(failure) || !WholeSeriesPages.suit(plan, failure)) {
+        return CompletableFuture.failedFuture(failure);
+      }
+      onGateway = new WholeSeriesPages(execution, new Plan.Scan(table, plan), others);
+      return onGateway.next();
+    });
+  }
+
+  /** Reads the next round, and makes something of its answers and the others. */
+  <T> CompletableFuture<T> readRound(
+      List<ScanResult> others, Function<List<ScanResult>, T> finish) {
     Resume resume = unfinished.poll();
     return unmerged(resume)
         .thenCompose(found -> {
           List<ScanResult> results = others.isEmpty() ? found : Expressions.concat(found, others);
+          if (plan.output() instanceof ScanPlan.WholeSeries whole
+              && whole.first() instanceof ScanPlan.RawRows
+              && whole.then() instanceof ScanPlan.RawRows) {
+            // These rows come all at once, and the steps above need room to copy them.
+            execution.hold(COPIES_OF_A_PAGE * results.stream().mapToLong(ScanResult::weight).sum());
+          }
           if (resume == null) {
             execution.startedScan(table);
           }
           for (int i = 0; i < results.size(); i++) {
             execution.scanned(results.get(i).statistics());
           }
-          return execution.work(values(results), () -> pageOf(results));
+          return execution.work(values(results), () -> finish.apply(results));
         });
   }
 

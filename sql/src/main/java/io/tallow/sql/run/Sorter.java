@@ -1,37 +1,26 @@
 package io.tallow.sql.run;
 
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.RowSorter;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Orders the rows of a page. */
 final class Sorter {
-  /** When fewer than one row in this many is kept, a heap finds them sooner than a sort. */
+  /** Runs of fewer rows than this are not worth gathering. */
   private static final int FEW = 16;
 
   private Sorter() {}
 
   /** The first {@code keep} rows in order. */
   static Page sort(Page page, List<Plan.SortKey> keys, long keep) {
-    IntComparator rowOrder = comparator(page, keys);
-    if (keep < page.size() / FEW) {
-      return page.take(best(page.size(), (int) keep, rowOrder));
-    }
-    boolean sorted = isSorted(page.size(), rowOrder);
-    if (sorted && keep >= page.size()) {
-      return page;
-    }
-    int[] order = new int[page.size()];
-    Arrays.setAll(order, row -> row);
-    for (Plan.SortKey key : sorted ? List.<Plan.SortKey>of() : keys.reversed()) {
-      order = new KeySort(page.column(key.column()), key).apply(order);
-    }
-    return page.take(keep >= order.length ? order : Arrays.copyOf(order, (int) keep));
+    int[] order = sorter(page, keys).sorted(keep);
+    return order == null ? page : page.take(order);
   }
 
   /**
@@ -43,7 +32,7 @@ final class Sorter {
     if (starts.length <= 1 || starts.length > page.size() / FEW) {
       return page;
     }
-    IntComparator rowOrder = comparator(page, keys);
+    RowSorter rowOrder = sorter(page, keys);
     int[] runs = IntStream.range(0, starts.length).toArray();
     IntArrays.mergeSort(runs, (one, other) -> rowOrder.compare(starts[one], starts[other]));
     int[] order = new int[page.size()];
@@ -59,51 +48,23 @@ final class Sorter {
 
   /** The rows at which the keys differ from the row before. */
   static int[] runStarts(Page page, List<Plan.SortKey> keys) {
-    IntComparator rowOrder = comparator(page, keys);
+    RowSorter rowOrder = sorter(page, keys);
     return IntStream.range(0, page.size())
         .filter(row -> row == 0 || rowOrder.compare(row - 1, row) != 0)
         .toArray();
   }
 
-  private static boolean isSorted(int size, IntComparator rowOrder) {
-    for (int row = 1; row < size; row++) {
-      if (rowOrder.compare(row - 1, row) > 0) {
-        return false;
-      }
-    }
-    return true;
+  private static RowSorter sorter(Page page, List<Plan.SortKey> keys) {
+    return new RowSorter(page, orderOf(keys));
   }
 
-  private static int[] best(int size, int count, IntComparator rowOrder) {
-    IntHeapPriorityQueue worstFirst = new IntHeapPriorityQueue(count + 1, rowOrder.reversed());
-    for (int row = 0; row < size && count > 0; row++) {
-      if (row < count) {
-        worstFirst.enqueue(row);
-      } else if (rowOrder.compare(row, worstFirst.firstInt()) < 0) {
-        worstFirst.dequeueInt();
-        worstFirst.enqueue(row);
-      }
+  static List<ScanPlan.RowOrder> orderOf(List<Plan.SortKey> keys) {
+    List<ScanPlan.RowOrder> order = new ArrayList<>(keys.size());
+    for (Plan.SortKey key : keys) {
+      order.add(
+          new ScanPlan.RowOrder(
+              new Expression.Column(key.column(), key.type()), key.descending(), key.nullsFirst()));
     }
-    int[] rows = new int[count];
-    for (int i = count - 1; i >= 0; i--) {
-      rows[i] = worstFirst.dequeueInt();
-    }
-    return rows;
-  }
-
-  private static IntComparator comparator(Page page, List<Plan.SortKey> keys) {
-    KeySort[] byKey = new KeySort[keys.size()];
-    for (int i = 0; i < byKey.length; i++) {
-      byKey[i] = new KeySort(page.column(keys.get(i).column()), keys.get(i));
-    }
-    return (left, right) -> {
-      for (KeySort key : byKey) {
-        int order = key.compare(left, right);
-        if (order != 0) {
-          return order;
-        }
-      }
-      return 0;
-    };
+    return order;
   }
 }

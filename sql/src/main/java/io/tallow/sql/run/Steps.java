@@ -58,7 +58,7 @@ record Steps(Execution execution) {
               window.partition(),
               window.order(),
               window.calls().size(),
-              page -> WindowFunctions.apply(execution, window, page));
+              page -> new WindowColumns(execution, page).add(window));
       case Plan.Join join ->
           new JoinPages(execution, join, pages(join.streamed()), pages(join.held()), true);
       case Plan.Expand expand -> new SeriesPages(execution, expand);

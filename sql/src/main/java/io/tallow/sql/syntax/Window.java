@@ -1,5 +1,8 @@
 package io.tallow.sql.syntax;
 
+import io.tallow.model.scan.Frame.Edge;
+import io.tallow.model.scan.Frame.Exclusion;
+import io.tallow.model.scan.Frame.Unit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,26 +31,4 @@ public sealed interface Window {
 
   /** Only PRECEDING and FOLLOWING have an offset. */
   record Bound(Edge edge, @Nullable Syntax offset) {}
-
-  enum Unit {
-    ROWS,
-    RANGE,
-    GROUPS
-  }
-
-  /** In the order of the rows. */
-  enum Edge {
-    UNBOUNDED_PRECEDING,
-    PRECEDING,
-    CURRENT_ROW,
-    FOLLOWING,
-    UNBOUNDED_FOLLOWING
-  }
-
-  enum Exclusion {
-    NO_OTHERS,
-    CURRENT_ROW,
-    GROUP,
-    TIES
-  }
 }

@@ -1,10 +1,12 @@
-package io.tallow.sql.run;
+package io.tallow.model.scan;
 
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.Runs;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
-import io.tallow.sql.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -12,17 +14,80 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stable sort by one key. Tags and time buckets repeat heavily, so it orders only the distinct
  * values, and then places the rows by counting.
  */
-record KeySort(Vector column, Plan.SortKey key) {
+record KeySort(Vector column, ValueType type, ScanPlan.RowOrder key) {
   private static final int ABSENT = -1;
   private static final int MOST_EXPECTED_VALUES = 4096;
 
   /** It is odd, so that the sums of neighbours meet it too. */
   private static final int ROWS_BETWEEN_CHECKS = 255;
+
+  static KeySort of(Rows rows, ScanPlan.RowOrder key) {
+    return new KeySort(Evaluator.evaluate(key.key(), rows), key.key().type(), key);
+  }
+
+  /** For each row, a long that never orders two rows the wrong way round. Texts share one. */
+  long[] ranks() {
+    long[] ranks = new long[column.size()];
+    long flip = key.descending() ? -1 : 0;
+    if (column instanceof Vector.Longs(long[] longs, _, _)) {
+      flip ^= type == ValueType.UNSIGNED ? Long.MIN_VALUE : 0;
+      for (int row = 0; row < ranks.length; row++) {
+        ranks[row] = longs[row] ^ flip;
+      }
+    } else if (column instanceof Vector.Doubles(double[] doubles, _, _)) {
+      for (int row = 0; row < ranks.length; row++) {
+        ranks[row] = ValueOrder.rank(doubles[row]) ^ flip;
+      }
+    }
+    boolean[] nulls = column.nulls();
+    for (int row = 0; nulls != null && row < ranks.length; row++) {
+      if (nulls[row]) {
+        ranks[row] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+    }
+    return ranks;
+  }
+
+  /** Cuts some runs wherever this key changes. Returns null if one is not in this key's order. */
+  @SuppressWarnings("ReferenceEquality") // Equal copies of a text are compared.
+  @Nullable Runs cut(Runs runs) {
+    @Nullable String[] texts = column instanceof Vector.Texts all ? all.values() : null;
+    boolean hasExactRanks = texts == null && column.nulls() == null;
+    long[] ranks =
+        hasExactRanks
+                && column instanceof Vector.Longs longs
+                && !key.descending()
+                && type != ValueType.UNSIGNED
+            ? longs.values()
+            : ranks();
+    int[] starts = new int[runs.rows() + 1];
+    int count = 0;
+    for (int run = 0; run < runs.count(); run++) {
+      starts[count++] = runs.starts()[run];
+      for (int row = runs.starts()[run] + 1, end = runs.starts()[run + 1]; row < end; row++) {
+        if (ranks[row - 1] < ranks[row]) {
+          starts[count++] = row;
+        } else if (texts == null
+            ? !hasExactRanks || ranks[row - 1] > ranks[row]
+            : texts[row - 1] != texts[row]) {
+          int order = compare(row - 1, row);
+          if (order > 0) {
+            return null;
+          }
+          starts[count] = row;
+          count += order < 0 ? 1 : 0;
+        }
+      }
+    }
+    starts[count++] = runs.rows();
+    return new Runs(count == starts.length ? starts : Arrays.copyOf(starts, count));
+  }
 
   int compare(int left, int right) {
     if ((left + right) % ROWS_BETWEEN_CHECKS == 1) {
@@ -32,7 +97,7 @@ record KeySort(Vector column, Plan.SortKey key) {
       int nullsLast = Boolean.compare(column.isNull(left), column.isNull(right));
       return key.nullsFirst() ? -nullsLast : nullsLast;
     }
-    int ascending = ValueOrder.compare(key.type(), column, left, column, right);
+    int ascending = ValueOrder.compare(type, column, left, column, right);
     return key.descending() ? -ascending : ascending;
   }
 
@@ -94,8 +159,8 @@ record KeySort(Vector column, Plan.SortKey key) {
     if (column instanceof Vector.Texts texts) {
       Object2IntOpenHashMap<String> byText = new Object2IntOpenHashMap<>(expected);
       byText.defaultReturnValue(ABSENT);
-      return key.type().isPacked()
-          ? row -> byText.putIfAbsent(ValueOrder.identity(key.type(), texts.get(row)), row)
+      return type.isPacked()
+          ? row -> byText.putIfAbsent(ValueOrder.identity(type, texts.get(row)), row)
           : row -> byText.putIfAbsent(texts.get(row), row);
     }
     Long2IntOpenHashMap byRank = new Long2IntOpenHashMap(expected);
@@ -131,10 +196,9 @@ record KeySort(Vector column, Plan.SortKey key) {
   private long rank(int row, int sharedPrefix) {
     return switch (column) {
       case Vector.Longs longs ->
-          longs.values()[row] ^ (key.type() == ValueType.UNSIGNED ? Long.MIN_VALUE : 0);
+          longs.values()[row] ^ (type == ValueType.UNSIGNED ? Long.MIN_VALUE : 0);
       case Vector.Doubles doubles -> ValueOrder.rank(doubles.values()[row]);
-      case Vector.Texts texts when key.type().isPacked() ->
-          ValueOrder.rank(key.type(), texts.get(row));
+      case Vector.Texts texts when type.isPacked() -> ValueOrder.rank(type, texts.get(row));
       case Vector.Texts texts -> leadingCharacters(texts.get(row), sharedPrefix);
     };
   }

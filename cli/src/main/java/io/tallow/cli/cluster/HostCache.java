@@ -28,8 +28,8 @@ final class HostCache {
   private HostCache() {}
 
   /** The cache that this folder's nodes of a release should use. */
-  static StartCache choose(ClusterFolder folder, Release release) {
-    StartCache installed = StartCache.installedWith(release);
+  static StartCache choose(ClusterFolder folder, Release release, boolean forZgc) {
+    StartCache installed = StartCache.installedWith(release, forZgc);
     if (installed.isCurrent()) {
       return installed;
     }
@@ -37,11 +37,11 @@ final class HostCache {
     int build =
         Objects.hash(jar.getPath(), jar.lastModified(), jar.length(), Runtime.version().toString());
     return new StartCache(
-        release, folder.path().resolve(FOLDER).resolve(HexFormat.of().toHexDigits(build)));
+        release, folder.path().resolve(FOLDER).resolve(HexFormat.of().toHexDigits(build)), forZgc);
   }
 
   static void buildSoon(ClusterFolder folder, Layout layout) {
-    StartCache cache = choose(folder, Release.own());
+    StartCache cache = choose(folder, Release.own(), NodeLauncher.mostUseZgc(layout));
     if (cache.isCurrent()) {
       return;
     }

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Shares a machine's memory and cores among its nodes. */
 final class JvmSizing {
+  static final String ZGC = "-XX:+UseZGC";
+
   /** What a node needs beside its heap: classes, compiled code, threads and socket buffers. */
   private static final long OVERHEAD_MEGABYTES = 110;
 
@@ -117,7 +119,7 @@ final class JvmSizing {
     if (cores > 1) {
       return List.of("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent");
     }
-    return List.of(heap < SMALL_HEAP_MEGABYTES ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
+    return List.of(heap < SMALL_HEAP_MEGABYTES ? "-XX:+UseSerialGC" : ZGC);
   }
 
   /**

@@ -42,8 +42,10 @@ final class NodeLauncher {
       throws IOException {
     Path folder = cluster.data(node);
     Path log = cluster.log(node);
-    StartCache cache = HostCache.choose(cluster, release);
-    List<String> command = new ArrayList<>(release.command(jvmFlags(layout, node.kind(), cache)));
+    List<String> flags = jvmFlags(layout, node.kind());
+    StartCache cache = HostCache.choose(cluster, release, flags.contains(JvmSizing.ZGC));
+    flags.addAll(0, cache.flags(node.kind()));
+    List<String> command = new ArrayList<>(release.command(flags));
     command.addAll(arguments(layout, node, folder));
 
     if (log.toFile().length() > MAX_LOG_BYTES) {
@@ -117,7 +119,15 @@ final class NodeLauncher {
     return arguments;
   }
 
-  private static List<String> jvmFlags(Layout layout, NodeKind kind, StartCache cache) {
+  static boolean mostUseZgc(Layout layout) {
+    long count =
+        layout.nodes().stream()
+            .filter(node -> jvmFlags(layout, node.kind()).contains(JvmSizing.ZGC))
+            .count();
+    return 2 * count >= layout.nodes().size();
+  }
+
+  private static List<String> jvmFlags(Layout layout, NodeKind kind) {
     List<String> chosen =
         Stream.of("TALLOW_JAVA_OPTIONS", "TALLOW_" + kind.name() + "_JAVA_OPTIONS")
             .flatMap(
@@ -130,7 +140,6 @@ final class NodeLauncher {
     if (chosen.stream().anyMatch(NodeLauncher::picksCollector)) {
       flags.removeIf(NodeLauncher::picksCollector);
     }
-    flags.addAll(cache.flags(kind));
     flags.addAll(chosen);
     return flags;
   }

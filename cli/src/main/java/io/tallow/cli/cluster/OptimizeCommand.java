@@ -27,7 +27,8 @@ public final class OptimizeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (rehearsal == null) {
-      StartCache cache = StartCache.installedWith(Release.own());
+      boolean forZgc = Runtime.getRuntime().availableProcessors() == 1;
+      StartCache cache = StartCache.installedWith(Release.own(), forZgc);
       cache.build();
       System.out.println("Wrote the start-up cache to " + cache.folder());
     } else if (storage) {

@@ -17,14 +17,16 @@ import java.util.stream.Stream;
  *
  * <p>A JVM loads every class of its cache as it starts. Most nodes are storage nodes, and need less
  * than half of the classes, so they have a cache of their own.
+ *
+ * @param forZgc ZGC has no compressed pointers, so it cannot share a cache with other collectors
  */
-record StartCache(Release release, Path folder) {
-  private static final String GENERAL = "tallow.aot";
-  private static final String STORAGE = "storage.aot";
+record StartCache(Release release, Path folder, boolean forZgc) {
+  private static final String GENERAL = "tallow";
+  private static final String STORAGE = "storage";
   private static final int LOWEST_PRIORITY = 19;
 
-  static StartCache installedWith(Release release) {
-    return new StartCache(release, release.jar().resolveSibling(".").normalize());
+  static StartCache installedWith(Release release, boolean forZgc) {
+    return new StartCache(release, release.jar().resolveSibling(".").normalize(), forZgc);
   }
 
   boolean isCurrent() {
@@ -32,7 +34,11 @@ record StartCache(Release release, Path folder) {
   }
 
   private boolean isCurrent(String name) {
-    return folder.resolve(name).toFile().lastModified() > release.jar().toFile().lastModified();
+    return file(name).toFile().lastModified() > release.jar().toFile().lastModified();
+  }
+
+  private Path file(String name) {
+    return folder.resolve(name + (forZgc ? "-zgc.aot" : ".aot"));
   }
 
   /** Returns the flags that use the cache, or none without a current one. */
@@ -41,7 +47,7 @@ record StartCache(Release release, Path folder) {
     return Stream.of(kind == NodeKind.STORAGE ? STORAGE : GENERAL, GENERAL)
         .filter(this::isCurrent)
         .limit(1)
-        .map(name -> "-XX:AOTCache=" + folder.resolve(name))
+        .map(name -> "-XX:AOTCache=" + file(name))
         .toList();
   }
 
@@ -73,7 +79,7 @@ record StartCache(Release release, Path folder) {
       rehearse(drafts, data, niceness);
       for (String name : List.of(STORAGE, GENERAL)) {
         drafts.resolve(name).toFile().setReadable(true, false);
-        Files.move(drafts.resolve(name), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(drafts.resolve(name), file(name), StandardCopyOption.ATOMIC_MOVE);
       }
     } finally {
       Folders.delete(drafts);
@@ -104,9 +110,10 @@ record StartCache(Release release, Path folder) {
 
   private ProcessBuilder recording(Path output, int niceness, String... arguments) {
     List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
-    // A heap under 32 GB gives the cache the compressed pointers that nodes use.
+    // A heap under 32 GB gives the cache the compressed pointers that nodes without ZGC use.
+    String collector = forZgc ? JvmSizing.ZGC : "-XX:+UseG1GC";
     command.addAll(
-        release.command(List.of("-Xmx512m", "-XX:+UseG1GC", "-XX:AOTCacheOutput=" + output)));
+        release.command(List.of("-Xmx512m", collector, "-XX:AOTCacheOutput=" + output)));
     command.add("optimize");
     command.addAll(List.of(arguments));
     var builder = new ProcessBuilder(command);

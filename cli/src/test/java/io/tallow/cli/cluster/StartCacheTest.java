@@ -53,8 +53,22 @@ class StartCacheTest {
     assertThat(flags(NodeKind.DISK)).isEmpty();
   }
 
+  @Test
+  void nodesWithZgcGetOnlyOneThatWasMadeForIt() throws IOException {
+    String usual = write(top.resolve("tallow.aot"), 200);
+    assertThat(cache(true).flags(NodeKind.DISK)).isEmpty();
+
+    String made = write(cache(true).folder().resolve("tallow-zgc.aot"), 200);
+    assertThat(cache(true).flags(NodeKind.DISK)).containsExactly(made);
+    assertThat(flags(NodeKind.DISK)).containsExactly(usual);
+  }
+
   private StartCache cache() {
-    return HostCache.choose(folder, new Release(top.resolve("tallow"), top.resolve("tallow.jar")));
+    return cache(false);
+  }
+
+  private StartCache cache(boolean forZgc) {
+    return HostCache.choose(folder, new Release(top.resolve("tallow"), top.resolve("tallow.jar")), forZgc);
   }
 
   private List<String> flags(NodeKind kind) {

@@ -11,6 +11,20 @@ import java.util.Map;
 final class BlindTime {
   private BlindTime() {}
 
+  /** What the last round before the fault took, in seconds, or NaN if there was none. */
+  static double ofProbeAlone(Fault fault, List<Round> rounds) {
+    Map<String, Round> latest = new HashMap<>();
+    for (Round round : rounds) {
+      if (round.end() <= fault.start()) {
+        latest.merge(round.tenant(), round, (one, other) -> one.end() > other.end() ? one : other);
+      }
+    }
+    return latest.values().stream()
+        .mapToDouble(round -> (round.end() - round.start()) / 1e6)
+        .max()
+        .orElse(Double.NaN);
+  }
+
   /** In seconds, or NaN if some tenant finished no probe that began after the fault. */
   static double of(Fault fault, List<Round> rounds) {
     Map<String, Long> firstEnds = new HashMap<>();

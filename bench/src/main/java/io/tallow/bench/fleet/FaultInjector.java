@@ -163,6 +163,8 @@ final class FaultInjector {
     beginPhase(hit);
     AtomicInteger unanswered = startSchemaChanges(hit);
 
+    Closeable gatewaysStruck = markGateways(names);
+
     long start = Clock.now();
     Struck struck = strike(action, struckNodes);
     int unfinishedChanges = unanswered.get();
@@ -170,7 +172,8 @@ final class FaultInjector {
     long end;
     boolean clean = Set.of(Action.KILL, Action.STALL, Action.PAUSE, Action.SERIES).contains(action);
     Future<?> probing = load.start(() -> probe(clean ? start : plannedEnd));
-    try (Closeable _ = struck.undo()) {
+    try (gatewaysStruck;
+        Closeable _ = struck.undo()) {
       if (action == Action.KILL || action == Action.STALL) {
         Parallel.join(probing);
       }
@@ -185,6 +188,20 @@ final class FaultInjector {
         "%s%s, %d regions, %d changes"
             .formatted(victim, struck.detail(), hit.size(), unfinishedChanges);
     return new Fault(kind.toString(), detail, start, end, false, due, names);
+  }
+
+  private Closeable markGateways(List<String> struck) throws IOException {
+    List<String> gateways = namesOf(cluster.file().withRole("gateway"));
+    List<Closeable> marks =
+        struck.stream()
+            .filter(gateways::contains)
+            .map(name -> load.gateways.strike(gateways.indexOf(name)))
+            .toList();
+    return () -> {
+      for (Closeable mark : marks) {
+        mark.close();
+      }
+    };
   }
 
   private Struck strike(Action action, List<Node> nodes) throws IOException {
@@ -241,6 +258,10 @@ final class FaultInjector {
 
   /** A fault that is not clean can blind regions at any time, so the probes go on through it. */
   private void probe(long until) throws IOException {
+    if (until <= Clock.now()) {
+      TenantProbe.roundOfAll(probes);
+      return;
+    }
     Parallel.forEach(
         probes,
         probes.size(),

@@ -215,6 +215,7 @@ public final class FleetReport {
             "Best",
             "Median",
             "Worst",
+            "Probe alone",
             "Worst p99, ms",
             "Calm after, s",
             "Worst was");
@@ -228,6 +229,7 @@ public final class FleetReport {
                 BlindTime.of(sorted.getFirst(), rounds),
                 BlindTime.of(sorted.get(sorted.size() / 2), rounds),
                 BlindTime.of(sorted.getLast(), rounds),
+                BlindTime.ofProbeAlone(sorted.getLast(), rounds),
                 sorted.stream().mapToDouble(timeline::p99Millis).max().orElseThrow(),
                 sorted.stream().mapToDouble(timeline::secondsUntilCalm).max().orElseThrow(),
                 sorted.getLast().detail()));

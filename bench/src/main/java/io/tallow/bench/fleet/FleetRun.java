@@ -134,7 +134,7 @@ public final class FleetRun implements AutoCloseable {
         "measuring %d s from %s",
         options.steadySeconds, Instant.ofEpochSecond(warm / Clock.SECOND));
     for (int round = 0; round < 3; round++) {
-      Parallel.forEach(probes, probes.size(), TenantProbe::round);
+      TenantProbe.roundOfAll(probes);
     }
     Clock.sleepUntil(warm);
     load.measurements.startRecording();
@@ -195,6 +195,9 @@ public final class FleetRun implements AutoCloseable {
         if (watch.isCollapsed()) {
           return;
         }
+        if (!kind.action().isLoad()) {
+          TenantProbe.roundOfAll(probes);
+        }
         say("%s begins", kind);
         if (kind.action().isLoad()) {
           addLoad(kind);
@@ -244,11 +247,12 @@ public final class FleetRun implements AutoCloseable {
 
   private void tellFault(Fault fault) {
     say(
-        "%s (%s) at %s: blind for %s s, p99 %s ms, calm after %s s",
+        "%s (%s) at %s: blind for %s s (a probe alone took %s s), p99 %s ms, calm after %s s",
         fault.kind(),
         fault.detail(),
         Instant.ofEpochMilli(fault.start() / 1000),
         format(BlindTime.of(fault, rounds())),
+        format(BlindTime.ofProbeAlone(fault, rounds())),
         format(load.measurements.timeline.p99Millis(fault)),
         format(load.measurements.timeline.secondsUntilCalm(fault)));
   }

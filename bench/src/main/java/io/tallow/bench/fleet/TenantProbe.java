@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * round adds little to what it measures.
  */
 final class TenantProbe {
+  private static final int CHECKS_AT_ONCE = 2;
 
   private final Load load;
   private final Tenant tenant;
@@ -80,6 +81,18 @@ final class TenantProbe {
 
   /** A round whose time counts from an earlier moment. */
   void roundSince(long since) throws IOException {
+    askSince(since).run();
+  }
+
+  /** One round of every probe. Checking an answer takes time, so it waits until all have come. */
+  static void roundOfAll(List<TenantProbe> probes) throws IOException {
+    List<Load.Task> checks = new CopyOnWriteArrayList<>();
+    Parallel.forEach(probes, probes.size(), probe -> checks.add(probe.askSince(Clock.now())));
+    Parallel.forEach(checks, CHECKS_AT_ONCE, Load.Task::run);
+  }
+
+  /** Records a round, and returns the check of its answers. */
+  private Load.Task askSince(long since) throws IOException {
     long start = Clock.now();
     Window hour = load.lastHour();
     long written =
@@ -97,9 +110,12 @@ final class TenantProbe {
       Parallel.join(answer);
     }
     rounds.add(new Round(tenant.database(), since, Clock.now()));
-    for (int index = 0; index < answers.size(); index++) {
-      requireEarlierRounds(questions.get(index).check(Parallel.join(answers.get(index))), written);
-    }
+    return () -> {
+      for (int index = 0; index < answers.size(); index++) {
+        Rows answer = questions.get(index).check(Parallel.join(answers.get(index)));
+        requireEarlierRounds(answer, written);
+      }
+    };
   }
 
   private void requireEarlierRounds(Rows answer, long written) throws WrongAnswerException {

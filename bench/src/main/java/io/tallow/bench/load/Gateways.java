@@ -1,5 +1,6 @@
 package io.tallow.bench.load;
 
+import java.io.Closeable;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.Reply;
@@ -41,7 +42,14 @@ public final class Gateways implements AutoCloseable {
     return retries.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** How many of those met a 503. */
+  /** Until that is undone, this gateway's 503s are counted apart from the survivors'. */
+  public Closeable strike(int index) {
+    Gateway gateway = gateways.get(index);
+    gateway.struckUntil = Long.MAX_VALUE;
+    return () -> gateway.struckUntil = Clock.now();
+  }
+
+  /** How many tries met a 503 at a gateway that no fault had struck. */
   public long refusals() {
     return refusals.sum();
   }
@@ -107,13 +115,18 @@ public final class Gateways implements AutoCloseable {
       onTry.accept(gateway);
       String failure;
       long pause;
+      long triedAt = Clock.now();
       try {
         Reply reply = gateway.endpoint.post(request, Math.ceilDiv(deadline - Clock.now(), 1000));
         if (!reply.retryable()) {
           return reply;
         }
-        refusals.increment();
-        failure = reply.toString();
+        if (triedAt < gateway.struckUntil) {
+          failure = "a refusal by a gateway that was struck";
+        } else {
+          refusals.increment();
+          failure = reply.toString();
+        }
         pause = manners.pauseAfterRefusal(reply, Clock.now() - start);
       } catch (IOException lost) {
         gateway.avoid();
@@ -170,6 +183,7 @@ public final class Gateways implements AutoCloseable {
     private final Endpoint endpoint;
     private volatile boolean avoided;
     private volatile long checked;
+    private volatile long struckUntil;
     private CompletableFuture<Boolean> ping = CompletableFuture.completedFuture(true);
 
     Gateway(Endpoint endpoint) {

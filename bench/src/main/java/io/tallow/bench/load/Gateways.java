@@ -1,10 +1,10 @@
 package io.tallow.bench.load;
 
-import java.io.Closeable;
 import io.tallow.client.Parallel;
 import io.tallow.client.Pause;
 import io.tallow.client.Reply;
 import io.tallow.client.Rows;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

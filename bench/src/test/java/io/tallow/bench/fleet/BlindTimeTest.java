@@ -29,7 +29,8 @@ class BlindTimeTest {
   @Test
   void theProbeAloneIsTheSlowestTenantsLastRoundBeforeTheFault() {
     var rounds =
-        List.of(round("a", 0, 500), round("a", 700, 900), round("b", 700, 800), round("b", 990, 3000));
+        List.of(
+            round("a", 0, 500), round("a", 700, 900), round("b", 700, 800), round("b", 990, 3000));
     assertThat(BlindTime.ofProbeAlone(FAULT, rounds)).isEqualTo(0.2);
   }
 

@@ -112,8 +112,7 @@ record StartCache(Release release, Path folder, boolean forZgc) {
     List<String> command = new ArrayList<>(List.of("nice", "-n", Integer.toString(niceness)));
     // A heap under 32 GB gives the cache the compressed pointers that nodes without ZGC use.
     String collector = forZgc ? JvmSizing.ZGC : "-XX:+UseG1GC";
-    command.addAll(
-        release.command(List.of("-Xmx512m", collector, "-XX:AOTCacheOutput=" + output)));
+    command.addAll(release.command(List.of("-Xmx512m", collector, "-XX:AOTCacheOutput=" + output)));
     command.add("optimize");
     command.addAll(List.of(arguments));
     var builder = new ProcessBuilder(command);

@@ -130,7 +130,8 @@ final class UpCommand implements Callable<Integer> {
                   requireVersionForArbiter(current.get());
                 }
                 if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
-                  StartCache.installedWith(Release.own(), NodeLauncher.mostUseZgc(planned)).buildIfPossible();
+                  StartCache.installedWith(Release.own(), NodeLauncher.mostUseZgc(planned))
+                      .buildIfPossible();
                 }
                 return planned;
               },

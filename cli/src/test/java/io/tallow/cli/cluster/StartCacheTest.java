@@ -68,7 +68,8 @@ class StartCacheTest {
   }
 
   private StartCache cache(boolean forZgc) {
-    return HostCache.choose(folder, new Release(top.resolve("tallow"), top.resolve("tallow.jar")), forZgc);
+    return HostCache.choose(
+        folder, new Release(top.resolve("tallow"), top.resolve("tallow.jar")), forZgc);
   }
 
   private List<String> flags(NodeKind kind) {

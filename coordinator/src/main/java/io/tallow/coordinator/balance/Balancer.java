@@ -9,7 +9,6 @@ import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.CatalogLimits;
-import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
@@ -46,7 +45,7 @@ public final class Balancer {
   private static final double GROWTH = 1.05;
 
   /** A node with more load gets regions only from one that is saturated. */
-  private static final int ROOMY = 35;
+  static final int ROOMY = 35;
 
   private static final double HOT_RATE = 512 << 10;
   private static final long LARGE_BYTES = 4L << 30;
@@ -165,11 +164,8 @@ public final class Balancer {
     }
 
     for (Move move : moves) {
-      String target = state.leases().get(move.target()).node().name();
-      begin(
-          move.regionId(),
-          move.target(),
-          MoveRegion.unflushed(state.regions().get(move.regionId()), "to", target));
+      rest(move.regionId());
+      cures.gradualMoves.add(state.regions().get(move.regionId()), move.target());
     }
   }
 

@@ -43,6 +43,7 @@ public final class RebalanceBudget {
 
   private record Cure(long procedure, long target, long since) {}
 
+  final GradualMoves gradualMoves;
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
@@ -69,6 +70,7 @@ public final class RebalanceBudget {
     this.liveness = liveness;
     this.ledger = ledger;
     this.executor = executor;
+    gradualMoves = new GradualMoves(term, state, liveness, this);
   }
 
   /**
@@ -152,7 +154,12 @@ public final class RebalanceBudget {
     return givenAt.containsKey(lease);
   }
 
+  /** Whether work on the region is under way or planned. */
   boolean includes(Region region) {
+    return isMoving(region) || gradualMoves.includes(region);
+  }
+
+  boolean isMoving(Region region) {
     return byRegion.containsKey(region.id());
   }
 
@@ -160,9 +167,10 @@ public final class RebalanceBudget {
     return byRegion.size();
   }
 
-  /** Whether any work is under way that is not stuck. */
+  /** Whether any work is planned, or is under way and not stuck. */
   boolean isBusy() {
-    return byRegion.values().stream()
-        .anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS);
+    return !gradualMoves.isEmpty()
+        || byRegion.values().stream()
+            .anyMatch(cure -> term.nanoTime() - cure.since() < LONGEST_STAY_NANOS);
   }
 }

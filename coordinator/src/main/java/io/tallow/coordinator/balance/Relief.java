@@ -58,6 +58,7 @@ public final class Relief {
     if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
     }
+    cures.gradualMoves.advance();
   }
 
   /**
@@ -111,11 +112,9 @@ public final class Relief {
     for (Region region : byGroup(state.regions().awayFrom(name))) {
       if (cures.includes(region)) {
         room--;
-      } else if (liveness.areCoresTight() && cures.underWay() >= 2 * MOVES_AT_ONCE_WITHOUT_HASTE) {
-        return;
-      } else if (room > 0 && cures.admits(home.id()) && Balancer.isSettled(region)) {
+      } else if (room > 0 && Balancer.isSettled(region)) {
         room--;
-        cures.start(region.id(), home.id(), MoveRegion.unflushed(region, "back to", name));
+        cures.gradualMoves.addReturn(region, home.id());
       }
     }
   }

@@ -25,6 +25,14 @@ final class Advisor {
    */
   private static final double CROWDED_IDLE_SHARE = 0.75;
 
+  /**
+   * A request passes its gateway's loop several times. If that loop lags by this much, and four
+   * times as much as most gateways' do, the gateway sends its clients away before they time out.
+   */
+  private static final long FAR_BEHIND_MILLIS = 200;
+
+  private static final int TIMES_THE_USUAL_LAG = 4;
+
   private final ClusterState state;
   private final Liveness liveness;
   private final NodeIdentity self;
@@ -34,6 +42,7 @@ final class Advisor {
   private Probe.@Nullable Gateways gateways;
   private long relaysSuggested;
   private double crowdedFrom = Double.MAX_VALUE;
+  private long farBehindFrom = Long.MAX_VALUE;
 
   Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
     this.state = state;
@@ -49,7 +58,10 @@ final class Advisor {
       case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
       case GATEWAY ->
           new Probe.Advice(
-              liveness.shouldStandAside(name) || isUnheard(node) || isHeldBack(name),
+              liveness.shouldStandAside(name)
+                  || isUnheard(node)
+                  || isHeldBack(name)
+                  || lagMillis(name) > farBehindFrom,
               forGateways,
               relays,
               node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
@@ -109,6 +121,22 @@ final class Advisor {
     return gateway.isHeldBack;
   }
 
+  private long lagMillis(String name) {
+    NodeWatch node = liveness.health.find(name);
+    return node == null ? 0 : node.cores().lagMillis();
+  }
+
+  /** A gateway that does not answer could take no clients, so it counts as the furthest behind. */
+  private long usualLagOfGateways() {
+    List<Node> all = state.nodes(Role.GATEWAY);
+    return all.stream()
+        .mapToLong(node -> liveness.isUp(node.name()) ? lagMillis(node.name()) : Integer.MAX_VALUE)
+        .sorted()
+        .skip(all.size() / 2)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** A probe may still reach a node whose answers reach nobody. */
   private boolean isUnheard(NodeIdentity node) {
     return !liveness.isUp(node.name())
@@ -131,6 +159,7 @@ final class Advisor {
             .average()
             .orElse(100);
     crowdedFrom = 100 - CROWDED_IDLE_SHARE * (100 - usualLoad);
+    farBehindFrom = Math.max(FAR_BEHIND_MILLIS, TIMES_THE_USUAL_LAG * usualLagOfGateways());
     forGateways =
         liveness.health.nodes().stream()
             .filter(node ->

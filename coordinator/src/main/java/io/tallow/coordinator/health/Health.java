@@ -135,6 +135,10 @@ final class Health {
     if (node.reply != null && !node.isDead()) {
       hostOf(node).lately.note(now - node.dueAt, now);
     }
+    // A new leader inherits the observers' complaints, but not the busy spells that explain them.
+    if (node.reply == null && reply.cores() != null && reply.cores().areScarce()) {
+      hostOf(node).nodes.forEach(neighbour -> neighbour.busyAt = now);
+    }
     showedLife(node, hold);
     node.reply = reply;
     node.gone = false;

@@ -201,8 +201,7 @@ public final class Prober {
     term.call(
         node.identity().address(),
         probe,
-        // Long enough to outlast a pause that is forgiven.
-        config.silence().plusMillis(holdMillis + ProbeHolds.HOST_MILLIS),
+        timeToAnswer(line.watch).plusMillis(holdMillis),
         (reply, failure) -> {
           if (!isCurrent(line) || number != line.probes) {
             return;
@@ -224,6 +223,16 @@ public final class Prober {
                 line.watch.reply == null ? ProbeHolds.FIRST_MILLIS : holds.millisFor(line.watch));
           }
         });
+  }
+
+  /**
+   * Long enough to outlast a pause that is forgiven. A node that lives but is behind with its work
+   * gets ever longer, or none of its answers would count and it would be taken for stuck.
+   */
+  private Duration timeToAnswer(NodeWatch node) {
+    boolean isBehind = !health.isUp(node) && !health.isSilent(health.now - node.silentFrom);
+    long longer = Math.clamp(3 * (health.now - node.dueAt), 0, 2 * health.patience);
+    return config.silence().plusMillis(ProbeHolds.HOST_MILLIS).plusNanos(isBehind ? longer : 0);
   }
 
   private void refresh(Line line) {

@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +36,13 @@ public final class Heirs {
     }
     Map<Long, Long> heirs = new LinkedHashMap<>();
     List<Region> others = new ArrayList<>();
+    Map<Long, Integer> offered = new HashMap<>();
+    int most = mostRegionsOfAnHeir(wanted);
     for (Region region : regions) {
       Lease heir = nextFor(region, wanted);
-      if (heir != null && chooser.claim(heir.id(), region.group())) {
+      if (heir != null
+          && !isSwamped(heir, offered.merge(heir.id(), 1, Integer::sum), most)
+          && chooser.claim(heir.id(), region.group())) {
         heirs.put(region.id(), heir.id());
       } else {
         others.add(region);
@@ -45,6 +50,28 @@ public final class Heirs {
     }
     others.forEach(region -> heirs.put(region.id(), chooser.choose(region)));
     return heirs;
+  }
+
+  /**
+   * Only nodes at ease are named as heirs, so when hosts restart in quick succession, the last one
+   * is heir to nearly everything. On busy cores that costs far more time than a cold opening does.
+   * So an heir that is past the average stops at twice the regions of the emptiest node.
+   */
+  private int mostRegionsOfAnHeir(Predicate<Lease> wanted) {
+    if (liveness.areCoresTight()) {
+      int average = state.regions().countOwned() / Math.max(1, state.regions().countOwners());
+      for (var ids = state.regions().ownersEmptiestFirst(); ids.hasNext(); ) {
+        Lease emptiest = state.leases().findLive(ids.next());
+        if (emptiest != null && wanted.test(emptiest) && canInherit(emptiest)) {
+          return Math.max(average, 2 * state.regions().countOwnedBy(emptiest.id())) + 1;
+        }
+      }
+    }
+    return Integer.MAX_VALUE;
+  }
+
+  private boolean isSwamped(Lease heir, int offered, int most) {
+    return state.regions().countOwnedBy(heir.id()) + offered > most;
   }
 
   /**

@@ -17,8 +17,9 @@ import java.util.stream.Stream;
  * The one place where a request is admitted, or refused for overload. It keeps so few requests
  * inside the cluster that they stay quick, and finds that number as TCP finds its window.
  *
- * <p>Live writes and small queries share one lane, and only their delay is measured. Backlogs and
- * wide queries have a lane each, which narrows whenever live requests are late. Use it on its loop.
+ * <p>Small writes and small queries are the live requests, and only their delay is measured. Each
+ * kind of request has a lane. Those of backlogs and wide queries narrow whenever live requests are
+ * late. Use it on its loop.
  */
 public final class Door {
   /** A request that is admitted at the last moment still has a second of its patience left. */
@@ -36,14 +37,22 @@ public final class Door {
   private static final long BULK_STAY_NANOS = Router.TIME_TO_FINISH.toNanos();
 
   private static final int LEAST_LIVE = 8;
-  private static final int MOST_LIVE = 1024;
+  private static final int MOST_LIVE = 512;
+
+  /**
+   * A burst is not overload. Its requests share syncs and wake-ups, so holding some back makes it
+   * slower and dearer. A live lane that has lately had room therefore takes at least this many.
+   */
+  private static final int BURST_PLACES = 32;
+
+  private static final long BURST_NANOS = Duration.ofMillis(750).toNanos();
 
   /**
    * When many tenants are behind, no delay is left to protect, and only a wide door gives each node
    * several requests for one wake-up. So the limit rises with the square of the lines that are
-   * behind, up to this. One greedy tenant's two lines add nothing.
+   * behind, up to this. One greedy tenant's lines add nothing.
    */
-  private static final int MOST_PLACES_FOR_LINES = 128;
+  private static final int MOST_PLACES_FOR_LINES = 64;
 
   /**
    * One tenant gets half. Under this limit, a bulk lane keeps its places and rests between uses.
@@ -61,12 +70,11 @@ public final class Door {
   private static final int RECENT_REQUESTS = 32;
 
   private final Loop loop;
-  private final Lane live;
+  private final Lane writes;
+  private final Lane queries;
   private final Lane backlogs;
   private final Lane wideQueries;
   private final Lane admin;
-  private final Quickest quickestWrite = new Quickest();
-  private final Quickest quickestQuery = new Quickest();
   private double lateShare;
 
   /** How many live requests have lately been under way together. */
@@ -79,10 +87,11 @@ public final class Door {
   public Door(Loop loop, int cores) {
     this.loop = loop;
     int mostBulk = BULK_PLACES * cores;
-    live = new Lane("live", LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
-    backlogs = new Lane("backlog", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
-    wideQueries = new Lane("wide_query", BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
-    admin = new Lane("admin", LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
+    writes = new Lane(LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
+    queries = new Lane(LIVE_STAY_NANOS, LEAST_LIVE, LEAST_LIVE, MOST_LIVE);
+    backlogs = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    wideQueries = new Lane(BULK_STAY_NANOS, LEAST_BULK, BULK_PLACES, mostBulk);
+    admin = new Lane(LIVE_STAY_NANOS, ADMIN_PLACES, ADMIN_PLACES, ADMIN_PLACES);
     strainedUntil = loop.nanoTime();
     lastTimelyEntry = strainedUntil - BULK_STAY_NANOS;
   }
@@ -91,10 +100,14 @@ public final class Door {
   public CompletableFuture<Pass> admit(Job job, Kind kind) {
     Lane lane =
         switch (kind) {
-          case WRITE, QUERY -> live;
+          case WRITE -> writes;
+          case QUERY -> queries;
           case BACKLOG -> backlogs;
           case WIDE_QUERY -> wideQueries;
         };
+    if (isLive(lane)) {
+      lane.allowBurst();
+    }
     return lane.admit(job, kind);
   }
 
@@ -104,11 +117,35 @@ public final class Door {
   }
 
   public List<Metric> metrics() {
-    return Stream.of(live, backlogs, wideQueries, admin).flatMap(Lane::metrics).toList();
+    return Stream.of(
+            metrics("live", writes, queries),
+            metrics("backlog", backlogs),
+            metrics("wide_query", wideQueries),
+            metrics("admin", admin))
+        .flatMap(List::stream)
+        .toList();
   }
 
-  private void noteLateLive() {
-    long behind = live.window.linesBehindBy(LIVE_STAY_NANOS);
+  private static List<Metric> metrics(String name, Lane... lanes) {
+    Map<String, String> label = Map.of("lane", name);
+    double limit = Stream.of(lanes).mapToDouble(lane -> lane.limit).sum();
+    int waiting = Stream.of(lanes).mapToInt(lane -> lane.window.waiters()).sum();
+    return List.of(
+        new Metric("tallow_door_limit", "Requests that may be under way at once", label, limit),
+        new Metric("tallow_door_waiting", "Requests that wait to be admitted", label, waiting));
+  }
+
+  private boolean isLive(Lane lane) {
+    return lane.equals(writes) || lane.equals(queries);
+  }
+
+  private long liveLinesBehind() {
+    return writes.window.linesBehindBy(LIVE_STAY_NANOS)
+        + queries.window.linesBehindBy(LIVE_STAY_NANOS);
+  }
+
+  private void noteLate(Lane live) {
+    long behind = liveLinesBehind();
     long forLines = Math.min(MOST_PLACES_FOR_LINES, 2 * behind * behind);
     live.setLimit(live.limit + (live.limit < forLines ? 1 : -1));
   }
@@ -121,6 +158,7 @@ public final class Door {
     private final Window.Place place;
     private final long waitedNanos;
     private final long enteredAt = loop.nanoTime();
+    private final boolean isInBurst;
     private boolean ended;
 
     private Pass(Lane lane, Job job, Kind kind, Window.Place place, long askedAt) {
@@ -129,6 +167,7 @@ public final class Door {
       this.kind = kind;
       this.place = place;
       this.waitedNanos = enteredAt - askedAt;
+      isInBurst = lane.leastPlaces == BURST_PLACES && !lane.hasRoom();
     }
 
     /** The storage nodes have done its work, so its time tells how busy the cluster is. */
@@ -138,7 +177,7 @@ public final class Door {
       } else if (!ended) {
         ended = true;
         long took = loop.nanoTime() - enteredAt;
-        if (lane.equals(live)) {
+        if (isLive(lane)) {
           finishLive(took);
         } else {
           finishBulk(took);
@@ -155,18 +194,20 @@ public final class Door {
     }
 
     private void finishLive(long took) {
-      liveAtOnce += ((double) live.window.held() - liveAtOnce) / (8 * RECENT_REQUESTS);
-      long delay = took - (kind == Kind.WRITE ? quickestWrite : quickestQuery).after(took);
+      liveAtOnce +=
+          ((double) (writes.window.held() + queries.window.held()) - liveAtOnce)
+              / (8 * RECENT_REQUESTS);
+      long delay = took - lane.quickestAfter(took, isInBurst);
       lateShare += ((waitedNanos + delay > DELAY_NANOS ? 1 : 0) - lateShare) / RECENT_REQUESTS;
       if (lateShare > TOLERATED_LATE_SHARE) {
         strainedUntil = loop.nanoTime() + LIVE_STAY_NANOS;
       }
       // These balance when two in three are late, so one slow node does not close the door.
       if (delay > DELAY_NANOS) {
-        noteLateLive();
+        noteLate(lane);
       } else {
         lastTimelyEntry = enteredAt;
-        live.setLimit(live.limit + (place.hasWaited() ? 2 : 0));
+        lane.setLimit(lane.limit + (place.hasWaited() || !lane.hasRoom() ? 2 : 0));
       }
       release();
     }
@@ -174,12 +215,12 @@ public final class Door {
     private void finishBulk(long took) {
       long now = loop.nanoTime();
       // After an outage every collector has a backlog, and theirs are the rows that operators need.
-      boolean allAreBehind = live.window.linesBehindBy(LIVE_STAY_NANOS) > 0;
+      boolean allAreBehind = liveLinesBehind() > 0;
       long starving = lane.window.linesBehindBy(allAreBehind ? 0 : BULK_STAY_NANOS);
       long needed = starving > 0 && kind == Kind.BACKLOG ? starving + 1 : 0;
       if (lane.limit < needed) {
         lane.setLimit(lane.limit + 1);
-      } else if (strainedUntil - now > 0 || live.window.hasWaiters()) {
+      } else if (strainedUntil - now > 0 || !writes.hasRoom() || !queries.hasRoom()) {
         // A lane that is not full, or is small beside the live one, is not what makes requests
         // late.
         double least =
@@ -201,11 +242,11 @@ public final class Door {
     }
 
     private void overstay() {
-      if (!ended && lane.equals(live)) {
+      if (!ended && isLive(lane)) {
         ended = true;
         // If a later one was on time, the trouble is this request's own.
         if (lastTimelyEntry - enteredAt <= 0) {
-          noteLateLive();
+          noteLate(lane);
         }
       }
       release();
@@ -218,7 +259,6 @@ public final class Door {
   }
 
   private final class Lane {
-    final String name;
     final Window window;
     final long stayNanos;
     final double least;
@@ -227,9 +267,13 @@ public final class Door {
     double limit;
     long changedAt = loop.nanoTime();
     boolean watching;
+    int leastPlaces = BULK_PLACES;
+    long hadRoomAt;
 
-    Lane(String name, long stayNanos, double least, int first, double most) {
-      this.name = name;
+    /** What the network and the disks take for a request that meets no other. */
+    long quickest = Long.MAX_VALUE;
+
+    Lane(long stayNanos, double least, int first, double most) {
       this.window = new Window(loop, first, "the cluster is overloaded");
       this.stayNanos = stayNanos;
       this.least = least;
@@ -272,32 +316,35 @@ public final class Door {
     void setLimit(double wanted) {
       limit = Math.clamp(wanted, least, most);
       changedAt = loop.nanoTime();
-      window.resize(Math.max(BULK_PLACES, (long) limit));
+      resize();
     }
 
-    Stream<Metric> metrics() {
-      Map<String, String> lane = Map.of("lane", name);
-      return Stream.of(
-          new Metric("tallow_door_limit", "Requests that may be under way at once", lane, limit),
-          new Metric(
-              "tallow_door_waiting", "Requests that wait to be admitted", lane, window.waiters()));
+    void allowBurst() {
+      long now = loop.nanoTime();
+      hadRoomAt = hasRoom() ? now : hadRoomAt;
+      leastPlaces = now - hadRoomAt < BURST_NANOS ? BURST_PLACES : LEAST_LIVE;
+      resize();
     }
-  }
 
-  /** What the network and the disks take for a request that meets no other. */
-  private final class Quickest {
-    private long nanos = Long.MAX_VALUE;
+    /** Whether its limit alone would admit any tenant's next request. */
+    boolean hasRoom() {
+      return !window.hasWaiters() && 2.0 * window.held() <= limit;
+    }
+
+    void resize() {
+      window.resize(Math.max(leastPlaces, (long) limit));
+    }
 
     /**
-     * It rises only while the door is at its narrowest, or it would follow the door's own queue.
+     * It rises only while the lane is at its narrowest, or it would follow the lane's own queue.
      */
-    long after(long took) {
-      if (took < nanos) {
-        nanos = took;
-      } else if (live.limit <= LEAST_LIVE) {
-        nanos += Math.max(0, took - DELAY_NANOS / 2 - nanos) / RECENT_REQUESTS;
+    long quickestAfter(long took, boolean wasInBurst) {
+      if (took < quickest) {
+        quickest = took;
+      } else if (limit <= least && !wasInBurst) {
+        quickest += Math.max(0, took - DELAY_NANOS / 2 - quickest) / RECENT_REQUESTS;
       }
-      return nanos;
+      return quickest;
     }
   }
 }

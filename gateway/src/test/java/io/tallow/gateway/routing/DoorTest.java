@@ -53,6 +53,17 @@ class DoorTest {
   }
 
   @Test
+  void aBurstOfWritesGoesInTogetherThoughQueriesAreLate() {
+    world.await(ask("north", Kind.QUERY, this::serve));
+    Supplier<CompletableFuture<?>> slow = () -> loop.sleep(Duration.ofMillis(100));
+    offer(200, Duration.ofMillis(5), () -> ask("north", Kind.QUERY, slow));
+
+    var burst = offer(16, Duration.ZERO, () -> ask("north", Kind.WRITE, slow));
+
+    assertThat(burst).allMatch(write -> world.await(write) == 100);
+  }
+
+  @Test
   void aPauseIsNotOverload() {
     var offered = offer(40, Duration.ZERO, () -> write("north"));
     machine.pause();

@@ -105,6 +105,9 @@ public final class Scans {
     @Nullable CompletableFuture<ScanResult> rows;
     @Nullable Scanned found;
 
+    /** Whether the loop or a worker has begun to read rows. */
+    volatile boolean hasBegun;
+
     /** Whether no turn and no worker will use its memory again. */
     boolean hasStoppedWork;
 
@@ -158,6 +161,9 @@ public final class Scans {
     void endPatience() {
       if (checked != Outcome.DONE || requireNonNull(stillOwner).state() != State.SUCCESS) {
         answer(refusal(checked == Outcome.BUSY ? checked : Outcome.NOT_SERVING));
+      } else if (!hasBegun) {
+        // The workers are behind, and begin newer scans first.
+        answer(refusal(Outcome.BUSY));
       } else {
         // The caller cancels sooner, unless it is cut off.
         int left = request.caller().millisLeft() - request.caller().waitMillis();
@@ -234,6 +240,7 @@ public final class Scans {
     CompletableFuture<ScanResult> scan(ScanPlan plan, Executor workers) {
       try {
         job.check();
+        hasBegun = true;
         return services.engine().scan(plan, snapshots, workers, job.memory());
       } catch (RuntimeException failure) {
         return failedFuture(failure);

@@ -31,7 +31,7 @@ final class FlushPolicy {
 
   private static final double INHERITED_SHARE_OF_AGE = 1 / 6.0;
 
-  /** A node with few regions may still flush them all in a small part of the flush age. */
+  /** On idle cores, a node with few regions flushes them all in a small part of the flush age. */
   private static final int LEAST_FLUSHES_PER_AGE = 120;
 
   private final StorageConfig config;
@@ -141,9 +141,15 @@ final class FlushPolicy {
     return first == null ? 0 : regions.logEnd().offset() - first.offset();
   }
 
-  /** The time between flushes that lets a node do half as many again as age calls for. */
-  long gapNanos(Region flushed, int dirtyRegions) {
-    double flushes = Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions);
+  /**
+   * The time between flushes. A node at its peak lets rows wait a little longer than usual. With
+   * idle cores, or for late flushes, it does half as many again as age calls for.
+   */
+  long gapNanos(Region flushed, int dirtyRegions, boolean hasIdleCores, boolean isLate) {
+    double flushes =
+        hasIdleCores
+            ? Math.max(LEAST_FLUSHES_PER_AGE, 1.5 * dirtyRegions)
+            : (isLate ? 1.5 : 0.9) * Math.max(1, dirtyRegions);
     return (long) (config.flushAge().toNanos() * shareOfAge(flushed) / flushes);
   }
 

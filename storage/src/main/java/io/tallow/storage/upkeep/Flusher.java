@@ -156,11 +156,7 @@ final class Flusher {
     long now = services.loop().nanoTime();
     while (!stopped && running < services.config().parallelRewrites() && !due.isEmpty()) {
       Unflushed next = due.remove();
-      if (next.isDue(now)
-          && (policy.isUrgent(next.region)
-              || pace.takeTurn(
-                  policy.gapNanos(next.region, watched.size()),
-                  policy.isLate(next.region, now - next.since)))) {
+      if (next.isDue(now) && (policy.isUrgent(next.region) || takeTurn(next, now))) {
         running++;
         rewriters
             .apply(next.region)
@@ -168,6 +164,12 @@ final class Flusher {
             .thenAccept(committed -> ended(next, now, committed));
       }
     }
+  }
+
+  private boolean takeTurn(Unflushed next, long now) {
+    boolean isLate = policy.isLate(next.region, now - next.since);
+    long gap = policy.gapNanos(next.region, watched.size(), pace.hasIdleCores(), isLate);
+    return pace.takeTurn(gap, isLate);
   }
 
   private void ended(Unflushed flushed, long began, boolean committed) {

@@ -13,11 +13,14 @@ final class Pace {
   /** The {@linkplain SpareTime#crowding crowding} of a host that is full. */
   private static final double FULL = 1.5;
 
+  private static final double AT_PEAK = 1;
+
   /** A host that is always full still gets one round in four. */
   private static final int MOST_RESTS = 3;
 
   private final Loop loop;
   private final SpareTime spareTime;
+  private double crowding;
   private int rests;
   private long nextFlush;
 
@@ -28,8 +31,12 @@ final class Pace {
   }
 
   void beginRound() {
-    boolean crowded = spareTime.crowding() > FULL;
-    rests = crowded && rests < MOST_RESTS ? rests + 1 : 0;
+    crowding = spareTime.crowding();
+    rests = crowding > FULL && rests < MOST_RESTS ? rests + 1 : 0;
+  }
+
+  boolean hasIdleCores() {
+    return crowding < AT_PEAK;
   }
 
   boolean isResting() {

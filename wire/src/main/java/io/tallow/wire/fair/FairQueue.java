@@ -7,10 +7,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>A tenant's requests are ranked by what each has used, and the ranks share its turns evenly.
  *       So a small request never waits for a large one to end, and large ones are not starved.
  *   <li>Within a rank the oldest request goes first, so that some finish when not all can.
+ *   <li>But once small requests have waited long, the newest begins first. The oldest would be
+ *       given up by its client before it ends, and so would each one after it.
  * </ul>
  */
 final class FairQueue {
   /** Requests that have used less are all small. Each rank above spans a factor of four. */
   private static final long SMALL_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final long LONG_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(50);
 
@@ -77,19 +82,19 @@ final class FairQueue {
       this.used = used;
     }
 
-    @Nullable Turn next() {
+    @Nullable Rank nextRank() {
       Rank least = null;
       for (Rank rank : ranks.values()) {
         if (!rank.waiting.isEmpty() && (least == null || rank.used < least.used)) {
           least = rank;
         }
       }
-      return least == null ? null : least.waiting.peek();
+      return least;
     }
   }
 
   private static final class Rank {
-    final Queue<Turn> waiting = new PriorityQueue<>(2, OLDEST_FIRST);
+    final NavigableSet<Turn> waiting = new TreeSet<>(OLDEST_FIRST);
     long used;
 
     Rank(long used) {
@@ -139,7 +144,7 @@ final class FairQueue {
     }
     Turn best = null;
     for (Tenant tenant : contenders) {
-      Turn next = best == null || tenant.used < best.tenant.used ? tenant.next() : null;
+      Turn next = best == null || tenant.used < best.tenant.used ? nextOf(tenant) : null;
       best = next != null && fits(next) ? next : best;
     }
     if (best == null) {
@@ -154,6 +159,19 @@ final class FairQueue {
     return !contenders.isEmpty();
   }
 
+  private @Nullable Turn nextOf(Tenant tenant) {
+    Rank rank = tenant.nextRank();
+    if (rank == null) {
+      return null;
+    }
+    Job oldest = rank.waiting.first().job;
+    boolean isBehind =
+        rank.waiting.size() > 1
+            && rankOf(oldest) == 0
+            && loop.nanoTime() - oldest.arrival() > LONG_WAIT_NANOS;
+    return isBehind ? rank.waiting.last() : rank.waiting.first();
+  }
+
   private boolean fits(Turn turn) {
     long left = free - turn.amount;
     return left >= 0 && (turn.tenant.held == 0 || turn.tenant.held + turn.amount <= left);
@@ -161,12 +179,12 @@ final class FairQueue {
 
   private void begin(Turn turn) {
     Tenant tenant = turn.tenant;
-    turn.rank.waiting.remove();
+    turn.rank.waiting.remove(turn);
     free -= turn.amount;
     tenant.held += turn.amount;
     floor = Math.max(floor, tenant.used);
     tenant.floor = Math.max(tenant.floor, turn.rank.used);
-    if (tenant.next() == null) {
+    if (tenant.nextRank() == null) {
       contenders.remove(tenant);
     }
   }
@@ -188,7 +206,7 @@ final class FairQueue {
       for (Tenant tenant : contenders) {
         tenant.ranks.values().forEach(rank -> rank.waiting.removeIf(this::unwindIfStopped));
       }
-      contenders.removeIf(tenant -> tenant.next() == null);
+      contenders.removeIf(tenant -> tenant.nextRank() == null);
       sweeping = false;
       sweepLater();
     }

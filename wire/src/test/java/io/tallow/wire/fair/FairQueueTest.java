@@ -56,6 +56,23 @@ class FairQueueTest {
   }
 
   @Test
+  void onceSmallRequestsHaveWaitedLongTheNewestBeginsFirst() {
+    Job oldest = job("north");
+    queue.add(oldest, turn -> turn.end(1));
+    queue.add(job("north"), turn -> turn.end(1));
+    world.runFor(Duration.ofMillis(100));
+    queue.add(job("north"), turn -> turn.end(1));
+    FairQueue.Turn first = queue.poll();
+    assertThat(first.job).isSameAs(oldest);
+
+    world.runFor(Duration.ofMillis(200));
+    Job newest = job("north");
+    queue.add(newest, turn -> turn.end(1));
+    first.end(1);
+    assertThat(queue.poll().job).isSameAs(newest);
+  }
+
+  @Test
   void aStreamOfSmallRequestsDoesNotStarveALargeOne() {
     Job large = job("north");
     large.use(100 * MILLI);

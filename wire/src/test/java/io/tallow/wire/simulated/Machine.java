@@ -30,6 +30,15 @@ public final class Machine {
     return address;
   }
 
+  /** The loop of the process that runs now. */
+  public Loop loop() {
+    return process();
+  }
+
+  public Cores cores() {
+    return cores;
+  }
+
   public SimulatedVolume volume() {
     return volume;
   }

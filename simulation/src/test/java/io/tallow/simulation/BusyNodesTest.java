@@ -1,0 +1,96 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Role;
+import io.tallow.wire.runtime.Loop;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How the leader treats nodes that are far behind with their work, as after a restart. */
+final class BusyNodesTest {
+  private static final Duration TASK = Duration.ofMillis(10);
+
+  private final Stage stage = new Stage(1, null, SimulatedCluster::deployOnAmpleCores);
+  private final List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
+
+  @Test
+  void aStorageNodeWhoseEveryAnswerIsSecondsLateKeepsItsLease() {
+    stage.stopLoad();
+    stage.settle();
+    for (int second = 0; second < 10; second++) {
+      keepBehind(stage.owner(stage.region()), Duration.ofMillis(100));
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+
+    stage.world.runFor(Duration.ofSeconds(25));
+
+    assertThat(stage.results("failover")).isEmpty();
+  }
+
+  @Test
+  void aGatewayThatIsFarBehindTheOthersSendsItsClientsAway() {
+    keepBehind(gateways.getLast(), Duration.ofMillis(300));
+
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    for (int look = 0; look < 20; look++) {
+      stage.world.runFor(Duration.ofMillis(130));
+      assertThat(unfitGateways()).containsExactly(gateways.getLast());
+    }
+  }
+
+  @Test
+  void gatewaysThatAreAllBehindKeepTheirClients() {
+    gateways.forEach(gateway -> keepBehind(gateway, Duration.ofMillis(220)));
+
+    stage.world.runFor(Duration.ofSeconds(8));
+
+    assertThat(unfitGateways()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatOpensRegionsSlowlyGetsItsOwnBackOneAtATime() {
+    stage.await(stage.change(Stage.createTable("many", 40)));
+    stage.stopLoad();
+    String name = stage.ownerName(stage.region());
+    Machine owner = stage.owner(stage.region());
+    int before = stage.regionsOn(name);
+    owner.kill();
+    stage.world.runFor(Duration.ofSeconds(5));
+    stage.cluster.bootIfDown(owner);
+    owner.cores().setSlowness(10);
+
+    int[] mostAtOnce = {0};
+    stage.until(
+        "its regions are back",
+        () -> {
+          mostAtOnce[0] = Math.max(mostAtOnce[0], stage.state().regions().opening().size());
+          owner.coolDown();
+          return stage.regionsOn(name) == before;
+        });
+
+    assertThat(mostAtOnce[0]).isEqualTo(1);
+  }
+
+  private List<Machine> unfitGateways() {
+    return gateways.stream().filter(gateway -> !stage.cluster.router(gateway).isFit()).toList();
+  }
+
+  /** Keeps so much work waiting on the node's loop. */
+  private void keepBehind(Machine node, Duration lag) {
+    for (int task = 0; task < lag.dividedBy(TASK); task++) {
+      workForEver(node.loop());
+    }
+  }
+
+  private void workForEver(Loop loop) {
+    loop.execute(() -> {
+      stage.world.spend(World.NATIVE_CODE, TASK.toNanos());
+      workForEver(loop);
+    });
+  }
+}

@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.memtable.PagePool;
+import io.tallow.engine.minutes.MinuteMemory;
 import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.PageCache;
@@ -49,6 +50,7 @@ public final class ColumnarEngine implements Engine {
       EngineMemory limits,
       CacheRoom caches,
       PageCache cache,
+      MinuteMemory minutes,
       PagePool pages,
       MemoryBudget rewriteMemory,
       MemoryBudget scanMemory,
@@ -63,6 +65,7 @@ public final class ColumnarEngine implements Engine {
           limits,
           caches,
           new PageCache(caches, limits.pages()),
+          new MinuteMemory(caches, limits.summaries(), nanoClock),
           new PagePool(limits.sparePages()),
           new MemoryBudget(
               "a storage node's memory for flushes and compactions",
@@ -100,7 +103,8 @@ public final class ColumnarEngine implements Engine {
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
     EngineMemory limits = resources.limits();
-    scanner = new Scanner(parallelism, resources.caches(), limits.summaries(), limits.lastValues());
+    scanner =
+        new Scanner(parallelism, resources.scanMemory(), resources.caches(), limits.lastValues());
   }
 
   @Override

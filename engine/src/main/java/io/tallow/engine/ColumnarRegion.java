@@ -5,14 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.Section;
-import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.StoredRollup;
-import io.tallow.engine.scan.FlushHistory;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.series.Extent;
@@ -22,9 +21,9 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.FieldKind;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -56,11 +55,10 @@ final class ColumnarRegion implements RegionStore {
   private final List<Memtable> frozen = new ArrayList<>();
   private final MemtableMemory.Share memory;
   private final MemtableReaders readers;
-  private final MinuteKeeper minutes;
   private final RollupKeeper rollups;
   private final DigestCheck digestCheck;
   private Memtable active;
-  private FlushHistory flushes = FlushHistory.EMPTY;
+  private RecentMinutes minutes;
   private @Nullable ObjectName manifest;
   private boolean listsObjectsGivenUp;
   private @Nullable RunRewriter rewriter;
@@ -86,7 +84,6 @@ final class ColumnarRegion implements RegionStore {
     this.range = range;
     memory = resources.memtables().new Share();
     readers = new MemtableReaders(resources.memtables());
-    minutes = new MinuteKeeper(resources, scanner, folder);
     rollups = new RollupKeeper(resources, scanner, range, folder);
     this.folder = folder;
     this.manifest = manifest;
@@ -102,6 +99,7 @@ final class ColumnarRegion implements RegionStore {
     versions = new Versions(resources.caches(), own);
     digestCheck = new DigestCheck(folder);
     active = newMemtable();
+    minutes = new RecentMinutes(resources.minutes(), range, 0, own.maxTime());
   }
 
   /**
@@ -113,9 +111,6 @@ final class ColumnarRegion implements RegionStore {
     long newest = objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(0);
     objects.reversed().stream()
         .filter(each -> (double) newest - each.extent().maxTime() <= CompactionPolicy.HOT_NANOS)
-        .limit(MOST_EARLY_INDEXES)
-        .forEach(StoredObject::index);
-    versions.current().manifest.minutes().objects().stream()
         .limit(MOST_EARLY_INDEXES)
         .forEach(StoredObject::index);
   }
@@ -132,15 +127,23 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public void apply(byte[] batch) {
-    active.apply(batch);
+    minutes.apply(batch, active, latestTimeOutsideActive());
     memory.setUnflushed(unflushedBytes());
+  }
+
+  private long latestTimeOutsideActive() {
+    long latest = versions.current().manifest.maxTime();
+    for (int i = 0; i < frozen.size(); i++) {
+      latest = Math.max(latest, frozen.get(i).maxTime());
+    }
+    return latest;
   }
 
   @Override
   public Snapshot pin() {
     Versions.Version version = versions.pin();
     List<Memtable> memtables = unflushed();
-    return new Pin(version, readers.open(memtables), viewWith(memtables));
+    return new Pin(version, readers.open(memtables), viewWith(memtables, true));
   }
 
   @Override
@@ -166,10 +169,10 @@ final class ColumnarRegion implements RegionStore {
     return versions.current().manifest.section(section);
   }
 
-  private RegionView viewWith(List<Memtable> memtables) {
+  private RegionView viewWith(List<Memtable> memtables, boolean isForQuery) {
     Versions.Version version = versions.current();
     var stamp =
-        new RegionView.Stamp(number, version.number, active.position(), flushes, minutes.asked);
+        new RegionView.Stamp(number, version.number, active.position(), minutes, isForQuery);
     return new RegionView(range, stamp, readable(), viewsOf(memtables));
   }
 
@@ -216,7 +219,13 @@ final class ColumnarRegion implements RegionStore {
   public void forgetSummaries() {
     // Summaries are filed under the number. Its low half alone tells the regions apart.
     number += 1L << Integer.SIZE;
-    minutes.summariesAreForgotten();
+    minutes.close();
+    minutes =
+        new RecentMinutes(
+            resources.minutes(),
+            range,
+            active.position(),
+            Math.max(active.maxTime(), latestTimeOutsideActive()));
   }
 
   @Override
@@ -255,7 +264,17 @@ final class ColumnarRegion implements RegionStore {
             viewsOf(frozen),
             RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
             nowNanos);
-    return new Replacement(plan, withMinutes ? viewWith(frozen) : null);
+    if (!withMinutes) {
+      return new Replacement(plan);
+    }
+    RegionView flushed = viewWith(frozen, false);
+    return new Replacement(plan) {
+      @Override
+      CompletableFuture<Manifest> contents() {
+        return super.contents()
+            .thenCompose(next -> rollups.withMinutes(next, flushed, plan.schema(), nowNanos));
+      }
+    };
   }
 
   @Override
@@ -282,7 +301,7 @@ final class ColumnarRegion implements RegionStore {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
-    return plan == null ? null : new Replacement(plan, null);
+    return plan == null ? null : new Replacement(plan);
   }
 
   @Override
@@ -325,8 +344,7 @@ final class ColumnarRegion implements RegionStore {
     TableSchema kept = RollupKeeper.sparingUnsealed(schema, readable(), nowNanos);
     return new Replacement(
         new RewritePlan(
-            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos),
-        null);
+            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos));
   }
 
   @Override
@@ -467,11 +485,19 @@ final class ColumnarRegion implements RegionStore {
 
   private List<Hot> hotObjects(long minTime, BitSet fields) {
     Manifest contents = versions.current().manifest;
-    BitSet cells = new BitSet();
-    Arrays.stream(StoredMinutes.fieldsOf(contents.minutes().parts())).forEach(cells::set);
+    Stream<Hot> buckets =
+        contents.rollups().stream()
+            .filter(StoredRollup::isOfMinutes)
+            .flatMap(rollup -> {
+              BitSet all = new BitSet();
+              int first = rollup.contents().id();
+              all.set(
+                  FieldKind.DOUBLE.field(first),
+                  FieldKind.DOUBLE.field(first + rollup.query().aggregates().size()));
+              return rollup.buckets().objects().stream().map(each -> new Hot(each, all));
+            });
     return Stream.concat(
-            contents.minutes().objects().stream().map(each -> new Hot(each, cells)),
-            contents.objects().reversed().stream().map(each -> new Hot(each, fields)))
+            buckets, contents.objects().reversed().stream().map(each -> new Hot(each, fields)))
         .filter(hot -> hot.object.extent().maxTime() >= minTime)
         .limit(MOST_HOT_OBJECTS)
         .toList();
@@ -481,6 +507,7 @@ final class ColumnarRegion implements RegionStore {
   public void close() {
     closed = true;
     interruptRewrite();
+    minutes.close();
     frozen.add(active);
     active = newMemtable();
     letGo(frozen, false);
@@ -580,15 +607,11 @@ final class ColumnarRegion implements RegionStore {
   }
 
   /** Writes a plan's input again as one run, and then swaps that run in. */
-  private final class Replacement extends Revision {
+  private class Replacement extends Revision {
     private final RewritePlan plan;
     private final RunRewriter work;
-    private final @Nullable RegionView withMinutes;
-    private volatile @Nullable StoredMinutes storedMinutes;
 
-    Replacement(RewritePlan plan, @Nullable RegionView withMinutes) {
-      this.withMinutes = withMinutes;
-      minutes.mayDeleteBefore(plan.schema().oldestLiveTime(plan.nowNanos()));
+    Replacement(RewritePlan plan) {
       this.plan = plan;
       work = RunRewriter.of(resources, folder, plan);
       rewriter = work;
@@ -596,21 +619,10 @@ final class ColumnarRegion implements RegionStore {
 
     @Override
     CompletableFuture<Manifest> contents() {
-      // The minutes come first, since each later scan takes those in memory further from this
-      // flush.
-      CompletableFuture<?> first =
-          withMinutes == null
-              ? completedFuture(true)
-              : minutes
-                  .store(withMinutes, plan.nowNanos())
-                  .thenAccept(stored -> storedMinutes = stored);
-      return first
-          .thenCompose(_ -> work.run(plan))
+      return work.run(plan)
           .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
           .thenApplyAsync(
-              output ->
-                  RollupKeeper.afterFlush(
-                      plan.manifestWith(output, storedMinutes), range, plan.memtables()),
+              output -> RollupKeeper.afterFlush(plan.manifestWith(output), range, plan.memtables()),
               plan.manifest().rollups().isEmpty() ? Runnable::run : resources.workers());
     }
 
@@ -628,15 +640,8 @@ final class ColumnarRegion implements RegionStore {
     @Override
     public void install() {
       super.install();
-      flushes = flushes.followedBy(plan.memtables());
 
       letGo(frozen.subList(0, plan.memtables().size()), true);
-    }
-
-    @Override
-    public void abandon() {
-      super.abandon();
-      Stream.ofNullable(storedMinutes).forEach(each -> each.objects().forEach(StoredObject::evict));
     }
   }
 }

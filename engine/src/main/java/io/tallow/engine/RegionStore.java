@@ -136,7 +136,7 @@ public interface RegionStore {
    * Starts to flush exactly the batches applied so far.
    *
    * @param withMinutes also stores the per-minute aggregates that scans have made, so that the next
-   *     owner need not make them again. Only builds of cluster version 3 can open such a region.
+   *     owner need not make them again. Only builds of cluster version 5 can open such a region.
    */
   Rewrite flush(TableSchema schema, long nowNanos, boolean withMinutes);
 

@@ -3,7 +3,6 @@ package io.tallow.engine;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.Run;
-import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Tile;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A flush, a compaction, a new digest, or the new rows of a correction or a rollup.
@@ -80,7 +78,7 @@ record RewritePlan(
   }
 
   /** Returns the region's manifest once these objects have been written. */
-  Manifest manifestWith(List<StoredObject> output, @Nullable StoredMinutes newMinutes) {
+  Manifest manifestWith(List<StoredObject> output) {
     Manifest next =
         kind == Kind.DIGEST
             ? manifest.withDigest(output, end)
@@ -92,12 +90,7 @@ record RewritePlan(
                     firstFlush(),
                     lastFlush()));
     long oldestLive = schema.oldestLiveTime(nowNanos);
-    long earliestFlushed =
-        memtables.stream().mapToLong(each -> each.extent().minTime()).min().orElse(Long.MAX_VALUE);
-    StoredMinutes minutes =
-        newMinutes != null ? newMinutes : manifest.minutes().within(oldestLive, earliestFlushed);
-    boolean isRecent = minutes.end() >= nowNanos - CompactionPolicy.HOT_NANOS;
-    return next.withMinutes(isRecent ? minutes : StoredMinutes.NONE)
+    return MinuteRollup.expire(next, oldestLive, nowNanos)
         .keeping(extent -> extent.maxTime() >= oldestLive);
   }
 

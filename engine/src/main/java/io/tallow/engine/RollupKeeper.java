@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -47,6 +48,7 @@ final class RollupKeeper {
   private static final long RETRY_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private static final int MOST_RUNS = 24;
+  private static final int MOST_PIECES_IN_A_FLUSH = 8;
 
   /** A step that only seals must be worth its commit. */
   private static final int SEALS_PER_TTL = 16;
@@ -100,6 +102,7 @@ final class RollupKeeper {
 
   static boolean differ(TableSchema schema, Manifest manifest) {
     return !manifest.rollups().stream()
+        .filter(each -> !each.isOfMinutes())
         .map(StoredRollup::contents)
         .toList()
         .equals(schema.allRollups().stream().map(Rollup::contents).toList());
@@ -126,7 +129,11 @@ final class RollupKeeper {
               .expiredBefore(RollupQuery.oldestLiveTime(schema, rollup, nowNanos)));
     }
     Supplier<Manifest> outcome =
-        () -> manifest.withRollups(all).withEachRollup(each -> each.sealedUpTo(sealable));
+        () ->
+            manifest
+                .withRollups(all)
+                .withEachRollup(each -> each.sealedUpTo(sealable))
+                .withRollupOfMinutes(manifest.rollupOfMinutes());
     for (int i = 0; i < all.size(); i++) {
       int position = i;
       StoredRollup stored = all.get(i);
@@ -153,6 +160,44 @@ final class RollupKeeper {
                           > (full ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
                 });
     return isDue ? () -> completedFuture(outcome.get()) : null;
+  }
+
+  /** Returns the stale buckets that are unlikely to get more rows. */
+  static TimeSet settledStaleTimes(StoredRollup rollup, long nowNanos) {
+    long wait =
+        rollup.isOfMinutes()
+            ? LONGEST_WAIT_NANOS
+            : Math.min(LONGEST_WAIT_NANOS, rollup.query().bucket().width());
+    return rollup.stale().within(Long.MIN_VALUE, rollup.query().bucketStart(nowNanos - wait) - 1);
+  }
+
+  /**
+   * Adds a step of the {@link MinuteRollup} to a flush's manifest, if one is due. It never fails,
+   * since a flush is whole without it.
+   *
+   * @param flushed has the same rows as the manifest, and the totals in memory
+   */
+  CompletableFuture<Manifest> withMinutes(
+      Manifest manifest, RegionView flushed, TableSchema schema, long nowNanos) {
+    StoredRollup due =
+        MinuteRollup.due(manifest, requireNonNull(flushed.stamp().minutes()), schema, nowNanos);
+    if (due == null) {
+      return completedFuture(manifest);
+    }
+    isStopped = false;
+    CompletableFuture<StoredRollup> stored = completedFuture(due);
+    for (int piece = 0; piece < MOST_PIECES_IN_A_FLUSH; piece++) {
+      stored =
+          stored.thenCompose(rollup -> {
+            TimeSet times = settledStaleTimes(rollup, nowNanos);
+            return times.isEmpty()
+                ? completedFuture(rollup)
+                : new Work(manifest, schema, rollup, schema, nowNanos)
+                    .refresh(new StaleBuckets(flushed, rollup, range, times));
+          });
+    }
+    return stored.handle(
+        (rollup, failure) -> failure == null ? manifest.withRollupOfMinutes(rollup) : manifest);
   }
 
   /** A correction may have removed the cause. */
@@ -191,12 +236,8 @@ final class RollupKeeper {
     }
 
     @Nullable Supplier<CompletableFuture<StoredRollup>> next(boolean full) {
-      long settled = nowNanos - Math.min(LONGEST_WAIT_NANOS, stored.query().bucket().width());
       TimeSet due =
-          stored
-              .stale()
-              .within(
-                  Long.MIN_VALUE, full ? Long.MAX_VALUE : stored.query().bucketStart(settled) - 1)
+          (full ? stored.stale() : settledStaleTimes(stored, nowNanos))
               .minus(failing.getOrDefault(stored.contents().id(), TimeSet.NONE));
       if (!due.isEmpty()) {
         var rows = new RegionView(range, RegionView.Stamp.NONE, manifest, List.of());
@@ -206,9 +247,7 @@ final class RollupKeeper {
           new CompactionPolicy(range, stored.buckets(), table, nowNanos, MOST_RUNS, 0).plan(false);
       return plan == null
           ? null
-          : () ->
-              write(plan)
-                  .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects, null)));
+          : () -> write(plan).thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
     private CompletableFuture<StoredRollup> refresh(StaleBuckets due) {
@@ -232,7 +271,7 @@ final class RollupKeeper {
           .thenApply(objects -> stored.refreshed(due.times(), objects, nowNanos))
           .exceptionallyCompose(failure -> {
             TallowException error = TallowException.of(failure);
-            if (error.code().httpStatus() >= 500) {
+            if (error.code().httpStatus() >= 500 || stored.isOfMinutes()) {
               return failedFuture(failure);
             }
             allotment.memory().release(allotment.memory().held());

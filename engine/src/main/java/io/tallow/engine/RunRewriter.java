@@ -12,7 +12,6 @@ import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.Cutter;
 import io.tallow.engine.scan.Futures;
-import io.tallow.engine.scan.MinutesToStore;
 import io.tallow.engine.scan.Slice;
 import io.tallow.engine.scan.SliceWalk;
 import io.tallow.engine.scan.Tile;
@@ -29,8 +28,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -77,42 +74,19 @@ final class RunRewriter {
     return new RunRewriter(resources, folder, plan.kind(), isHot);
   }
 
-  static RunRewriter ofMinutes(ColumnarEngine.Resources resources, RegionObjects folder) {
-    return new RunRewriter(resources, folder, RewritePlan.Kind.FLUSH, true);
-  }
-
   CompletableFuture<List<StoredObject>> run(RewritePlan plan) {
     // More runs are sooner merged a few at a time.
     boolean maySieve = plan.memtables().isEmpty() && plan.end() - plan.start() <= 2;
-    return run(
-        () -> storedFields(plan).thenApply(plan::tiles),
-        series ->
-            plan.kind() == RewritePlan.Kind.DIGEST
-                ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))
-                : series,
-        true,
-        maySieve);
-  }
-
-  CompletableFuture<List<StoredObject>> run(MinutesToStore minutes) {
-    return run(() -> completedFuture(List.of(minutes.tile())), minutes::rowsOf, false, false);
-  }
-
-  private CompletableFuture<List<StoredObject>> run(
-      Supplier<CompletableFuture<List<Tile>>> input,
-      UnaryOperator<SeriesMerger> rowsOf,
-      boolean mayPartFields,
-      boolean maySieve) {
     long outputBytes = (long) COPIES_OF_OUTPUT * resources.objectBytes();
     long sliceBytes =
         Math.min(
             OBJECTS_PER_SLICE * resources.objectBytes(), (memory.largest() - outputBytes) * 2 / 3);
     LongFunction<CompletableFuture<Boolean>> attempt =
         sieveBytes ->
-            input
-                .get()
+            storedFields(plan)
+                .thenApply(plan::tiles)
                 .thenComposeAsync(
-                    tiles -> merge(tiles, new Merge(rowsOf, sliceBytes, mayPartFields, sieveBytes)),
+                    tiles -> merge(tiles, new Merge(plan.kind(), sliceBytes, sieveBytes)),
                     resources.workers());
     return memory
         .chargeWhenFree(outputBytes)
@@ -166,19 +140,13 @@ final class RunRewriter {
     final RunWriter writer;
     final long sieveBytes;
     private final Cutter cutter;
-    private final UnaryOperator<SeriesMerger> rowsOf;
-    private final boolean mayPartFields;
+    private final RewritePlan.Kind kind;
     private @Nullable Selection previous;
     private @Nullable SeriesMerger current;
 
-    Merge(
-        UnaryOperator<SeriesMerger> rowsOf,
-        long sliceBytes,
-        boolean mayPartFields,
-        long sieveBytes) {
+    Merge(RewritePlan.Kind kind, long sliceBytes, long sieveBytes) {
       this.sieveBytes = sieveBytes;
-      this.rowsOf = rowsOf;
-      this.mayPartFields = mayPartFields;
+      this.kind = kind;
       writer = new RunWriter(resources.objectBytes(), effort);
       cutter = new Cutter(sliceBytes, Cutter.Order.BY_KEY);
     }
@@ -191,9 +159,7 @@ final class RunRewriter {
         int fields = Math.clamp(sieveBytes / LARGEST_VALUE_BYTES, 1, Integer.MAX_VALUE);
         return slices.stream().flatMap(slice -> slice.inFieldsOf(fields).stream()).toList();
       }
-      return mayPartFields
-          ? slices.stream().flatMap(slice -> slice.fitByFields(cutter).stream()).toList()
-          : slices;
+      return slices.stream().flatMap(slice -> slice.fitByFields(cutter).stream()).toList();
     }
 
     @Override
@@ -225,7 +191,10 @@ final class RunRewriter {
       series.limitWindows(
           Math.max(
               RunWriter.CHUNK_ROWS, resources.objectBytes() / MemtableView.ORDINARY_ROW_BYTES));
-      SeriesMerger rows = rowsOf.apply(series);
+      SeriesMerger rows =
+          kind == RewritePlan.Kind.DIGEST
+              ? new SeriesMerger(series.selection(), List.of(new LastValues(series)))
+              : series;
       writer.expect(rows.selection().fields());
       return rows;
     }

@@ -35,7 +35,7 @@ final class TestRegion {
 
   private final List<byte[]> log = new ArrayList<>();
   private final ColumnarEngine.Resources resources;
-  private final Scanner scanner = new Scanner(3, new CacheRoom(), 16 << 20, 16 << 20);
+  private final Scanner scanner;
   private ObjectName manifest;
 
   TestRegion(Executor workers, long cacheBytes, int objectBytes) {
@@ -67,6 +67,7 @@ final class TestRegion {
     folder = new MemoryFolder(workers);
     resources = ColumnarEngine.Resources.of(workers, limits, clock, objectBytes);
     engine = new ColumnarEngine(resources, 3);
+    scanner = new Scanner(3, resources.scanMemory(), new CacheRoom(), 16 << 20);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 
@@ -198,6 +199,10 @@ final class TestRegion {
       Allotment allotment = resources.allot(resources.workers(), memory).withSieve(sieveBytes);
       return scanner.scan(plan, List.of(view), allotment).join();
     }
+  }
+
+  long bytesOfMinutes() {
+    return resources.minutes().heapBytes();
   }
 
   long rowsRead(ScanPlan plan) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recent rows, chained by series in order of arrival. Applying a row costs one look-up and one copy
@@ -16,6 +17,9 @@ import java.util.Arrays;
 public final class Memtable {
   static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
   static final VarHandle TIMES = MethodHandles.arrayElementVarHandle(long[].class);
+
+  /** A collector that resends goes back some seconds, and a search runs on the region's thread. */
+  private static final int DEEPEST_SEARCH = 32;
 
   private final RowArena arena;
   private final PagePool pool;
@@ -35,6 +39,19 @@ public final class Memtable {
   private long minTime = Long.MAX_VALUE;
   private long maxTime = Long.MIN_VALUE;
   private long latestTimeWithNanoseconds = Long.MIN_VALUE;
+
+  /** Sees each row of a batch just before the memtable takes it. */
+  public interface Listener {
+    void beforeRow(long seriesKey, int series, byte[] batch, RowBatchReader row);
+  }
+
+  /** What a memtable has at a row's series and time. */
+  public enum Match {
+    NONE,
+    /** The last write there gave just the same fields and values. */
+    EQUAL,
+    OTHER_OR_UNKNOWN
+  }
 
   /** Takes a seed that keeps writers from choosing tag sets that collide in its hash tables. */
   public Memtable(long seed, PagePool pool) {
@@ -65,6 +82,12 @@ public final class Memtable {
   }
 
   public void apply(byte[] batch) {
+    apply(batch, null);
+  }
+
+  /** Returns the earliest time in the batch. */
+  public long apply(byte[] batch, @Nullable Listener listener) {
+    long earliest = Long.MAX_VALUE;
     RowBatchReader rows = new RowBatchReader(batch);
     int batchShapes = 0;
     int series = 0;
@@ -75,8 +98,40 @@ public final class Memtable {
             shapes.intern(batch, rows.shapeOffset(), rows.shapeLength());
       }
       series = rows.repeatsTags() ? series : dictionary.numberOf(batch, rows);
+      if (listener != null) {
+        listener.beforeRow(dictionary.keyOf(series), series, batch, rows);
+      }
       append(series, batch, rows);
+      earliest = Math.min(earliest, rows.time());
     }
+    return earliest;
+  }
+
+  /** Looks for a row's time among the last rows of its series. */
+  public Match find(int series, byte[] batch, RowBatchReader row) {
+    long time = row.time();
+    int address =
+        series < heads.length && time <= latestTimes[series] ? heads[series] : RowArena.NONE;
+    for (int depth = 0; address != RowArena.NONE && depth < DEEPEST_SEARCH; depth++) {
+      byte[] page = RowArena.page(arena.pages(), address);
+      int offset = RowArena.offset(address);
+      if (RowArena.time(page, offset) == time) {
+        int cells = offset + RowArena.CELLS;
+        boolean isEqual =
+            RowArena.shape(page, offset) == shapeOfBatchShape[row.shape()]
+                && Arrays.equals(
+                    page,
+                    cells,
+                    Math.min(page.length, cells + row.cellsLength()),
+                    batch,
+                    row.cellsOffset(),
+                    row.cellsOffset() + row.cellsLength());
+        return isEqual ? Match.EQUAL : Match.OTHER_OR_UNKNOWN;
+      }
+      boolean restIsOlder = RowArena.time(page, offset) < time && RowArena.isLatest(page, offset);
+      address = restIsOlder ? RowArena.NONE : RowArena.previous(page, offset);
+    }
+    return address == RowArena.NONE ? Match.NONE : Match.OTHER_OR_UNKNOWN;
   }
 
   private void append(int series, byte[] batch, RowBatchReader row) {
@@ -133,6 +188,10 @@ public final class Memtable {
     return latestTimeWithNanoseconds;
   }
 
+  public long maxTime() {
+    return maxTime;
+  }
+
   public boolean isEmpty() {
     return rowCount == 0;
   }
@@ -154,7 +213,7 @@ public final class Memtable {
         new Extent(Long.MIN_VALUE, Long.MAX_VALUE, minTime, maxTime, seriesCount, rowCount);
     return new MemtableView(
         arena,
-        position(),
+        lastAddress,
         heads,
         earliestTimes,
         largestRows,

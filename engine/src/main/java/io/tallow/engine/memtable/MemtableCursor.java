@@ -32,7 +32,6 @@ final class MemtableCursor extends SeriesSource {
   /** Read once for each series, since a write can change it between two steps of one read. */
   private int largestRow;
 
-  private int rowsAfter = MemtableView.START;
   private boolean loaded;
   private long loadedFrom;
   private long textBytes;
@@ -123,18 +122,6 @@ final class MemtableCursor extends SeriesSource {
   }
 
   @Override
-  public long earliestWrittenSince(long since) {
-    return view.earliestWrittenSince(since, series);
-  }
-
-  @Override
-  public void readOnlyWrittenSince(long since) {
-    rowsAfter =
-        since <= view.firstPosition() ? MemtableView.START : (int) Math.min(since, view.position());
-    loaded = false;
-  }
-
-  @Override
   public long windowEnd(long minTime, int windowRows) {
     Samples times = load(minTime);
     int first = rows.firstAtOrAfter(minTime);
@@ -205,10 +192,8 @@ final class MemtableCursor extends SeriesSource {
       loaded = true;
       loadedFrom = minTime;
       transposedTo = 0;
-      if (rowsAfter == MemtableView.START) {
-        warm(ChainWarmer.DEEPEST, minTime);
-      }
-      rows.collect(series, rowsAfter, minTime, selection.maxTime());
+      warm(ChainWarmer.DEEPEST, minTime);
+      rows.collect(series, minTime, selection.maxTime());
     }
     return rows.times;
   }

@@ -28,7 +28,6 @@ public final class MemtableView {
 
   private final RowArena arena;
   private final byte[][] pages;
-  private final long position;
   private final int lastAddress;
   private final int[] heads;
   private final long[] earliestTimes;
@@ -39,7 +38,7 @@ public final class MemtableView {
 
   MemtableView(
       RowArena arena,
-      long position,
+      int lastAddress,
       int[] heads,
       long[] earliestTimes,
       int[] largestRows,
@@ -48,8 +47,7 @@ public final class MemtableView {
       Extent extent) {
     this.arena = arena;
     this.pages = arena.pages();
-    this.position = position;
-    this.lastAddress = (int) position;
+    this.lastAddress = lastAddress;
     this.earliestTimes = earliestTimes;
     this.heads = heads;
     this.largestRows = largestRows;
@@ -108,16 +106,6 @@ public final class MemtableView {
     return lastAddress;
   }
 
-  /** Returns the {@link Memtable#position} of its last row. */
-  public long position() {
-    return position;
-  }
-
-  /** Returns the position before its first row. */
-  public long firstPosition() {
-    return position - lastAddress;
-  }
-
   /** Opens only the series that have a row after a mark, with all their rows. */
   public SeriesSource openWrittenSince(int mark, Selection selection) {
     return new MemtableCursor(this, series.order(), selection, mark, Scratch::charge);
@@ -140,23 +128,6 @@ public final class MemtableView {
   /** Returns a time before which a series, which has rows in this view, has none. */
   long earliestTime(int number) {
     return (long) Memtable.TIMES.getOpaque(earliestTimes, number);
-  }
-
-  /** Returns the earliest time of a series' rows that came after a position, if there are any. */
-  long earliestWrittenSince(long since, int number) {
-    if (since >= position) {
-      return Long.MAX_VALUE;
-    }
-    if (since <= firstPosition()) {
-      return earliestTime(number);
-    }
-    long earliest = Long.MAX_VALUE;
-    for (int address = head(number); address > (int) since; ) {
-      byte[] page = page(address);
-      earliest = Math.min(earliest, RowArena.time(page, RowArena.offset(address)));
-      address = RowArena.previous(page, RowArena.offset(address));
-    }
-    return earliest;
   }
 
   int meanRowBytes() {

@@ -49,6 +49,10 @@ final class SeriesDictionary {
     return series;
   }
 
+  long keyOf(int series) {
+    return keys[series];
+  }
+
   long heapBytes() {
     return tagSets.heapBytes()
         + (long) Long.BYTES * keys.length

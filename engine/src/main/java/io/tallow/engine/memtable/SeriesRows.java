@@ -59,15 +59,14 @@ final class SeriesRows {
     return time == Long.MAX_VALUE ? times.size : firstAtOrAfter(time + 1);
   }
 
-  /** Takes the rows after a mark. */
-  void collect(int series, int mark, long minTime, long maxTime) {
+  void collect(int series, long minTime, long maxTime) {
     int count = 0;
     int firstShape = 0;
     boolean inOrder = true;
     uniform = true;
     leftOutOlder = false;
     wholeThrough = Long.MAX_VALUE;
-    for (int address = view.head(series); address > mark; ) {
+    for (int address = view.head(series); address != RowArena.NONE; ) {
       byte[] page = view.page(address);
       int row = RowArena.offset(address);
       long time = RowArena.time(page, row);

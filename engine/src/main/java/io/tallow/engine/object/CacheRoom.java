@@ -1,11 +1,9 @@
 package io.tallow.engine.object;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -16,24 +14,20 @@ public final class CacheRoom {
   private final List<Member> members = new ArrayList<>();
   private long displaced;
 
-  private record Member(Cache<?, ?> cache, long capacity) {}
+  private record Member(LongConsumer limit, long capacity) {}
 
   public <K, V> Cache<K, V> newCache(long capacity, ToLongFunction<V> heapBytes) {
     return add(Caches.weighing(capacity, heapBytes), capacity);
   }
 
-  public <K, V> Cache<K, V> newCache(
-      long capacity, ToLongFunction<V> heapBytes, Consumer<V> onRemoval) {
-    return add(
-        Caches.<K, V>builder(capacity, heapBytes)
-            .removalListener((_, value, _) -> onRemoval.accept(requireNonNull(value)))
-            .build(),
-        capacity);
+  private <K, V> Cache<K, V> add(Cache<K, V> cache, long capacity) {
+    add(capacity, cache.policy().eviction().orElseThrow()::setMaximum);
+    return cache;
   }
 
-  private synchronized <K, V> Cache<K, V> add(Cache<K, V> cache, long capacity) {
-    members.add(new Member(cache, capacity));
-    return cache;
+  /** Adds a cache of another kind, which is told each new limit. */
+  public synchronized void add(long capacity, LongConsumer limit) {
+    members.add(new Member(limit, capacity));
   }
 
   /** Takes bytes from the caches, or gives them back if the number is negative. */
@@ -48,7 +42,7 @@ public final class CacheRoom {
     long left = displaced;
     for (Member member : members) {
       long taken = Math.min(left, member.capacity);
-      member.cache.policy().eviction().orElseThrow().setMaximum(member.capacity - taken);
+      member.limit.accept(member.capacity - taken);
       left -= taken;
     }
   }

@@ -11,14 +11,11 @@ public final class Caches {
   private Caches() {}
 
   public static <K, V> Cache<K, V> weighing(long capacity, ToLongFunction<V> heapBytes) {
-    return Caches.<K, V>builder(capacity, heapBytes).build();
-  }
-
-  static <K, V> Caffeine<K, V> builder(long capacity, ToLongFunction<V> heapBytes) {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .maximumWeight(capacity)
         .<K, V>weigher((_, value) ->
-            Math.clamp(ENTRY_BYTES + heapBytes.applyAsLong(value), 0, Integer.MAX_VALUE));
+            Math.clamp(ENTRY_BYTES + heapBytes.applyAsLong(value), 0, Integer.MAX_VALUE))
+        .build();
   }
 }

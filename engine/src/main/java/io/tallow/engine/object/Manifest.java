@@ -1,6 +1,5 @@
 package io.tallow.engine.object;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.series.Cover;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a region has stored: runs, of which later ones win over earlier ones, a digest, {@link
- * StoredMinutes}, {@link StoredRollup}s and {@link Section}s.
+ * StoredRollup}s and {@link Section}s.
  *
  * <p>The digest repeats the last row of each series in the oldest runs, and each field's last value
  * there. A scan for last values reads it in their place, and so finds a series that fell silent
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Manifest {
   public static final Manifest EMPTY =
-      new Manifest(
-          List.of(), List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE, List.of());
+      new Manifest(List.of(), List.of(), 0, List.of(), Sections.NONE, Corrections.NONE, List.of());
 
   private static final int VERSION_WITH_DIGEST = 2;
   private static final int VERSION_WITH_MINUTES = 3;
@@ -39,26 +37,33 @@ public final class Manifest {
   private final List<StoredObject> objects;
   private final List<StoredObject> digest;
   private final int digestedRuns;
-  private final StoredMinutes minutes;
+
+  /**
+   * Totals that 0.3.0 and 0.4.0 stored. Nothing reads them, but they stay while they are listed.
+   */
+  private final List<StoredObject> formerMinutes;
+
   private final Sections sections;
   private final Corrections corrections;
   private final List<StoredRollup> rollups;
+  private final long minTime;
   private final long maxTime;
 
   private Manifest(
       List<Run> runs,
       List<StoredObject> digest,
       int digestedRuns,
-      StoredMinutes minutes,
+      List<StoredObject> formerMinutes,
       Sections sections,
       Corrections corrections,
       List<StoredRollup> rollups) {
     this.rollups = rollups;
     this.sections = sections;
-    this.minutes = minutes.objects().isEmpty() ? StoredMinutes.NONE : minutes;
+    this.formerMinutes = formerMinutes;
     this.runs = runs;
     this.objects = Run.objectsOf(runs);
     this.corrections = corrections.within(objects);
+    this.minTime = minTimeOf(objects);
     this.maxTime =
         objects.stream().mapToLong(each -> each.extent().maxTime()).max().orElse(Long.MIN_VALUE);
     this.digest = digestedRuns == 0 ? List.of() : digest;
@@ -92,7 +97,7 @@ public final class Manifest {
 
   public List<StoredObject> allObjects() {
     return Stream.concat(
-            Stream.of(minutes.objects(), digest, objects, corrections.stagedRows()),
+            Stream.of(formerMinutes, digest, objects, corrections.stagedRows()),
             rollups.stream().map(each -> each.buckets().allObjects()))
         .flatMap(List::stream)
         .toList();
@@ -102,20 +107,28 @@ public final class Manifest {
     return rollups;
   }
 
+  public @Nullable StoredRollup rollupOfMinutes() {
+    return rollups.stream().filter(StoredRollup::isOfMinutes).findAny().orElse(null);
+  }
+
+  public Manifest withRollupOfMinutes(@Nullable StoredRollup other) {
+    return withRollups(
+        Stream.concat(
+                rollups.stream().filter(each -> !each.isOfMinutes()), Stream.ofNullable(other))
+            .toList());
+  }
+
   public Manifest withRollups(List<StoredRollup> others) {
-    return new Manifest(runs, digest, digestedRuns, minutes, sections, corrections, others);
+    return new Manifest(runs, digest, digestedRuns, formerMinutes, sections, corrections, others);
   }
 
   public Manifest withEachRollup(UnaryOperator<StoredRollup> change) {
     return rollups.isEmpty() ? this : withRollups(rollups.stream().map(change).toList());
   }
 
-  public StoredMinutes minutes() {
-    return minutes;
-  }
-
-  public Manifest withMinutes(StoredMinutes others) {
-    return new Manifest(runs, digest, digestedRuns, others, sections, corrections, rollups);
+  /** Returns it as it is once it has been encoded. */
+  public Manifest withoutFormerMinutes() {
+    return new Manifest(runs, digest, digestedRuns, List.of(), sections, corrections, rollups);
   }
 
   /** Returns a section's contents, which are empty if it has none. */
@@ -128,7 +141,7 @@ public final class Manifest {
         runs,
         digest,
         digestedRuns,
-        minutes,
+        formerMinutes,
         sections.with(section, contents),
         corrections,
         rollups);
@@ -143,7 +156,7 @@ public final class Manifest {
             runs,
             digest,
             digestedRuns,
-            minutes,
+            formerMinutes,
             sections,
             new Corrections(corrections.masks(), staged),
             rollups)
@@ -180,11 +193,9 @@ public final class Manifest {
     }
     all.add(position, new Run(staged.rows(), flushTime, flushTime));
     boolean keepsDigest = position >= digestedRuns;
-    long earliest = minTimeOf(staged.rows());
     for (Corrections.Applied each : staged.masks()) {
       Cover cover = each.mask().cover();
       keepsDigest &= digest.stream().noneMatch(object -> cover.overlapsInTime(object.extent()));
-      earliest = Math.min(earliest, cover.minTime());
     }
     List<Corrections.Applied> masks =
         Stream.concat(corrections.masks().stream(), staged.masks().stream()).toList();
@@ -192,7 +203,7 @@ public final class Manifest {
             all,
             digest,
             keepsDigest ? digestedRuns : 0,
-            minutes.within(Long.MIN_VALUE, earliest),
+            formerMinutes,
             sections,
             new Corrections(masks, null),
             rollups)
@@ -226,7 +237,7 @@ public final class Manifest {
 
   /** Returns the earliest time in any object, or {@code Long.MAX_VALUE}. */
   public long minTime() {
-    return minTimeOf(objects);
+    return minTime;
   }
 
   /** Returns the latest time in any object, or {@code Long.MIN_VALUE}. */
@@ -267,14 +278,14 @@ public final class Manifest {
         all,
         digest,
         isDigested ? digestedRuns + 1 - (end - start) : Math.min(digestedRuns, start),
-        minutes,
+        formerMinutes,
         sections,
         corrections,
         rollups);
   }
 
   public Manifest withDigest(List<StoredObject> lastValues, int ofRuns) {
-    return new Manifest(runs, lastValues, ofRuns, minutes, sections, corrections, rollups);
+    return new Manifest(runs, lastValues, ofRuns, formerMinutes, sections, corrections, rollups);
   }
 
   /** Returns it with only some of its objects, and without the runs that have none left. */
@@ -297,7 +308,7 @@ public final class Manifest {
         kept,
         outlives ? List.of() : lastValues,
         keptDigested,
-        minutes.with(keeping(minutes.objects(), wanted)),
+        keeping(formerMinutes, wanted),
         sections,
         staged == null
             ? corrections
@@ -327,16 +338,7 @@ public final class Manifest {
       sink.putUnsigned(digestedRuns);
     }
     if (version >= VERSION_WITH_MINUTES) {
-      sink.putUnsigned(minutes.parts().size());
-      for (StoredMinutes.Part part : minutes.parts()) {
-        byte[] name = part.name().getBytes(UTF_8);
-        sink.putSized(name, 0, name.length);
-        sink.putUnsigned(part.firstCell());
-        sink.putUnsigned(part.width());
-      }
-      write(minutes.objects(), sink);
-      sink.putLong(minutes.from());
-      sink.putLong(minutes.before());
+      writeNoMinutes(sink);
     }
     if (version >= VERSION_WITH_SECTIONS) {
       all.writeTo(sink);
@@ -346,9 +348,6 @@ public final class Manifest {
 
   /** Earlier releases can thus read a manifest that uses nothing new. */
   private int versionWithoutSections() {
-    if (!minutes.objects().isEmpty()) {
-      return VERSION_WITH_MINUTES;
-    }
     return digest.isEmpty() ? Frames.FIRST_VERSION : VERSION_WITH_DIGEST;
   }
 
@@ -373,34 +372,42 @@ public final class Manifest {
     }
     if (bytes[0] < VERSION_WITH_DIGEST) {
       return new Manifest(
-          runs, List.of(), 0, StoredMinutes.NONE, Sections.NONE, Corrections.NONE, List.of());
+          runs, List.of(), 0, List.of(), Sections.NONE, Corrections.NONE, List.of());
     }
     List<StoredObject> digest = read(source, folder, cache);
     int digestedRuns = source.getCount();
-    StoredMinutes minutes =
-        bytes[0] < VERSION_WITH_MINUTES ? StoredMinutes.NONE : readMinutes(source, folder, cache);
+    List<StoredObject> formerMinutes =
+        bytes[0] < VERSION_WITH_MINUTES ? List.of() : readFormerMinutes(source, folder, cache);
     Sections sections =
         bytes[0] < VERSION_WITH_SECTIONS ? Sections.NONE : Sections.readFrom(source, name);
     return new Manifest(
         runs,
         digest,
         digestedRuns,
-        minutes,
+        formerMinutes,
         sections.with(Section.CORRECTIONS, new byte[0]).with(Section.ROLLUPS, new byte[0]),
         Corrections.decode(sections.get(Section.CORRECTIONS), folder, cache),
         StoredRollup.decode(name, sections.get(Section.ROLLUPS), folder, cache));
   }
 
-  private static StoredMinutes readMinutes(
+  private static void writeNoMinutes(ByteSink sink) {
+    sink.putUnsigned(0);
+    write(List.of(), sink);
+    sink.putLong(0);
+    sink.putLong(Long.MIN_VALUE);
+  }
+
+  /** Steps over the names and cells of their aggregates, and the times for which they held. */
+  private static List<StoredObject> readFormerMinutes(
       ByteSource source, RegionObjects folder, PageCache cache) {
-    List<StoredMinutes.Part> parts = new ArrayList<>();
     for (int left = source.getCount(); left > 0; left--) {
-      int length = source.getCount();
-      String name = new String(source.array(), source.skip(length), length, UTF_8);
-      parts.add(new StoredMinutes.Part(name, source.getCount(), source.getCount()));
+      source.skip(source.getCount());
+      source.getCount();
+      source.getCount();
     }
-    return new StoredMinutes(
-        parts, read(source, folder, cache), source.getLong(), source.getLong());
+    List<StoredObject> objects = read(source, folder, cache);
+    source.skip(2 * Long.BYTES);
+    return objects;
   }
 
   static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {

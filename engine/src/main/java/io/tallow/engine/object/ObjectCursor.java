@@ -100,11 +100,6 @@ final class ObjectCursor extends SeriesSource {
   }
 
   @Override
-  public long earliestWrittenSince(long since) {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
   public long windowEnd(long minTime, int rows) {
     int windowChunks = Math.max(1, rows / RunWriter.CHUNK_ROWS);
     if (nextChunk - firstChunk <= windowChunks) {

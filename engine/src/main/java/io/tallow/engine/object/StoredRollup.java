@@ -8,6 +8,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.Rollup;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.RollupQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,6 +59,12 @@ public record StoredRollup(
             Long.MIN_VALUE,
             List.of())
         .staleAt(Manifest.timesOf(manifest.objects()));
+  }
+
+  /** Tells the rollup by minute, which the engine keeps for itself, from those of views. */
+  public boolean isOfMinutes() {
+    List<Aggregate> all = query.aggregates();
+    return !all.isEmpty() && all.getLast().function() == Aggregate.Function.SECONDS_WITH_ROWS;
   }
 
   /** Returns it after a change to the rows at some times. */

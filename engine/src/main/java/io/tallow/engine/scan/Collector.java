@@ -8,8 +8,6 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.TextSize;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Builds one part of a scan's answer from consecutive slices. */
 abstract sealed class Collector permits SeriesCollector, LatestCollector {
@@ -31,11 +29,6 @@ abstract sealed class Collector permits SeriesCollector, LatestCollector {
 
   /** Takes the series of a slice, or as many as fit the turn. */
   abstract SliceWalk.Progress addAll(Slice slice, SeriesMerger series, Turn turn);
-
-  /** Returns what it has paused for, if that is more than its next turn. */
-  @Nullable CompletableFuture<?> awaited() {
-    return null;
-  }
 
   /** Returns false if no row of a selection can change the answer any more. */
   boolean wants(Selection selection) {

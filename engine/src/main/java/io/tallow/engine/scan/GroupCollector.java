@@ -1,17 +1,10 @@
 package io.tallow.engine.scan;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tallow.engine.object.StoredMinutes;
 import io.tallow.engine.series.RowTally;
 import io.tallow.engine.series.SeriesMerger;
-import io.tallow.model.expression.Evaluator;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
-import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.Samples;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -19,7 +12,6 @@ import io.tallow.model.scan.ScanStatistics;
 import io.tallow.model.scan.SeriesSink;
 import io.tallow.model.scan.TextSize;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,30 +20,19 @@ final class GroupCollector extends SeriesCollector {
 
   private final ScanPlan.Groups plan;
   private final SeriesGroups groups = new SeriesGroups();
-  private final int[] firsts;
   private final SeriesFeeder feeder;
-  private final MinuteSummaries summaries;
-  private final List<Aggregate> aggregates;
   private final int[] keyTags;
   private final boolean bySeries;
   private final boolean needsOnlyTallies;
 
-  private final @Nullable String summaryName;
   private Aggregator aggregator;
   private @Nullable FirstTagGroups percentiles;
   private WholeSeriesScan.@Nullable Reducer wholeSeries;
-  private @Nullable Slice slice;
-  private @Nullable StoredMinutesReader stored;
-  private @Nullable SeriesMinutes minutes;
-  private MinuteSummaries.@Nullable Span summarized;
 
-  GroupCollector(
-      ScanColumns columns, Reservation memory, ScanPlan.Groups plan, MinuteSummaries summaries) {
+  GroupCollector(ScanColumns columns, Reservation memory, ScanPlan.Groups plan) {
     super(columns, memory);
     this.plan = plan;
-    this.summaries = summaries;
-    aggregates = plan.aggregates();
-    firsts = new int[aggregates.size()];
+    List<Aggregate> aggregates = plan.aggregates();
     aggregator = new Aggregator(plan, columns.timeId());
     keyTags = columns.tagsIn(aggregator.plainKeys());
     feeder = new SeriesFeeder(this, aggregates);
@@ -64,53 +45,13 @@ final class GroupCollector extends SeriesCollector {
             && aggregator.bucket() == null
             && columns.plan.rowFilter() == null
             && ScanColumns.all(aggregates, columns::needsOnlyTally);
-    summaryName = bySeries && columns.canUseMinutes() ? MinuteSummaries.nameOf(aggregates) : null;
   }
 
   @Override
   void startSlice(Slice slice) {
-    this.slice = slice;
     if (percentiles != null) {
       percentiles.startSlice(slice.selection().keys(), columns.spansAllTimes(slice));
     }
-    RegionView view = slice.view();
-    summarized = null;
-    minutes = null;
-    if (stored != null) {
-      stored.close();
-      stored = null;
-    }
-    if (summaryName != null && columns.spansAllTimes(slice)) {
-      MinuteSummaries.Span span = MinuteSummaries.spanOf(view, slice.objects(), slice.selection());
-      summarized = span != null && summaries.areDue(view, summaryName, span, memory) ? span : null;
-      if (summarized != null) {
-        view.stamp().asked().add(summaryName, aggregates);
-      }
-    }
-  }
-
-  /** Stored minutes are read only once a series needs them, which is seldom. */
-  @Override
-  @Nullable CompletableFuture<?> prepare(SeriesMerger series) {
-    if (summarized == null) {
-      return null;
-    }
-    RegionView view = requireNonNull(slice).view();
-    String name = requireNonNull(summaryName);
-    SeriesMinutes found =
-        summaries.of(view, series.series(), name, aggregates, summarized, minutes);
-    minutes = found;
-    synchronized (found) {
-      if (stored != null || !found.lacksStartOf(view, summarized)) {
-        return null;
-      }
-    }
-    StoredMinutes.Part part = view.manifest().minutes().partOf(name);
-    if (part == null) {
-      return null;
-    }
-    stored = new StoredMinutesReader(slice, part, summarized, memory);
-    return stored.opened().isDone() ? null : stored.opened();
   }
 
   @Override
@@ -120,9 +61,6 @@ final class GroupCollector extends SeriesCollector {
     }
     if (!tags.areAsBefore(keyTags)) {
       groups.key = SeriesGroups.UNKNOWN;
-    }
-    if (summarized != null) {
-      addSummarized(series, requireNonNull(minutes), summarized);
     }
     addCountedRows(series);
     return true;
@@ -152,28 +90,6 @@ final class GroupCollector extends SeriesCollector {
     }
   }
 
-  /** Leaves the merger with the rows that follow the summaries. */
-  private void addSummarized(
-      SeriesMerger series, SeriesMinutes minutes, MinuteSummaries.Span span) {
-    long merged = span.last();
-    synchronized (minutes) {
-      minutes.update(requireNonNull(slice).view(), series, span, feeder, stored);
-      if (minutes.leading.hasOverflowed()) {
-        series.restrictTo(span.first(), span.start() - 1);
-        feeder.feedWindows(series, groups);
-      } else {
-        minutes.leading.addTo(aggregator, groups, span.first(), firsts);
-      }
-      if (minutes.states.through() > merged) {
-        // The last minute may hold rows that only another scan selected.
-        merged -= Math.floorMod(merged + 1, MinuteStates.MINUTE);
-      }
-      aggregator.mergeMinutes(groups, minutes.states, span.start(), merged);
-    }
-    account();
-    series.restrictTo(merged + 1, span.last());
-  }
-
   /** The current series' groups in the answer. Its key is numbered only once it has a row. */
   private final class SeriesGroups implements SeriesSink, IntSupplier {
     static final int UNKNOWN = -1;
@@ -183,12 +99,7 @@ final class GroupCollector extends SeriesCollector {
     @Override
     public int getAsInt() {
       if (key == UNKNOWN) {
-        List<Expression> keys = aggregator.plainKeys();
-        Vector[] values = new Vector[keys.size()];
-        for (int i = 0; i < values.length; i++) {
-          values[i] = Evaluator.evaluate(keys.get(i), tags);
-        }
-        key = aggregator.keyOf(values);
+        key = tags.keyIn(aggregator);
       }
       return key;
     }

@@ -35,7 +35,6 @@ final class Scan {
   private final ScanColumns columns;
   private final Allotment allotment;
   private final int parallelism;
-  private final MinuteSummaries summaries;
   private final LatestIndex.Reader lastValues;
   private final Cutter tileCutter;
   private final Cutter sliceCutter;
@@ -47,16 +46,10 @@ final class Scan {
   /** Whether the tag filters alone would let other series through. */
   private boolean hasOwnKeys;
 
-  Scan(
-      ScanPlan plan,
-      Allotment allotment,
-      int parallelism,
-      MinuteSummaries summaries,
-      LatestIndex latest) {
-    this.plan = plan;
+  Scan(ScanColumns columns, Allotment allotment, int parallelism, LatestIndex latest) {
+    this.columns = columns;
     this.allotment = allotment;
-    this.summaries = summaries;
-    columns = new ScanColumns(plan);
+    plan = columns.plan;
     ranges = plan.keyRanges(KeyRange.ALL);
     lastValues = latest.reader(plan);
     // The slices that its workers hold at once must leave room for the answer.
@@ -99,7 +92,7 @@ final class Scan {
     return this;
   }
 
-  /** Whether a rollup might save it work. Last values and recent minutes have quicker ways. */
+  /** Whether a rollup might save it work. Last values have a quicker way. */
   boolean mayUseRollups(List<RegionView> views) {
     if (wholeSeries != null
         || !(plan.output() instanceof ScanPlan.Groups)
@@ -107,8 +100,7 @@ final class Scan {
       return false;
     }
     for (RegionView view : views) {
-      if (!view.manifest().rollups().isEmpty()
-          && !(columns.canUseMinutes() && MinuteSummaries.suit(plan, view.manifest()))) {
+      if (!view.manifest().rollups().isEmpty()) {
         return true;
       }
     }
@@ -123,6 +115,10 @@ final class Scan {
   }
 
   private List<KeyRange> keyRanges(KeyRange within) {
+    return within(ranges, within);
+  }
+
+  static List<KeyRange> within(List<KeyRange> ranges, KeyRange within) {
     List<KeyRange> cut = new ArrayList<>();
     for (KeyRange range : ranges) {
       if (range.first() <= within.last() && range.last() >= within.first()) {
@@ -236,7 +232,7 @@ final class Scan {
   }
 
   private List<Slice> slicesOf(Tile tile, List<Tile.Indexed> objects) {
-    WorkEstimate estimate = WorkEstimate.of(columns, tile.view(), objects, tile.selection());
+    WorkEstimate estimate = WorkEstimate.of(columns);
     List<Slice> slices = new ArrayList<>();
     List<KeyRange> wanted = keyRanges(tile.selection().keys());
     boolean asOne = !hasOwnKeys && wanted.size() > 1 && tile.areDense(wanted.size());
@@ -331,8 +327,8 @@ final class Scan {
       case ScanPlan.Groups groups when columns.needsOnlyLast() ->
           new LatestCollector(columns, memory, groups, lastValues, setAside);
       case ScanPlan.Groups groups when settlesQuantiles() ->
-          new GroupCollector(columns, memory, groups, summaries).settlingQuantiles(partCount);
-      case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups, summaries);
+          new GroupCollector(columns, memory, groups).settlingQuantiles(partCount);
+      case ScanPlan.Groups groups -> new GroupCollector(columns, memory, groups);
       case ScanPlan.RawRows rows when rows.orderToCutBy().isEmpty() -> {
         long share = memory.largest() / (allotment.sieves() ? 24 : 12);
         long bytes = wholeSeries == null ? Math.min(PAGE_BYTES, share) : Long.MAX_VALUE;
@@ -378,15 +374,6 @@ final class Scan {
     @Override
     public boolean isFull() {
       return collector.isFull();
-    }
-
-    @Override
-    public CompletableFuture<?> resumable() {
-      CompletableFuture<?> awaited = collector.awaited();
-      if (awaited == null && ofWholeSeries != null) {
-        awaited = ofWholeSeries.awaited();
-      }
-      return awaited == null ? SliceWalk.Visitor.super.resumable() : awaited;
     }
 
     @Override

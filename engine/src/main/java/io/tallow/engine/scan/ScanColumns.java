@@ -2,15 +2,17 @@ package io.tallow.engine.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.engine.minutes.Measure;
+import io.tallow.engine.minutes.Minutes;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.MinuteStates;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class ScanColumns {
   private final int[] fieldIds;
   private final ValueType[] fieldTypes;
   private final boolean needsOnlyLast;
-  private final boolean canUseMinutes;
+  private final @Nullable List<Measure> measures;
   private final boolean hasOneGroup;
   private boolean hasCalls;
 
@@ -47,7 +49,7 @@ final class ScanColumns {
         plan.rowFilter() == null && plan.output() instanceof ScanPlan.Groups groups ? groups : null;
     needsOnlyLast = unfiltered != null && needsOnlyLast(unfiltered);
     hasOneGroup = needsOnlyLast && all(requireNonNull(unfiltered).keys(), this::isFixedTag);
-    canUseMinutes = unfiltered != null && !needsOnlyLast && canUseMinutes(unfiltered);
+    measures = unfiltered == null || needsOnlyLast ? null : measuresOf(unfiltered);
   }
 
   private static FieldKind kindOf(ValueType type) {
@@ -186,18 +188,25 @@ final class ScanColumns {
         && piece.selection().maxTime() == plan.maxTime();
   }
 
-  /** Tells whether the answer can be merged from aggregates of each series and minute. */
-  boolean canUseMinutes() {
-    return canUseMinutes;
+  /** Returns null unless the answer can be merged from aggregates of each series and minute. */
+  @Nullable List<Measure> measures() {
+    return measures;
   }
 
   private boolean needsOnlyLast(ScanPlan.Groups groups) {
     return all(groups.aggregates(), this::isLast) && all(groups.keys(), this::readsOnlyTags);
   }
 
-  private boolean canUseMinutes(ScanPlan.Groups groups) {
-    return all(groups.aggregates(), this::isOfPlainNumbers)
-        && all(groups.keys(), this::keepsMinutesWhole);
+  private @Nullable List<Measure> measuresOf(ScanPlan.Groups groups) {
+    List<Measure> found = new ArrayList<>(groups.aggregates().size());
+    for (Aggregate aggregate : groups.aggregates()) {
+      Measure measure = Measure.of(aggregate, timeId());
+      if (measure == null) {
+        return null;
+      }
+      found.add(measure);
+    }
+    return !found.isEmpty() && all(groups.keys(), this::keepsMinutesWhole) ? found : null;
   }
 
   /** A node runs this code too seldom to keep it warm, and then a stream costs microseconds. */
@@ -214,16 +223,8 @@ final class ScanColumns {
     return readsOnlyTags(key)
         || (key instanceof Expression.Bucket bucket
             && isTime(bucket.input())
-            && bucket.width() % MinuteStates.MINUTE == 0
-            && bucket.origin() % MinuteStates.MINUTE == 0);
-  }
-
-  private boolean isOfPlainNumbers(Aggregate aggregate) {
-    Expression input = aggregate.input();
-    return (input == null || input instanceof Expression.Column)
-        && aggregate.inputType() != ValueType.TEXT
-        && aggregate.resultType() != ValueType.TEXT
-        && (aggregate.order() == null || isTime(aggregate.order()));
+            && bucket.width() % Minutes.MINUTE == 0
+            && bucket.origin() % Minutes.MINUTE == 0);
   }
 
   private boolean isLast(Aggregate aggregate) {

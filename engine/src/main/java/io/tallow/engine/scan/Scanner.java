@@ -3,7 +3,9 @@ package io.tallow.engine.scan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.engine.minutes.Measure;
 import io.tallow.engine.object.CacheRoom;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -13,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs plans over snapshots, with the summaries and last values that all scans share. */
+/** Runs plans over snapshots, with the last values that all scans share. */
 public final class Scanner {
   /** The rest is for a stripe's pages, a chunk's texts, a row that is larger, and the answer. */
   private static final int SIEVES_IN_MEMORY = 16;
@@ -25,12 +27,12 @@ public final class Scanner {
   private static final int MOST_TAG_VALUES_ON_CALLER = 256;
 
   private final int parallelism;
-  private final MinuteSummaries summaries;
+  private final MemoryBudget scanMemory;
   private final LatestIndex latest;
 
-  public Scanner(int parallelism, CacheRoom room, long summaryBytes, long lastValueBytes) {
+  public Scanner(int parallelism, MemoryBudget scanMemory, CacheRoom room, long lastValueBytes) {
     latest = new LatestIndex(room, lastValueBytes);
-    summaries = new MinuteSummaries(room, summaryBytes);
+    this.scanMemory = scanMemory;
     this.parallelism = parallelism;
   }
 
@@ -38,9 +40,18 @@ public final class Scanner {
     return new ScanColumns(plan).fields;
   }
 
-  /** See {@link MinutesToStore}. */
-  public MinutesToStore minutesToStore(RegionView view, long from, long leastEnd) {
-    return new MinutesToStore(summaries, view, from, leastEnd);
+  int parallelism() {
+    return parallelism;
+  }
+
+  /** Returns an allotment for part of a scan, whose memory the caller closes. */
+  Allotment withOwnAccount(Allotment scan) {
+    return new Allotment(
+        scan.turns(),
+        scanMemory.open(scan.memory().tenant()),
+        scan.nanoClock(),
+        scan.pieceBytes(),
+        scan.sieveBytes());
   }
 
   /** What the objects take is known only as they are read, so the quick way is always tried. */
@@ -99,15 +110,37 @@ public final class Scanner {
 
   private CompletableFuture<ScanResult> scanOnce(
       ScanPlan plan, List<RegionView> views, Allotment allotment, @Nullable WholeSeriesScan later) {
-    Function<ScanPlan, Scan> scans =
-        each -> new Scan(each, allotment, parallelism, summaries, latest).feeding(later);
     if (plan.table().rollup() != null) {
-      return new RollupScan(plan, this, allotment, scans).run(views);
+      return new RollupScan(plan, this, allotment, scansOf(allotment, later)).run(views);
     }
-    Scan scan = scans.apply(plan);
+    ScanColumns columns = new ScanColumns(plan);
+    List<Measure> measures = columns.measures();
+    return measures == null
+        ? scanStored(columns, views, allotment, later)
+        : new MinuteScan(columns, measures, allotment, this, later).run(views);
+  }
+
+  Function<ScanPlan, Scan> scansOf(Allotment allotment, @Nullable WholeSeriesScan later) {
+    return plan -> new Scan(new ScanColumns(plan), allotment, parallelism, latest).feeding(later);
+  }
+
+  /** Reads rows and stored rollups, but no minute totals in memory. */
+  CompletableFuture<ScanResult> scanStored(
+      ScanPlan plan, List<RegionView> views, Allotment allotment, @Nullable WholeSeriesScan later) {
+    return scanStored(new ScanColumns(plan), views, allotment, later);
+  }
+
+  private CompletableFuture<ScanResult> scanStored(
+      ScanColumns columns,
+      List<RegionView> views,
+      Allotment allotment,
+      @Nullable WholeSeriesScan later) {
+    ScanPlan plan = columns.plan;
+    Function<ScanPlan, Scan> scans = scansOf(allotment, later);
+    Scan scan = new Scan(columns, allotment, parallelism, latest).feeding(later);
     RollupShortcut shortcut = scan.mayUseRollups(views) ? RollupShortcut.of(plan, views) : null;
     if (shortcut != null) {
-      return shortcut.run(views, allotment, scans);
+      return shortcut.run(views, allotment, this);
     }
     return scan.usesLastValues() && SeriesAhead.areLikely(plan, views)
         ? new SeriesAhead(plan).run(views, allotment.memory(), scans)

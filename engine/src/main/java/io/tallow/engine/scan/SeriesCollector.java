@@ -12,8 +12,6 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** A collector that takes one series at a time, and each in windows of time. */
 abstract sealed class SeriesCollector extends Collector
@@ -36,7 +34,6 @@ abstract sealed class SeriesCollector extends Collector
   final Samples[] buffers;
   private boolean isInSlice;
   private boolean isInSeries;
-  private @Nullable CompletableFuture<?> awaited;
   private int longestWindow;
   private long windowTextBytes;
 
@@ -51,16 +48,6 @@ abstract sealed class SeriesCollector extends Collector
   void betweenSeries(boolean endsSlice) {}
 
   void startSlice(Slice slice) {}
-
-  /** Returns what must arrive before the merger's current series can start, if anything. */
-  @Nullable CompletableFuture<?> prepare(SeriesMerger series) {
-    return null;
-  }
-
-  @Override
-  final @Nullable CompletableFuture<?> awaited() {
-    return awaited;
-  }
 
   /** Narrows the merger's current series to the times that are wanted. Returns false for none. */
   abstract boolean startSeries(SeriesMerger series);
@@ -87,10 +74,7 @@ abstract sealed class SeriesCollector extends Collector
     long rowsBefore;
     do {
       rowsBefore = series.rowCount();
-      if (awaited != null) {
-        awaited = null;
-        isInSeries = startSeries(series);
-      } else if (isInSeries && nextWindow(series)) {
+      if (isInSeries && nextWindow(series)) {
         if (!addWindow(series)) {
           return SliceWalk.Progress.FULL;
         }
@@ -98,10 +82,6 @@ abstract sealed class SeriesCollector extends Collector
         betweenSeries(false);
         tags.moveTo(series.series());
         boolean isWanted = filter == null || Evaluator.select(filter, tags).length > 0;
-        awaited = isWanted ? prepare(series) : null;
-        if (awaited != null) {
-          return SliceWalk.Progress.PAUSED;
-        }
         isInSeries = isWanted && startSeries(series);
       } else {
         betweenSeries(true);

@@ -6,8 +6,11 @@ import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.bytes.Bytes;
 import io.tallow.model.bytes.TextReader;
+import io.tallow.model.expression.Evaluator;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.scan.Aggregator;
 import java.util.Arrays;
 import java.util.List;
 
@@ -30,9 +33,23 @@ final class SeriesTags implements Rows {
   }
 
   void moveTo(SeriesSource series) {
-    offset = series.tagOffset();
-    length = series.tagLength();
-    tagSet.moveTo(series.tagBytes(), offset);
+    moveTo(series.tagBytes(), series.tagOffset(), series.tagLength());
+  }
+
+  void moveTo(byte[] bytes, int tagOffset, int tagLength) {
+    offset = tagOffset;
+    length = tagLength;
+    tagSet.moveTo(bytes, offset);
+  }
+
+  /** Numbers the series' key in an aggregator whose plain keys read only tags. */
+  int keyIn(Aggregator aggregator) {
+    List<Expression> keys = aggregator.plainKeys();
+    Vector[] key = new Vector[keys.size()];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = Evaluator.evaluate(keys.get(i), this);
+    }
+    return aggregator.keyOf(key);
   }
 
   /**

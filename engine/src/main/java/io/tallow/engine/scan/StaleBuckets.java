@@ -175,8 +175,7 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
   public CompletableFuture<MemtableView> compute(
       ScanPlan series, int[] columnIds, Scanner scanner, Allotment allotment) {
     ScanPlan all = groupsOf(series, columnIds);
-    var raw =
-        List.of(new RegionView(keys, RegionView.Stamp.NONE, view.manifest(), view.memtables()));
+    var raw = List.of(view.within(keys));
     NewRows rows = new NewRows(all.table().firstTagId(), allotment.nanoClock().getAsLong());
     Reservation memory = allotment.memory();
     long before = memory.held();

@@ -4,7 +4,6 @@ import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.model.scan.ScanPlan;
-import java.util.List;
 
 /**
  * Guesses how many values' worth of decoding a scan takes, to decide where and in how many pieces
@@ -19,19 +18,13 @@ public record WorkEstimate(double share, int perSeries) {
   private static final int PER_PASSED_SERIES = 3;
   private static final double SHARE_PER_TAG_VALUE = 1.0 / 16;
 
-  /** Hopes that they are at hand. A scan that has to make them moves to a worker midway. */
-  private static final double SHARE_WITH_SUMMARIES = 1.0 / 16;
-
   private static final int PER_MEMTABLE_ROW = 6;
 
-  static WorkEstimate of(
-      ScanColumns columns, RegionView view, List<Tile.Indexed> objects, Selection all) {
+  static WorkEstimate of(ScanColumns columns) {
     if (columns.needsOnlyLast()) {
-      return new WorkEstimate(0, Math.max(PER_PASSED_SERIES, 2 + all.fields().length));
+      return new WorkEstimate(0, Math.max(PER_PASSED_SERIES, 2 + columns.fields.length));
     }
-    boolean summarized =
-        columns.canUseMinutes() && MinuteSummaries.spanOf(view, objects, all) != null;
-    double share = summarized ? SHARE_WITH_SUMMARIES : 1;
+    double share = 1;
     int perSeries = EVERYTHING.perSeries;
     for (ScanPlan.TagFilter filter : columns.plan.tagFilters()) {
       if (filter.columnId() != columns.plan.table().firstTagId()) {

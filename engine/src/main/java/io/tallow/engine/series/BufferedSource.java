@@ -18,11 +18,6 @@ public abstract class BufferedSource extends SeriesSource {
   }
 
   @Override
-  public long earliestWrittenSince(long since) {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
   public long windowEnd(long minTime, int rows) {
     return Long.MAX_VALUE;
   }

@@ -125,11 +125,6 @@ public final class MaskedSource extends SeriesSource {
   }
 
   @Override
-  public long earliestWrittenSince(long since) {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
   public long windowEnd(long minTime, int rows) {
     return object.windowEnd(minTime, rows);
   }

@@ -30,7 +30,6 @@ public final class SeriesMerger {
   private long windowStart;
   private long windowEnd;
   private boolean windowsLeft;
-  private boolean skipsStored;
   private long nextWindowStart;
   private long seriesCount;
   private long rowCount;
@@ -117,26 +116,6 @@ public final class SeriesMerger {
   }
 
   /**
-   * Makes its windows hold only the unflushed rows that came after a position, or with -1 all rows
-   * again.
-   */
-  public void readOnlyWrittenSince(long since) {
-    skipsStored = since >= 0;
-    for (int i = 0; i < currentCount; i++) {
-      current[i].readOnlyWrittenSince(since);
-    }
-  }
-
-  /** See {@link SeriesSource#earliestWrittenSince}. */
-  public long earliestWrittenSince(long since) {
-    long earliest = Long.MAX_VALUE;
-    for (int i = currentCount - 1; i >= 0 && !current[i].isStored(); i--) {
-      earliest = Math.min(earliest, current[i].earliestWrittenSince(since));
-    }
-    return earliest;
-  }
-
-  /**
    * Steps over the current series' next rows, as long as only one source has any and it can count
    * them unread. No other source can then repeat one of them.
    */
@@ -186,7 +165,7 @@ public final class SeriesMerger {
     readingCount = 0;
     for (int i = 0; i < currentCount; i++) {
       SeriesSource source = current[i];
-      if (source.mayHold(windowStart, windowEnd) && !(skipsStored && source.isStored())) {
+      if (source.mayHold(windowStart, windowEnd)) {
         reading[readingCount++] = source;
         windowEnd = Math.min(windowEnd, source.windowEnd(windowStart, windowRows));
         rowTimes.size = rowTimes.firstAfter(windowEnd);
@@ -228,14 +207,6 @@ public final class SeriesMerger {
       bytes += current[i].takeTextBytes();
     }
     return bytes;
-  }
-
-  /** Replaces a buffer's contents with a field's samples in objects that share none. No window. */
-  public void readStored(int field, Samples into) {
-    into.size = 0;
-    for (int i = 0; i < currentCount && current[i].isStored(); i++) {
-      current[i].read(field, selection.minTime(), selection.maxTime(), into);
-    }
   }
 
   /** Replaces a buffer's contents with a field's last sample, or none. It needs no window. */

@@ -24,15 +24,6 @@ public abstract class SeriesSource {
   /** Returns false if it is plain that the series has no row between two times, both included. */
   public abstract boolean mayHold(long minTime, long maxTime);
 
-  /**
-   * Returns a time before which none of the series' unflushed rows lies that came after a position
-   * in the region's writes. It counts rows outside the selected times too.
-   */
-  public abstract long earliestWrittenSince(long since);
-
-  /** Makes a memtable leave out the rows up to a position. A negative one stands for none. */
-  public void readOnlyWrittenSince(long since) {}
-
   /** Returns a time up to which this source has about so many rows, from {@code minTime}. */
   public abstract long windowEnd(long minTime, int rows);
 

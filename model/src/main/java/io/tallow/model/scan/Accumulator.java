@@ -11,10 +11,7 @@ import io.tallow.model.expression.VectorBuilder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One aggregate's state for all groups: {@code width} cells each, of which the first counts.
- * Minutes are stored as their cells, so those must keep their meaning.
- */
+/** One aggregate's state for all groups: {@code width} cells each, of which the first counts. */
 abstract sealed class Accumulator
     permits CountAccumulator,
         DoubleSumAccumulator,
@@ -22,6 +19,7 @@ abstract sealed class Accumulator
         PackedSumAccumulator,
         CovarianceAccumulator,
         BitAccumulator,
+        SecondsAccumulator,
         SketchAccumulator,
         SpanAccumulator,
         ListAccumulator,
@@ -64,6 +62,7 @@ abstract sealed class Accumulator
       case BRACKET -> new BracketAccumulator(aggregate);
       case CO_MOMENT -> new CovarianceAccumulator(aggregate);
       case BIT_AND, BIT_OR, BIT_XOR -> new BitAccumulator(aggregate);
+      case SECONDS_WITH_ROWS -> new SecondsAccumulator(aggregate);
       case MIN, MAX, FIRST, LAST -> new ChoiceAccumulator(aggregate);
       case VAR_SAMP, VAR_POP, WEIGHTED_SQUARES -> new VarianceAccumulator(aggregate);
     };
@@ -112,14 +111,6 @@ abstract sealed class Accumulator
         merge(ownGroups[i], other, i);
       }
     }
-  }
-
-  /** Moves a range of groups that keep no text to the front, and empties the rest. */
-  final void keep(int from, int to) {
-    if (from > 0) {
-      System.arraycopy(cells, from * width, cells, 0, (to - from) * width);
-    }
-    Arrays.fill(cells, (to - from) * width, cells.length, 0);
   }
 
   final Vector finish(ScanResult.State state, int groupCount) {

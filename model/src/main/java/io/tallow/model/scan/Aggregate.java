@@ -57,7 +57,10 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
     SAMPLE,
     /** The same for a {@link Bracket}, within the plan's {@link GroupBounds}. */
     @Since(5)
-    BRACKET
+    BRACKET,
+    /** Of times: a bit for each second of the minute in which there is one. */
+    @Since(5)
+    SECONDS_WITH_ROWS
   }
 
   public ValueType inputType() {
@@ -66,7 +69,7 @@ public record Aggregate(Function function, @Nullable Expression input, @Nullable
 
   public ValueType resultType() {
     return switch (function) {
-      case COUNT -> ValueType.BIGINT;
+      case COUNT, SECONDS_WITH_ROWS -> ValueType.BIGINT;
       case AVG -> inputType().isInteger() ? ValueType.NUMERIC : inputType();
       case SUM ->
           switch (inputType()) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,6 @@ public final class Aggregator {
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
   private final long bytesPerGroup;
-  private final MinuteGroups minuteGroups;
   private int reservedGroups;
   private int firstWholeGroup;
 
@@ -45,7 +43,6 @@ public final class Aggregator {
     keys = new KeyTable(plainKeys);
     groups = new GroupTable(plan.maxGroups(), bucket != null);
     runs = new BucketRuns(bucket);
-    minuteGroups = new MinuteGroups(groups, bucket);
     accumulators = new Accumulator[plan.aggregates().size()];
     Arrays.setAll(accumulators, i -> Accumulator.of(plan.aggregates().get(i)));
     bytesPerGroup = BYTES_PER_GROUP_PART * (1L + accumulators.length);
@@ -287,26 +284,24 @@ public final class Aggregator {
   }
 
   /**
-   * Adds the minutes of a series that start between two times, both included. They have the same
-   * aggregates, and each lies within one bucket of this plan.
-   *
-   * @param key is asked for only if one of those minutes has rows
+   * Adds a range of partial aggregates, whose times ascend. They have this plan's aggregates, and
+   * each lies within one of its buckets.
    */
-  public void mergeMinutes(IntSupplier key, MinuteStates minutes, long minTime, long maxTime) {
-    int from = minutes.indexOf(minTime);
-    int to = minutes.indexOf(maxTime) + 1;
-    while (from < to && minutes.seconds[from] == 0) {
-      from++;
+  public void merge(int key, TimedStates parts, int from, int to) {
+    long start = bucket == null ? 0 : bucket.floor(parts.times[from]);
+    int group = groups.numberOf(key, start);
+    for (int part = from; part < to; part++) {
+      if (bucket != null && !BucketRuns.within(parts.times[part], start, bucket.width())) {
+        start = BucketRuns.bucketAfter(start, parts.times[part], bucket);
+        group = groups.numberOf(key, start);
+      }
+      parts.groups[part] = group;
     }
-    if (from >= to) {
-      return;
-    }
-    int[] groupOfMinute = minuteGroups.of(key.getAsInt(), minutes, from, to);
     reserve();
     for (int i = 0; i < accumulators.length; i++) {
-      Accumulator theirs = minutes.accumulators[i];
+      Accumulator theirs = parts.states[i].accumulator;
       accumulators[i].mergeAll(
-          groupOfMinute, new ScanResult.State(theirs.cells, theirs.texts), from, to);
+          parts.groups, new ScanResult.State(theirs.cells, theirs.texts), from, to);
     }
   }
 

@@ -30,7 +30,8 @@ public final class RollupParts {
     }
     Expression input = whole.input();
     return switch (whole.function()) {
-      case COUNT, SUM, SUM_OF_SQUARES, MIN, MAX, BIT_AND, BIT_OR, BIT_XOR -> List.of(whole);
+      case COUNT, SUM, SUM_OF_SQUARES, MIN, MAX, BIT_AND, BIT_OR, BIT_XOR, SECONDS_WITH_ROWS ->
+          List.of(whole);
       case AVG ->
           List.of(call(Aggregate.Function.SUM, input), call(Aggregate.Function.COUNT, input));
       case VAR_SAMP, VAR_POP ->
@@ -53,6 +54,7 @@ public final class RollupParts {
       case COUNT, SUM, SUM_OF_SQUARES, AVG ->
           parts.stream().map(part -> call(Aggregate.Function.SUM, part)).toList();
       case FIRST, LAST -> List.of(new Aggregate(whole.function(), first, parts.get(1)));
+      case SECONDS_WITH_ROWS -> List.of(call(Aggregate.Function.BIT_OR, first));
       // The squares within the buckets, their count, and the squares between the buckets.
       case VAR_SAMP, VAR_POP -> {
         Expression count = Expression.Call.of(Operation.CAST, ValueType.DOUBLE, parts.get(1));
@@ -107,6 +109,7 @@ public final class RollupParts {
       own.cells[cell] = states.size() > 1 ? countAt(states.get(1), group) : 1;
       switch (own) {
         case CountAccumulator _ -> own.cells[cell] = countAt(states.getFirst(), group);
+        case SecondsAccumulator _ -> own.cells[cell] = first[group * ofFirst.width + 1];
         case VarianceAccumulator _ -> {
           long[] between = states.get(2).cells();
           own.cells[cell + 1] = between[cell + 1];

@@ -2,6 +2,7 @@ package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.storage.region.Region;
@@ -111,7 +112,7 @@ public final class Rewriter {
   }
 
   private boolean storesMinutes() {
-    return services.coordinator().isVersionOn(3)
+    return services.coordinator().isVersionOn(Rollup.SINCE)
         && region.unflushedBytes()
             >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
   }

@@ -1,15 +1,17 @@
 package io.tallow.engine;
 
-import static io.tallow.model.scan.MinuteStates.MINUTE;
+import static io.tallow.engine.minutes.Minutes.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -18,8 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Dashboards whose windows slide over live series, so that summaries are used again and again. */
-class MinuteSummariesTest {
+/** Dashboards whose windows slide over live series, so that totals are used again and again. */
+class MinuteTotalsTest {
   private static final long TICK = MINUTE / 12;
 
   private final ReferenceTable reference = new ReferenceTable();
@@ -29,6 +31,8 @@ class MinuteSummariesTest {
   private final List<Postponed> postponed = new ArrayList<>();
   private Random random = new Random(1);
   private long now;
+  private int farms = 1;
+  private final List<Object[]> written = new ArrayList<>();
 
   /** A query that has its snapshot, and runs after later ones. */
   private record Postponed(
@@ -43,16 +47,19 @@ class MinuteSummariesTest {
   void answersAsTheReferenceDoes(int seed) {
     random = new Random(seed * 104_729L);
     now = seed % 2 == 0 ? -20 * MINUTE : 1000 * MINUTE;
+    farms = 1 + seed % 4;
     // Tiny objects cut a series' minutes apart, and without a cache only the stored ones last.
     region =
         new TestRegion(Runnable::run, seed % 5 == 0 ? 0 : 256 << 20, seed % 3 == 0 ? 300 : 8 << 20);
     for (int step = 0; step < 300; step++) {
-      switch (random.nextInt(24)) {
+      // Every other seed keeps its totals for long, so that its window goes round.
+      int action = random.nextInt(27);
+      switch (seed % 8 >= 4 && action >= 12 && action <= 15 && step % 10 > 0 ? 18 : action) {
         case 0 -> region.flush(schema, now);
         case 1 -> region.flush(schema, now, this::writeAndCheck);
         case 2 -> region.compact(schema, now, random.nextBoolean());
         case 3 -> flushOften();
-        case 4, 5 -> postpone();
+        case 4, 5 -> postpone(plan());
         case 6, 7 -> runPostponed();
         case 8 -> writeLateRow(random.nextInt(40));
         case 9, 10 -> write();
@@ -60,7 +67,38 @@ class MinuteSummariesTest {
         case 12, 13 -> reopen();
         case 14 -> changeRarely();
         case 15 -> correct();
+        case 16 -> repeatRows();
+        case 17 -> writeOddRow();
+        case 18 -> askAgainAndAgain();
         default -> writeAndCheck();
+      }
+    }
+  }
+
+  /** A collector sends some rows again, which may undo a later write to them. */
+  private void repeatRows() {
+    int end = written.size() - random.nextInt(1 + Math.min(written.size(), 40));
+    apply(List.copyOf(written.subList(Math.max(0, end - 8), end)));
+  }
+
+  /** Of a new series or farm, in a second that has a row, or by a clock that is ahead. */
+  private void writeOddRow() {
+    long time =
+        List.of(now + 1, now - TICK + 1, now + MINUTE, now + 3 * MINUTE, now - 63 * MINUTE)
+            .get(random.nextInt(5));
+    Object[] row = row(time, random.nextInt(9));
+    row[Turbines.FARM.id()] = Arrays.asList("f", "f1", "", null, "new").get(random.nextInt(5));
+    apply(List.<Object[]>of(row));
+  }
+
+  /** A farm's partial minute is kept only for a query that starts in it twice. */
+  private void askAgainAndAgain() {
+    ScanPlan plan = plan();
+    for (int ask = 0; ask < 4; ask++) {
+      check(plan.notBefore(plan.minTime() + random.nextLong(2 * TICK)));
+      if (random.nextInt(4) == 0) {
+        postpone(plan);
+        apply(List.<Object[]>of(row(plan.minTime() + random.nextLong(3 * TICK), 1)));
       }
     }
   }
@@ -78,21 +116,22 @@ class MinuteSummariesTest {
   }
 
   @Test
-  void aRepeatedQueryReadsOnlyNewRowsEvenAfterAFlush() {
+  void aRepeatedQueryReadsNoRowsEvenAfterAFlush() {
     ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
     for (; now < 30 * MINUTE; now += TICK) {
       apply(List.<Object[]>of(row(now, 0)));
     }
     region.flush(schema, now);
-    // With 12 rows a minute, the second scan makes the summaries.
+    // With 12 rows a minute, the second scan makes the totals.
     assertThat(region.rowsRead(plan)).isEqualTo(360);
     assertThat(region.rowsRead(plan)).isEqualTo(360);
     apply(List.<Object[]>of(row(now, 0)));
-    assertThat(region.rowsRead(plan)).isEqualTo(1);
+    assertThat(region.rowsRead(plan)).isZero();
     apply(List.<Object[]>of(row(now + TICK, 0)));
     region.flush(schema, now);
     region.compact(schema, now, true);
-    assertThat(region.rowsRead(plan)).isEqualTo(1);
+    assertThat(region.rowsRead(plan)).isZero();
+    check(plan);
   }
 
   @Test
@@ -106,9 +145,13 @@ class MinuteSummariesTest {
     region.query(plan);
 
     apply(List.<Object[]>of(row(20 * MINUTE + TICK / 2, 0)));
-    assertThat(region.rowsRead(plan)).isEqualTo(1);
+    assertThat(region.rowsRead(plan)).isZero();
+    apply(List.<Object[]>of(written.getLast()));
+    assertThat(region.rowsRead(plan)).isZero();
     apply(List.<Object[]>of(row(20 * MINUTE + TICK / 2, 0)));
-    assertThat(region.rowsRead(plan)).isEqualTo(1 + 121);
+    assertThat(region.rowsRead(plan)).isEqualTo(13);
+    assertThat(region.rowsRead(plan)).isZero();
+    check(plan);
   }
 
   @Test
@@ -117,14 +160,14 @@ class MinuteSummariesTest {
     region.flush(schema, now);
     region.compact(schema, now, true);
     region.reopen(range);
-    assertThat(region.rowsRead(plan)).isEqualTo(60);
+    assertThat(region.rowsRead(plan)).isEqualTo(50 + 10 * 60);
 
-    // They last through a flush that nobody asked before, up to its earliest row.
+    // They last through a flush that nobody asked before, but for the minutes that it changes.
     region.reopen(range);
-    apply(List.<Object[]>of(row(now - 5 * MINUTE, 0)));
+    apply(List.<Object[]>of(row(now - 25 * MINUTE, 0)));
     region.flush(schema, now);
     region.reopen(range);
-    assertThat(region.rowsRead(plan)).isEqualTo(5 * 60);
+    assertThat(region.rowsRead(plan)).isEqualTo(49 + 11 * 60);
     check(plan);
   }
 
@@ -160,13 +203,15 @@ class MinuteSummariesTest {
   void minutesThatCannotBeReadCostOnlyTime() {
     ScanPlan plan = askForAnHour();
     region.flush(schema, now);
-    region.folder.objects.get(Collections.min(region.store.liveObjects()))[5] ^= 1;
+    region.folder.objects.get(region.store.liveObjects().stream().sorted().toList().get(1))[5] ^= 1;
     region.reopen(range);
     assertThat(region.rowsRead(plan)).isEqualTo(3600);
     check(plan);
 
     write();
     region.flush(schema, now + 20 * MINUTE);
+    region.reopen(range);
+    assertThat(region.rowsRead(plan)).isLessThan(1800);
     check(plan);
   }
 
@@ -188,13 +233,51 @@ class MinuteSummariesTest {
     assertThat(rows).isBetween(3600L, 3700L);
   }
 
+  @Test
+  void aSlidingWindowOfFarmsReadsRowsOnlyAsItEntersAMinute() {
+    var groups = (ScanPlan.Groups) askForAnHour().output();
+    ScanPlan byFarm =
+        Turbines.plan(new ScanPlan.Groups(List.of(Turbines.FARM), groups.aggregates(), 100));
+    long rows = 0;
+    for (; now < 70 * MINUTE; now += MINUTE / 60) {
+      apply(List.of(row(now, 0), row(now, 1)));
+      rows += region.rowsRead(byFarm.notBefore(now - 60 * MINUTE));
+    }
+    assertThat(rows).isEqualTo(10 * (59 + 58));
+    check(byFarm.notBefore(now - 60 * MINUTE - TICK));
+  }
+
+  @Test
+  void totalsStayWithinTheirMemoryAndEndWithTheirRegion() {
+    region = new TestRegion(Runnable::run, 3 * 100_000, 8 << 20);
+    ScanPlan plan = askForAnHour();
+    assertThat(region.bytesOfMinutes()).isPositive();
+    region.reopen(range);
+    assertThat(region.bytesOfMinutes()).isZero();
+    for (int turbine = 0; turbine < 40; turbine++) {
+      apply(List.<Object[]>of(row(now, turbine)));
+      check(plan);
+      assertThat(region.bytesOfMinutes()).isLessThanOrEqualTo(100_000);
+    }
+  }
+
   private ScanPlan askForAnHour() {
     for (; now < 60 * MINUTE; now += MINUTE / 60) {
       apply(List.<Object[]>of(row(now, 0)));
     }
-    ScanPlan plan = new RandomPlans(random).dashboard(0, Long.MAX_VALUE);
+    ScanPlan plan = withoutFirstValues(new RandomPlans(random).dashboard(0, Long.MAX_VALUE));
     assertThat(region.rowsRead(plan)).isEqualTo(3600);
     return plan;
+  }
+
+  /** Those are not stored. */
+  private static ScanPlan withoutFirstValues(ScanPlan plan) {
+    var all = (ScanPlan.Groups) plan.output();
+    return plan.giving(
+        new ScanPlan.Groups(
+            all.keys(),
+            all.aggregates().stream().filter(each -> each.order() == null).toList(),
+            1 << 20));
   }
 
   private void reopen() {
@@ -266,8 +349,7 @@ class MinuteSummariesTest {
     }
   }
 
-  private void postpone() {
-    ScanPlan plan = plan();
+  private void postpone(ScanPlan plan) {
     postponed.add(new Postponed(plan, region.store.pin(), reference.query(plan)));
   }
 
@@ -302,25 +384,43 @@ class MinuteSummariesTest {
 
   private ScanPlan plan() {
     long end = now - (random.nextInt(4) == 0 ? random.nextLong(8 * MINUTE) : 0);
-    long start = end - (random.nextInt(10) == 0 ? 25 : 12) * MINUTE;
+    long start = end - List.of(12, 12, 12, 25, 60, 70).get(random.nextInt(6)) * MINUTE;
     ScanPlan plan =
         new RandomPlans(random).dashboard(start, random.nextInt(4) == 0 ? Long.MAX_VALUE : end);
     // Three lists of aggregates, whose stored minutes come and go beside each other.
-    var all = (ScanPlan.Groups) plan.output();
+    var all = (ScanPlan.Groups) (random.nextBoolean() ? plan : withoutFirstValues(plan)).output();
     int first = random.nextBoolean() ? 0 : random.nextInt(3);
-    return plan.giving(
-        new ScanPlan.Groups(
-            all.keys(), all.aggregates().subList(first, all.aggregates().size()), 1 << 20));
+    List<Expression> keys = new ArrayList<>(all.keys());
+    if (random.nextBoolean()) {
+      keys.add(Turbines.FARM);
+    }
+    var farm =
+        new ScanPlan.TagFilter(
+            Turbines.FARM.id(),
+            List.of("f", "f2", "", "none").subList(random.nextInt(2), random.nextInt(2, 5)));
+    var turbine = new ScanPlan.TagFilter(Turbines.TURBINE.id(), List.of("t1"));
+    List<List<ScanPlan.TagFilter>> filters =
+        List.of(List.of(), List.of(), List.of(farm), List.of(farm, turbine), List.of(turbine));
+    Expression notFirst =
+        Expression.Call.of(
+            Operation.NOT_EQUAL, ValueType.BOOLEAN, Turbines.FARM, Expression.Constant.of("f1"));
+    return plan.ofSeries(
+            filters.get(random.nextInt(filters.size())), random.nextInt(6) == 0 ? notFirst : null)
+        .giving(
+            new ScanPlan.Groups(
+                keys, all.aggregates().subList(first, all.aggregates().size()), 1 << 20));
   }
 
   private void write() {
     List<Object[]> rows = new ArrayList<>();
     for (int ticks = random.nextInt(1, 6); ticks > 0; ticks--) {
       now += TICK;
-      for (int turbine = 0; turbine < 3; turbine++) {
+      for (int series = 0; series < 3 * farms; series++) {
+        int turbine = series % 3;
         // The last turbine is silent for minutes at a time.
         if (random.nextInt(10) > 0 && (turbine < 2 || now / (5 * MINUTE) % 2 == 0)) {
           rows.add(row(now - (random.nextInt(15) == 0 ? random.nextInt(30) * TICK : 0), turbine));
+          rows.getLast()[Turbines.FARM.id()] = series < 3 ? "f" : "f" + series / 3;
         }
       }
     }
@@ -342,5 +442,6 @@ class MinuteSummariesTest {
         .filter(row -> range.contains(Turbines.encode(row).key(Turbines.FARM.id())))
         .forEach(reference::write);
     region.apply(Turbines.batch(rows));
+    written.addAll(rows);
   }
 }

@@ -1,0 +1,110 @@
+package io.tallow.engine;
+
+import static io.tallow.engine.minutes.Minutes.MINUTE;
+import static java.util.Objects.requireNonNull;
+
+import io.tallow.engine.minutes.Measure;
+import io.tallow.engine.minutes.RecentMinutes;
+import io.tallow.engine.object.Manifest;
+import io.tallow.engine.object.StoredRollup;
+import io.tallow.model.Rollup;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.RollupParts;
+import io.tallow.model.scan.RollupQuery;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines the rollup by minute that a region stores for itself. It has the aggregates that queries
+ * of the whole region use, and flushes fill it from the {@link RecentMinutes}. The next owner reads
+ * it in place of most of an hour's rows, and so do queries that reach back further than the totals
+ * in memory.
+ *
+ * <p>Unlike a view's rollup, it is never sealed: its buckets go when their rows do.
+ */
+final class MinuteRollup {
+  private static final long KEPT_NANOS = TimeUnit.HOURS.toNanos(3);
+
+  /** Fewer minutes are not worth an object. */
+  private static final long LEAST_STEP_NANOS = 10 * MINUTE;
+
+  /** Its columns lie so far beyond the table's, which leaves room for the table to gain some. */
+  private static final int SPARE_COLUMN_IDS = 4096;
+
+  private MinuteRollup() {}
+
+  /** Returns a manifest without the minutes that are old, or whose rows may be partly deleted. */
+  static Manifest expire(Manifest manifest, long oldestLive, long nowNanos) {
+    StoredRollup stored = manifest.rollupOfMinutes();
+    if (stored == null) {
+      return manifest;
+    }
+    StoredRollup rest = stored.expiredBefore(keptFrom(oldestLive, nowNanos));
+    Manifest buckets = rest.buckets().keeping(extent -> extent.maxTime() >= rest.keptFrom());
+    return manifest.withRollupOfMinutes(
+        buckets.objects().isEmpty() ? null : rest.withBuckets(buckets));
+  }
+
+  private static long keptFrom(long oldestLive, long nowNanos) {
+    return Math.ceilDiv(Math.max(oldestLive, nowNanos - KEPT_NANOS), MINUTE) * MINUTE;
+  }
+
+  /**
+   * Returns the rollup whose stale minutes a flush should now store, or null. It is a new one if
+   * queries have come to want other aggregates.
+   */
+  static @Nullable StoredRollup due(
+      Manifest manifest, RecentMinutes recent, TableSchema schema, long nowNanos) {
+    StoredRollup stored = manifest.rollupOfMinutes();
+    boolean isSound =
+        stored != null
+            && !recent.hasGivenUp(stored.contents())
+            && stored.contents().id() >= schema.nextColumnId();
+    if (stored != null && isSound && !isDue(stored, nowNanos)) {
+      return null;
+    }
+    List<Aggregate> parts = partsOf(recent.measuresOfAllFarms(), schema.timeColumn().id());
+    if (stored != null && isSound && stored.query().aggregates().equals(parts)) {
+      return stored;
+    }
+    if (parts.size() == 1) {
+      return null;
+    }
+    var minute = new Expression.Bucket(requireNonNull(parts.getLast().input()), MINUTE, 0);
+    int id =
+        Math.max(
+            schema.nextColumnId() + SPARE_COLUMN_IDS,
+            stored == null ? 0 : stored.contents().id() + 1);
+    var contents =
+        new Rollup.Contents(
+            id, new RollupQuery(minute, minute, null, parts).encode(), Long.MIN_VALUE);
+    // It starts where the totals in memory do, so that it reads no rows.
+    long from = Math.max(schema.oldestLiveTime(nowNanos), nowNanos - CompactionPolicy.HOT_NANOS);
+    StoredRollup fresh =
+        StoredRollup.in(manifest, contents).expiredBefore(keptFrom(from, nowNanos));
+    return isDue(fresh, nowNanos) ? fresh : null;
+  }
+
+  private static boolean isDue(StoredRollup rollup, long nowNanos) {
+    return RollupKeeper.settledStaleTimes(rollup, nowNanos).ranges().stream()
+            .mapToLong(each -> each.last() + 1 - each.first())
+            .sum()
+        >= LEAST_STEP_NANOS;
+  }
+
+  /** It leaves out first and last values, whose stored parts are not among the totals in memory. */
+  private static List<Aggregate> partsOf(List<Measure> measures, int timeId) {
+    Stream<Aggregate> parts =
+        measures.stream()
+            .sorted(Comparator.comparingLong(Measure::id))
+            .flatMap(each -> Stream.ofNullable(RollupParts.of(each.aggregate())))
+            .filter(some -> some.stream().allMatch(part -> Measure.of(part, timeId) != null))
+            .flatMap(List::stream);
+    return Stream.concat(parts, Stream.of(Measure.secondsOf(timeId))).distinct().toList();
+  }
+}

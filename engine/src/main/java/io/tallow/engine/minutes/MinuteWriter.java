@@ -1,0 +1,159 @@
+package io.tallow.engine.minutes;
+
+import static io.tallow.engine.minutes.Minutes.MINUTE;
+
+import io.tallow.engine.memtable.Memtable;
+import io.tallow.model.TallowException;
+import io.tallow.model.batch.Cells;
+import io.tallow.model.batch.FieldKind;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.scan.Samples;
+import io.tallow.model.scan.SecondsAccumulator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the rows of one batch to a window, just before the memtable takes each.
+ *
+ * <p>A value cannot be taken out of a minimum, so a row is added only if it is known to replace
+ * none. An exact repeat of an unflushed row is passed over. Any other row makes its farm's minute
+ * stale.
+ */
+final class MinuteWriter implements Memtable.Listener {
+  private final MinuteWindow window;
+  private final Memtable memtable;
+  private final long latestElsewhere;
+  private final Samples sample = new Samples(Samples.Holds.NUMBERS);
+  private final List<int @Nullable []> offsetsByShape = new ArrayList<>(1);
+  private boolean hasGrown;
+
+  // Those of the previous row, which the next one mostly shares. No farm's first key is odd.
+  private long firstKey = 1;
+  private @Nullable FarmMinutes farm;
+  private long minuteStart;
+  private int slot;
+
+  /** Takes a time after which the region has rows in no other place than that memtable. */
+  MinuteWriter(MinuteWindow window, Memtable memtable, long latestElsewhere) {
+    this.window = window;
+    this.memtable = memtable;
+    this.latestElsewhere = latestElsewhere;
+    sample.reserve(1);
+    moveTo(window.lastMinute());
+  }
+
+  boolean hasGrown() {
+    return hasGrown;
+  }
+
+  @Override
+  public void beforeRow(long key, int seriesInMemtable, byte[] batch, RowBatchReader row) {
+    long time = row.time();
+    boolean isInWindow = (time >= minuteStart && time < minuteStart + MINUTE) || findMinute(time);
+    window.latestTime = Math.max(window.latestTime, time);
+    if (!isInWindow || !window.region.contains(key)) {
+      return;
+    }
+    FarmMinutes own = farmOf(key);
+    if (own == null) {
+      window.others.changed(slot, window.position);
+      return;
+    }
+    own.latest[slot] = Math.max(own.latest[slot], time);
+    own.changed(slot, window.position);
+    if (own.totals.isEmpty()) {
+      return;
+    }
+    int capacity = own.capacity;
+    int series = own.numberOf(batch, row.tagsOffset(), row.tagsLength(), window.table.firstTagId());
+    hasGrown |= own.capacity > capacity;
+    long second = SecondsAccumulator.bitOf(time - minuteStart);
+    if ((own.secondsOf(slot, series) & second) == 0) {
+      own.addSeconds(slot, series, second);
+      add(own, series, batch, row);
+      return;
+    }
+    Memtable.Match match = memtable.find(seriesInMemtable, batch, row);
+    if (match == Memtable.Match.NONE && time > latestElsewhere) {
+      add(own, series, batch, row);
+    } else if (match != Memtable.Match.EQUAL) {
+      own.makeStale(slot);
+    }
+  }
+
+  /** Only a row of the very next minute moves the window, so that a wrong clock cannot. */
+  private boolean findMinute(long time) {
+    long minute = Minutes.of(time);
+    if (minute < window.firstMinute || minute > window.lastMinute() + 1) {
+      return false;
+    }
+    if (minute > window.lastMinute()) {
+      window.advanceTo(minute);
+      firstKey = 1;
+    }
+    moveTo(minute);
+    return true;
+  }
+
+  private void moveTo(long minute) {
+    minuteStart = minute * MINUTE;
+    slot = Minutes.slotOf(minute);
+  }
+
+  private @Nullable FarmMinutes farmOf(long key) {
+    if (firstKey != MinuteWindow.firstKeyOf(key)) {
+      firstKey = MinuteWindow.firstKeyOf(key);
+      farm = window.farms.get(firstKey);
+      if (farm == null && !window.others.totals.isEmpty()) {
+        farm = window.listedFarmOf(key);
+        hasGrown = true;
+      }
+    }
+    return farm;
+  }
+
+  private void add(FarmMinutes own, int series, byte[] batch, RowBatchReader row) {
+    int[] offsets = offsetsOf(batch, row);
+    int cells = row.cellsOffset();
+    int tail = cells + row.fieldCount() * Cells.BYTES;
+    int group = Totals.groupOf(slot, series, own.capacity);
+    sample.times[0] = row.time();
+    for (int i = 0; i < own.totals.size(); i++) {
+      Totals totals = own.totals.get(i);
+      int field = totals.measure.field();
+      int offset = offsets[totals.input];
+      if ((totals.current >>> slot & 1) == 0
+          || (offset == InputCells.ABSENT && field != Measure.TIME)) {
+        continue;
+      }
+      sample.numbers[0] =
+          field == Measure.TIME
+              ? row.time()
+              : field == FieldKind.DOUBLE.field(FieldKind.columnId(field))
+                  ? Cells.doubleBits(batch, cells + offset, tail)
+                  : Cells.integer(batch, cells + offset, tail);
+      try {
+        totals.states.add(slot, sample);
+        if (group != slot) {
+          totals.states.add(group, sample);
+        }
+      } catch (TallowException _) {
+        // An overflow is an error only for a query, which then meets it in the rows.
+        totals.current &= ~(1L << slot);
+      }
+    }
+  }
+
+  private int[] offsetsOf(byte[] batch, RowBatchReader row) {
+    while (offsetsByShape.size() <= row.shape()) {
+      offsetsByShape.add(null);
+    }
+    int[] offsets = offsetsByShape.get(row.shape());
+    if (offsets == null) {
+      offsets = window.inputs.offsetsIn(batch, row);
+      offsetsByShape.set(row.shape(), offsets);
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,161 @@
+package io.tallow.engine.minutes;
+
+import io.tallow.engine.memtable.Memtable;
+import io.tallow.model.KeyRange;
+import io.tallow.model.Rollup;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's rollup by minute, for the last hour and in memory.
+ *
+ * <p>Queries decide what it holds: the first to want a {@link Measure} of a farm has that computed
+ * for the whole hour. From then on each write adds its own rows, for their series and for their
+ * farm. As in a stored rollup, a bucket that may be wrong is <em>stale</em>, and its next reader
+ * computes it again. The price is two additions on the region's thread for each value that is asked
+ * for.
+ *
+ * <p>A scan must see exactly its snapshot. So each minute of a farm records the position of its
+ * last write, and a scan with an earlier snapshot reads that minute's rows.
+ */
+public final class RecentMinutes {
+  private final MinuteMemory memory;
+  private final KeyRange range;
+  private final Map<List<Measure>, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
+  private final AtomicLong rowsReadInstead = new AtomicLong();
+  private final WriteHistory writes;
+  private @Nullable MinuteWindow window;
+  private long latestTime;
+  private boolean isClosed;
+  private volatile Rollup.@Nullable Contents unreadable;
+
+  /** Takes how far the region's writes have got, and the time of its latest row. */
+  public RecentMinutes(MinuteMemory memory, KeyRange range, long position, long latestTime) {
+    this.memory = memory;
+    this.range = range;
+    writes = new WriteHistory(position);
+    this.latestTime = latestTime;
+  }
+
+  /**
+   * Applies a batch to the region's memtable and to the totals.
+   *
+   * @param latestElsewhere no row outside that memtable is later
+   */
+  public void apply(byte[] batch, Memtable memtable, long latestElsewhere) {
+    if (growsBy(batch, memtable, latestElsewhere)) {
+      memory.trim();
+    }
+  }
+
+  private synchronized boolean growsBy(byte[] batch, Memtable memtable, long latestElsewhere) {
+    long position = memtable.position() + 1;
+    long earliest;
+    MinuteWindow kept = keptWindow();
+    boolean hasGrown = false;
+    if (kept == null) {
+      earliest = memtable.apply(batch, null);
+    } else {
+      synchronized (kept) {
+        kept.position = position;
+        MinuteWriter writer = new MinuteWriter(kept, memtable, latestElsewhere);
+        earliest = memtable.apply(batch, writer);
+        hasGrown = writer.hasGrown();
+        if (hasGrown) {
+          kept.account();
+        }
+      }
+    }
+    latestTime = Math.max(latestTime, memtable.maxTime());
+    writes.add(position, Minutes.of(earliest));
+    return hasGrown;
+  }
+
+  private @Nullable MinuteWindow keptWindow() {
+    window = window == null || window.isDropped ? null : window;
+    return window;
+  }
+
+  /**
+   * Returns a reader, or null if nothing is kept of the query's times.
+   *
+   * @param mayStart whether to start or move the window for this query
+   */
+  public synchronized @Nullable MinuteReader open(MinuteQuery query, BooleanSupplier mayStart) {
+    MinuteWindow kept = keptWindow();
+    if (kept != null && !query.isOf(kept.table)) {
+      kept.drop();
+      kept = null;
+    }
+    long lastMinute = Minutes.of(query.maxTime());
+    if (kept == null && !isClosed && mayStart.getAsBoolean()) {
+      kept = new MinuteWindow(memory, range, query.table(), lastMinute, writes, latestTime);
+      window = kept;
+    }
+    if (kept == null) {
+      return null;
+    }
+    synchronized (kept) {
+      if (lastMinute > kept.lastMinute() && mayStart.getAsBoolean()) {
+        kept.advanceTo(lastMinute);
+      }
+      return kept.setOf(Minutes.of(query.minTime()), lastMinute) == 0
+          ? null
+          : new MinuteReader(kept, memory, query);
+    }
+  }
+
+  /** Returns the measures that are kept for all of the region's farms. */
+  public synchronized List<Measure> measuresOfAllFarms() {
+    MinuteWindow kept = keptWindow();
+    if (kept == null) {
+      return List.of();
+    }
+    synchronized (kept) {
+      return kept.others.totals.stream().map(each -> each.measure).toList();
+    }
+  }
+
+  /**
+   * Notes a refresh until it completes, unless one of the same measures is under way. Returns that
+   * one.
+   */
+  public @Nullable CompletableFuture<?> beginRefresh(
+      List<Measure> measures, CompletableFuture<?> own) {
+    return refreshes.putIfAbsent(measures, own);
+  }
+
+  public void endRefresh(List<Measure> measures, CompletableFuture<?> own) {
+    refreshes.remove(measures, own);
+  }
+
+  /**
+   * Counts the rows that scans have read where totals could have served, since some were last made.
+   */
+  public AtomicLong rowsReadInstead() {
+    return rowsReadInstead;
+  }
+
+  /** Notes that the stored minutes could not be read, so that the next flush replaces them. */
+  public void giveUp(Rollup.Contents stored) {
+    unreadable = stored;
+  }
+
+  public boolean hasGivenUp(Rollup.Contents stored) {
+    return stored.equals(unreadable);
+  }
+
+  /** Frees the totals. Snapshots that have it stay right. */
+  public synchronized void close() {
+    isClosed = true;
+    if (window != null) {
+      window.drop();
+      window = null;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.tallow.engine.scan;
+
+import static io.tallow.engine.minutes.Minutes.IN_WINDOW;
+import static io.tallow.engine.minutes.Minutes.MINUTE;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.engine.minutes.Measure;
+import io.tallow.engine.minutes.MinuteQuery;
+import io.tallow.engine.minutes.RecentMinutes;
+import io.tallow.engine.minutes.StaleMinutes;
+import io.tallow.engine.series.TimeSet;
+import io.tallow.model.KeyRange;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Computes one region's stale minutes for a scan. It reads whole farms, and so more than the scan
+ * would. It therefore has its own memory, and if it fails the scan just reads the rows.
+ */
+final class MinuteRefresh {
+  /** A state is held as it grows, as it is merged and as a result. */
+  static final long BYTES_PER_STATE = 128;
+
+  /** The region's writes wait while a piece is taken in. */
+  private static final long MOST_BYTES = 16 << 20;
+
+  private static final int SCANS_BEFORE_A_RETRY = 16;
+
+  private final RegionView view;
+  private final RecentMinutes minutes;
+  private final MinuteQuery query;
+  private final StaleMinutes stale;
+  private final Scanner scanner;
+  private final Allotment allotment;
+  private ScanStatistics work = ScanStatistics.NONE;
+
+  MinuteRefresh(
+      RegionView view,
+      MinuteQuery query,
+      StaleMinutes stale,
+      Scanner scanner,
+      Allotment allotment) {
+    this.view = view;
+    this.query = query;
+    this.stale = stale;
+    this.scanner = scanner;
+    this.allotment = allotment;
+    minutes = requireNonNull(view.stamp().minutes());
+  }
+
+  /** Scans that come together wait for the first, and then compute only what it has left stale. */
+  CompletableFuture<ScanStatistics> run() {
+    if (stale.hasStarted()) {
+      minutes.rowsReadInstead().set(0);
+    }
+    var done = new CompletableFuture<ScanStatistics>();
+    CompletableFuture<?> other = minutes.beginRefresh(query.measures(), done);
+    (other == null
+            ? completedFuture(stale)
+            : other.thenApplyAsync(_ -> stale.again(), allotment.turns()))
+        .thenCompose(this::refresh)
+        .whenComplete((_, failure) -> {
+          if (failure != null || stale.isDropped()) {
+            // Totals that fail or do not fit are not started again until that has been paid for.
+            minutes.rowsReadInstead().set(-SCANS_BEFORE_A_RETRY * work.rows());
+          }
+          minutes.endRefresh(query.measures(), done);
+          done.complete(work);
+        });
+    return done;
+  }
+
+  private CompletableFuture<?> refresh(StaleMinutes due) {
+    long series =
+        due.hasStarted() || due.series() == 0
+            ? view.densityBetween(query.minTime(), query.maxTime()).series()
+            : due.series();
+    CompletableFuture<Boolean> whole = refresh(due, due.times(), series);
+    return due.keysOfPartialMinute().isEmpty()
+        ? whole
+        : whole.thenCompose(_ -> refreshPartialMinute(due));
+  }
+
+  /** Takes the newest minutes first, and as many at once as fit in memory. */
+  private CompletableFuture<Boolean> refresh(StaleMinutes due, TimeSet left, long series) {
+    if (left.isEmpty() || due.isDropped()) {
+      return completedFuture(true);
+    }
+    List<Aggregate> aggregates = new ArrayList<>(aggregates());
+    aggregates.add(new Aggregate(Aggregate.Function.SECONDS_WITH_ROWS, time(), null));
+    long bytes = Math.min(MOST_BYTES, allotment.memory().largest() / 2 / scanner.parallelism());
+    long count =
+        Math.clamp(
+            bytes / (Math.max(1, series) * aggregates.size() * BYTES_PER_STATE), 1, IN_WINDOW);
+    var piece =
+        new TimeSet.Range(
+            Math.max(left.ranges().getLast().first(), left.last() + 1 - count * MINUTE),
+            left.last());
+    return scan(
+            due.keys(),
+            piece,
+            groupsOf(query.table().tagIds(), MINUTE, aggregates),
+            found -> due.refresh(piece, found))
+        .thenCompose(seen ->
+            refresh(
+                due, left.within(Long.MIN_VALUE, piece.first() - 1), Math.max(seen, series / 8)));
+  }
+
+  private CompletableFuture<?> refreshPartialMinute(StaleMinutes due) {
+    List<Integer> firstTag =
+        query.table().tagIds().stream().filter(id -> id == query.table().firstTagId()).toList();
+    return scan(
+        due.keysOfPartialMinute(),
+        due.partialMinute(),
+        groupsOf(firstTag, 1, aggregates()),
+        due::refreshPartialMinute);
+  }
+
+  private List<Aggregate> aggregates() {
+    return query.measures().stream().map(Measure::aggregate).toList();
+  }
+
+  private Expression.Column time() {
+    return new Expression.Column(query.table().timeColumnId(), ValueType.TIMESTAMP);
+  }
+
+  private ScanPlan.Groups groupsOf(List<Integer> tagIds, long width, List<Aggregate> aggregates) {
+    List<Expression> keys = new ArrayList<>();
+    tagIds.forEach(id -> keys.add(new Expression.Column(id, ValueType.TEXT)));
+    keys.add(new Expression.Bucket(time(), width, 0));
+    return new ScanPlan.Groups(keys, aggregates, Integer.MAX_VALUE);
+  }
+
+  /** Gives how many series the groups have. */
+  private CompletableFuture<Integer> scan(
+      List<KeyRange> keys,
+      TimeSet.Range times,
+      ScanPlan.Groups groups,
+      Consumer<ScanResult.Partial> use) {
+    allotment.memory().check();
+    var plan =
+        new ScanPlan(
+            query.table(), times.first(), times.last(), List.of(), null, null, groups, null);
+    Allotment own = scanner.withOwnAccount(allotment);
+    return completedFuture(keys.stream().map(view::within).toList())
+        .thenCompose(views -> scanner.scanStored(plan, views, own, null))
+        .thenApply(result -> {
+          var found = (ScanResult.Partial) result;
+          work = work.plus(found.statistics());
+          use.accept(found);
+          return found.keyCount();
+        })
+        .whenComplete((_, _) -> own.memory().close());
+  }
+}

@@ -37,6 +37,11 @@ class WorkAtTheRowsTest {
         "SELECT farm, count(*) FROM fleet WHERE NOT EXISTS (SELECT FROM curve WHERE bin = power) GROUP BY 1",
         "SELECT node, integral(power * rated, time, '1 minute', 'locf') FROM fleet JOIN assets USING (turbine) WHERE time > now() - INTERVAL '9 minutes' GROUP BY 1",
         "SELECT farm, turbine, median(power), count(*) FROM fleet GROUP BY 1, 2",
+        "SELECT kw, sum(power) FROM fleet JOIN curve ON power >= 2 * bin AND power < 2 * bin + 2 GROUP BY 1",
+        "SELECT kw, sum(power) FROM fleet LEFT JOIN curve ON power > 2 * bin AND power <= 2 * bin + 2 GROUP BY 1",
+        "SELECT kw, sum(power) FROM fleet JOIN curve ON power BETWEEN 3 * bin AND 3 * bin + 1 GROUP BY 1",
+        "SELECT kw, sum(power) FROM fleet f JOIN limits l ON l.farm = f.farm AND f.time >= l.time AND f.time < l.time + INTERVAL '90 s' GROUP BY 1",
+        "SELECT sum(power) FROM fleet f WHERE NOT EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND f.time BETWEEN l.time AND l.time + INTERVAL '30 s')",
         "SELECT turbine, percentile_disc(ARRAY[0, 0.3, 1]) WITHIN GROUP (ORDER BY power) FROM fleet GROUP BY 1",
         "SELECT farm, sum(abs(d)) FROM (SELECT farm, power - lag(power) OVER (PARTITION BY turbine ORDER BY time) d FROM fleet) t GROUP BY 1",
         "SELECT m, sum(p) FROM (SELECT turbine, date_bin('10 minutes', time) m, max(power) p FROM fleet GROUP BY 1, 2) t GROUP BY 1"
@@ -148,6 +153,19 @@ class WorkAtTheRowsTest {
 
     assertThat(client.run("SELECT median(power) FROM fleet GROUP BY turbine"))
         .containsExactlyInAnyOrder("3", "7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT kw, sum(power) FROM fleet JOIN curve ON power BETWEEN 2 * bin AND 2 * bin + 2 GROUP BY 1",
+        "SELECT sum(power) FROM fleet f WHERE EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND kw > power)",
+        "SELECT sum(power) FROM fleet f WHERE NOT EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND kw + power = 9)",
+        "SELECT kw, integral(power, f.time, '1 minute', 'locf') FROM fleet f ASOF JOIN limits l ON l.time <= f.time GROUP BY 1",
+        "SELECT f.farm, integral(power - kw, f.time, '1 minute', 'locf') FROM fleet f ASOF JOIN limits l ON l.farm = f.farm AND l.time <= f.time GROUP BY 1"
+      })
+  void everyPossiblePartnerIsTried(String query) {
+    compare(withRows(new Random(1), false), query);
   }
 
   @Test

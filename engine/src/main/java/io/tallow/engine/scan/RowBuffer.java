@@ -34,6 +34,16 @@ final class RowBuffer {
     Arrays.setAll(builders, i -> new VectorBuilder(columns.get(i).type(), 0));
   }
 
+  /** Starts again in the same arrays, so none of its rows may be in use any more. */
+  void clear() {
+    for (VectorBuilder builder : builders) {
+      builder.clear();
+    }
+    size = 0;
+    bytes = 0;
+    large = TextSize.NONE;
+  }
+
   int size() {
     return size;
   }

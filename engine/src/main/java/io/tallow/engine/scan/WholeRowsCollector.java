@@ -24,8 +24,8 @@ final class WholeRowsCollector extends SeriesCollector {
   private final List<Expression.Column> otherColumns;
   private final WholeSeriesScan.Reducer reducer;
   private final IntArrayList starts = new IntArrayList();
-  private RowBuffer tagsOfSeries;
-  private RowBuffer rows;
+  private final RowBuffer tagsOfSeries;
+  private final RowBuffer rows;
   private boolean seriesHasRows;
 
   WholeRowsCollector(
@@ -81,8 +81,8 @@ final class WholeRowsCollector extends SeriesCollector {
               return columns.isTag(id) ? series.spread(ofSeries.column(id)) : others.column(id);
             }));
     starts.clear();
-    tagsOfSeries = new RowBuffer(tagColumns);
-    rows = new RowBuffer(otherColumns);
+    tagsOfSeries.clear();
+    rows.clear();
   }
 
   @Override

@@ -67,7 +67,7 @@ final class WindowRows implements Rows {
   /** Returns the rows that pass the plan's row filter. */
   Rows filtered() {
     Expression filter = columns.plan.rowFilter();
-    return filter == null ? this : subset(Evaluator.select(filter, this));
+    return filter == null ? this : Evaluator.filter(filter, this);
   }
 
   private Vector aligned(Samples samples, ValueType type) {

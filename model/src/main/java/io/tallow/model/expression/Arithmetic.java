@@ -22,7 +22,7 @@ final class Arithmetic {
   static Vector multiply(Operands operands) {
     return combine(
         operands,
-        (x, y) -> checked(Operation.MULTIPLY, x * y, x, y),
+        (x, y) -> checked(Operation.MULTIPLY, x, y),
         Math::multiplyExact,
         Math::unsignedMultiplyExact);
   }
@@ -30,7 +30,7 @@ final class Arithmetic {
   static Vector divide(Operands operands) {
     return combine(
         operands,
-        (x, y) -> checked(Operation.DIVIDE, x / y, x, y),
+        (x, y) -> checked(Operation.DIVIDE, x, y),
         (x, y) -> Math.divideExact(x, divisor(y)),
         (x, y) -> Long.divideUnsigned(x, divisor(y)));
   }
@@ -82,11 +82,12 @@ final class Arithmetic {
   }
 
   /** Returns the result of one of the four operators, unless PostgreSQL would refuse it. */
-  static double checked(Operation operation, double result, double x, double y) {
+  static double checked(Operation operation, double x, double y) {
     return switch (operation) {
-      case DIVIDE -> Double.isNaN(x) ? x : notUnderflown(notOverflown(result, x, divisor(y)), x, y);
-      case MULTIPLY -> notUnderflown(notOverflown(result, x, y), x, y);
-      default -> notOverflown(result, x, y);
+      case DIVIDE -> Double.isNaN(x) ? x : notUnderflown(notOverflown(x / divisor(y), x, y), x, y);
+      case MULTIPLY -> notUnderflown(notOverflown(x * y, x, y), x, y);
+      case ADD -> notOverflown(x + y, x, y);
+      default -> notOverflown(x - y, x, y);
     };
   }
 

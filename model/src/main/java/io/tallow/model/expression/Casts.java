@@ -124,22 +124,22 @@ final class Casts {
   }
 
   /** Whole microseconds fit a double, so for them one division gives the nearest. */
-  static Vector fromNanos(Operands operands) {
-    long[] values = operands.longs(0);
-    long unit = Math.powExact(10L, (int) operands.constant(1).asLong());
+  static Vector fromNanos(Expression.Call call, Rows rows) {
+    Vector.Longs nanos = (Vector.Longs) Evaluator.evaluate(call.argument(0), rows);
+    long[] values = nanos.values();
+    long unit = Math.powExact(10L, (int) ((Expression.Constant) call.argument(1)).asLong());
     long micros = unit / Timestamps.MICROSECOND;
-    double[] results = new double[operands.size()];
-    for (int row = 0; row < results.length; row++) {
+    double[] results = new double[rows.size()];
+    for (int row = 0; row < results.length; ) {
+      long value = values[row];
+      long whole = value / Timestamps.MICROSECOND;
+      double result = (double) whole / micros + (double) (value % Timestamps.MICROSECOND) / unit;
       // Steps between rows mostly repeat, and divisions are slow.
-      if (row > 0 && values[row] == values[row - 1]) {
-        results[row] = results[row - 1];
-      } else {
-        long whole = values[row] / Timestamps.MICROSECOND;
-        results[row] =
-            (double) whole / micros + (double) (values[row] % Timestamps.MICROSECOND) / unit;
+      while (row < results.length && values[row] == value) {
+        results[row++] = result;
       }
     }
-    return new Vector.Doubles(results, operands.nulls(), results.length);
+    return new Vector.Doubles(results, nanos.nulls(), results.length);
   }
 
   private static LongUnaryOperator betweenLongs(ValueType from, ValueType to) {

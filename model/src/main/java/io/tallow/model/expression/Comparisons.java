@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -49,7 +50,9 @@ final class Comparisons {
       double[] left = operands.doubles(0);
       double[] right = operands.doubles(1);
       for (int row = 0; row < truth.length; row++) {
-        truth[row] = outcomes[1 + Integer.signum(ValueOrder.compare(left[row], right[row]))];
+        double x = left[row];
+        double y = right[row];
+        truth[row] = outcomes[x < y ? 0 : x > y ? 2 : 1 + Integer.signum(ValueOrder.compare(x, y))];
       }
     } else {
       long[] left = operands.longs(0);
@@ -117,6 +120,10 @@ final class Comparisons {
     Vector best = Evaluator.evaluate(call.argument(0), rows);
     for (Expression operand : call.arguments().subList(1, call.arguments().size())) {
       Vector other = Evaluator.evaluate(operand, rows);
+      if (best instanceof Vector.Doubles doubles) {
+        best = extreme(doubles, (Vector.Doubles) other, direction);
+        continue;
+      }
       VectorBuilder winners = new VectorBuilder(call.type(), rows.size());
       for (int row = 0; row < rows.size(); row++) {
         boolean otherWins =
@@ -128,5 +135,27 @@ final class Comparisons {
       best = winners.build();
     }
     return best;
+  }
+
+  private static Vector extreme(Vector.Doubles first, Vector.Doubles second, int direction) {
+    double[] winners = Arrays.copyOf(first.values(), first.size());
+    double[] others = second.values();
+    boolean[] firstNulls = first.nulls();
+    boolean[] secondNulls = second.nulls();
+    boolean[] nulls =
+        firstNulls == null || secondNulls == null ? null : new boolean[winners.length];
+    long flip = direction >> 1;
+    for (int row = 0; row < winners.length; row++) {
+      boolean lacksFirst = firstNulls != null && firstNulls[row];
+      if (secondNulls != null && secondNulls[row]) {
+        if (nulls != null) {
+          nulls[row] = lacksFirst;
+        }
+      } else if (lacksFirst
+          || (ValueOrder.rank(others[row]) ^ flip) > (ValueOrder.rank(winners[row]) ^ flip)) {
+        winners[row] = others[row];
+      }
+    }
+    return new Vector.Doubles(winners, nulls, winners.length);
   }
 }

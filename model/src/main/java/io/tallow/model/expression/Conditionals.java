@@ -52,7 +52,37 @@ final class Conditionals {
     return new Vector.Longs(values, null, values.length);
   }
 
+  /**
+   * Neither branch can fail, so both may be read at every row. An aggregate's FILTER is like this.
+   */
+  private static Vector either(Expression.Call call, Rows rows) {
+    int[] chosen = Evaluator.select(call.argument(0), rows);
+    Vector values = Evaluator.evaluate(call.argument(1), rows);
+    if (call.argument(2) instanceof Expression.Constant other && !other.hasValue()) {
+      boolean[] own = values.nulls();
+      boolean[] nulls = new boolean[rows.size()];
+      Arrays.fill(nulls, true);
+      for (int row : chosen) {
+        nulls[row] = own != null && own[row];
+      }
+      return values.withNulls(nulls);
+    }
+    VectorBuilder both = new VectorBuilder(call.type(), 2 * rows.size());
+    both.addAll(Evaluator.evaluate(call.argument(2), rows));
+    both.addAll(values);
+    int[] positions = allRows(rows);
+    for (int row : chosen) {
+      positions[row] += positions.length;
+    }
+    return both.build().take(positions);
+  }
+
   static Vector choose(Expression.Call call, Rows rows) {
+    if (call.arguments().size() == 3
+        && call.argument(1).children().isEmpty()
+        && call.argument(2).children().isEmpty()) {
+      return either(call, rows);
+    }
     Branches branches = new Branches(call.type(), rows);
     int last = call.arguments().size() - 1;
     for (int i = 0; i < last; i += 2) {

@@ -24,7 +24,9 @@ public final class Evaluator {
           yield PlainArithmetic.ofDoubles(call, rows);
         }
         RowFunction function = RowFunction.of(call);
-        yield function == null ? call(call, rows) : RowByRow.evaluate(call, function, rows);
+        yield function == null
+            ? call(call, rows)
+            : RepeatedArguments.evaluate(call, function, rows);
       }
     };
   }
@@ -43,6 +45,12 @@ public final class Evaluator {
   /** The rows, ascending, at which a condition is true. */
   public static int[] select(Expression condition, Rows rows) {
     return Selections.of(condition, rows);
+  }
+
+  /** The rows at which a condition is true. Lookups over them reuse the condition's search. */
+  public static Rows filter(Expression condition, Rows rows) {
+    SearchedRows searched = new SearchedRows(rows);
+    return searched.subset(select(condition, searched));
   }
 
   private static Vector call(Expression.Call call, Rows rows) {
@@ -121,7 +129,7 @@ public final class Evaluator {
       case FIRST_AT_LOCAL -> TimeFunctions.firstAtLocal(new Operands(call, rows));
       case MONTH_BUCKET -> TimeFunctions.monthBucket(new Operands(call, rows));
       case EXTRACT -> TimeFunctions.extract(new Operands(call, rows));
-      case FROM_NANOS -> Casts.fromNanos(new Operands(call, rows));
+      case FROM_NANOS -> Casts.fromNanos(call, rows);
       case CAST -> Casts.cast(new Operands(call, rows));
       default -> throw new IllegalArgumentException(operation + " is a row function");
     };

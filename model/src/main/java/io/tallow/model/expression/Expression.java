@@ -34,8 +34,8 @@ public sealed interface Expression {
           new Call(call.operation(), call.arguments().stream().map(change).toList(), call.type());
       case Bucket bucket ->
           new Bucket(change.apply(bucket.input()), bucket.width(), bucket.origin());
-      case Lookup(var keys, var sorted, var nearest, var values, var type) ->
-          new Lookup(keys.stream().map(change).toList(), sorted, nearest, values, type);
+      case Lookup(var keys, var sorted, var nearest, var values, var type, int table) ->
+          new Lookup(keys.stream().map(change).toList(), sorted, nearest, values, type, table);
     };
   }
 
@@ -182,9 +182,16 @@ public sealed interface Expression {
    * @param sorted the table's column for each key. They have no nulls, and its rows ascend by them.
    * @param nearest EQUAL, or how the last column compares with its key. The nearest such row
    *     counts.
+   * @param table lookups of one statement that share this number differ at most in their keys and
+   *     values
    */
   @Since(5)
   record Lookup(
-      List<Expression> keys, List<Vector> sorted, Operation nearest, Vector values, ValueType type)
+      List<Expression> keys,
+      List<Vector> sorted,
+      Operation nearest,
+      Vector values,
+      ValueType type,
+      int table)
       implements Expression {}
 }

@@ -11,6 +11,9 @@ import java.util.Arrays;
 final class Lookups {
   private static final int NONE = -1;
 
+  /** Rounds a place up, unless only rounding has moved it past a whole number. */
+  private static final double NEARLY_ONE = 1 - 1e-9;
+
   private final Expression.Lookup lookup;
   private final Vector[] keys;
   private final Vector[] sorted;
@@ -28,6 +31,10 @@ final class Lookups {
 
   static Vector evaluate(Expression.Lookup lookup, Rows rows) {
     Scratch.work(rows.size());
+    int[] known = rows instanceof SearchedRows searched ? searched.partnersFor(lookup) : null;
+    if (known != null) {
+      return lookup.values().takeOrNull(known);
+    }
     Vector[] keys = new Vector[lookup.keys().size()];
     Arrays.setAll(keys, key -> Evaluator.evaluate(lookup.keys().get(key), rows));
     if (lookup.values().size() == 0) {
@@ -36,15 +43,20 @@ final class Lookups {
     Runs runs =
         keys[keys.length - 1] instanceof Vector.Texts ? Runs.inColumns(keys, rows.size()) : null;
     if (runs == null) {
-      return new Lookups(lookup, keys, rows.size()).values();
+      int[] found = new Lookups(lookup, keys, rows.size()).partners();
+      if (rows instanceof SearchedRows searched) {
+        searched.remember(lookup, found);
+      }
+      return lookup.values().takeOrNull(found);
     }
     Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
-    return runs.spread(new Lookups(lookup, keys, runs.count()).values());
+    return runs.spread(
+        lookup.values().takeOrNull(new Lookups(lookup, keys, runs.count()).partners()));
   }
 
-  private Vector values() {
+  private int[] partners() {
     narrow(0, 0, found.length, 0, lookup.values().size());
-    return lookup.values().takeOrNull(found);
+    return found;
   }
 
   /** The table's rows from {@code low} up to {@code high} agree with these in all earlier keys. */
@@ -68,38 +80,59 @@ final class Lookups {
   }
 
   /**
-   * The same for a last key that is a number, with no call for each row. A series' times ascend and
-   * its values change slowly, so most rows fall between the same two of the table as the row
-   * before.
+   * The same for a last key that is a number, with no call for a usual row. A series' times ascend,
+   * so most rows fall between the same two of the table as the row before.
    */
   private void chooseAmongFew(int key, int from, int to, int low, int high) {
     long[] table = ranks(key, sorted[key], low, high);
-    long[] ranks = ranks(key, keys[key], from, to);
-    boolean[] nulls = keys[key].nulls();
-    boolean needsEqual = lookup.nearest() == Operation.EQUAL;
-    boolean passesEqual = passesEqual();
-    int back = isBelow() ? 1 : 0;
-    int next = 0;
-    for (int row = from; row < to; row++) {
-      long rank = ranks[row - from];
-      if ((next > 0 && table[next - 1] >= rank) || (next < table.length && table[next] < rank)) {
-        next = firstNotBelow(table, rank);
-      }
-      int place = next;
-      while (passesEqual && place < table.length && table[place] == rank) {
-        place++;
-      }
-      place -= back;
-      if (place < 0
-          || place == table.length
-          || (needsEqual && table[place] != rank)
-          || (nulls != null && nulls[row])) {
-
-        found[row] = NONE;
-      } else {
-        found[row] = low + place;
+    int[] ifEqual = new int[table.length];
+    int[] ifBetween = new int[table.length + 1];
+    for (int next = table.length, after = next; next >= 0; next--) {
+      ifBetween[next] =
+          lookup.nearest() == Operation.EQUAL ? NONE : nearestTo(low + next, low, high);
+      if (next < table.length) {
+        after = next + 1 < table.length && table[next + 1] == table[next] ? after : next + 1;
+        ifEqual[next] = nearestTo(low + (passesEqual() ? after : next), low, high);
       }
     }
+    if (keys[key] instanceof Vector.Doubles(double[] values, _, _)) {
+      // Doubles jump about, but the bins of a curve are mostly even, so a value tells its place.
+      double least = ((Vector.Doubles) sorted[key]).values()[low];
+      double scale =
+          (table.length - 1) / (((Vector.Doubles) sorted[key]).values()[high - 1] - least);
+      for (int row = from; row < to; row++) {
+        int guess = (int) ((values[row] - least) * scale + NEARLY_ONE);
+        long rank = ValueOrder.rank(values[row]);
+        int next = guess < 0 ? 0 : guess > table.length ? table.length : guess;
+        if ((next > 0 && table[next - 1] >= rank) || (next < table.length && table[next] < rank)) {
+          next = firstNotBelow(table, rank);
+        }
+        found[row] = next < table.length && table[next] == rank ? ifEqual[next] : ifBetween[next];
+      }
+    } else {
+      long[] values = ((Vector.Longs) keys[key]).values();
+      long flip = types[key] == ValueType.UNSIGNED ? Long.MIN_VALUE : 0;
+      for (int row = from; row < to; ) {
+        long rank = values[row] ^ flip;
+        int next = firstNotBelow(table, rank);
+        boolean isEqual = next < table.length && table[next] == rank;
+        int match = isEqual ? ifEqual[next] : ifBetween[next];
+        long last = isEqual ? rank : next < table.length ? table[next] - 1 : Long.MAX_VALUE;
+        while (row < to && (values[row] ^ flip) >= rank && (values[row] ^ flip) <= last) {
+          found[row++] = match;
+        }
+      }
+    }
+    boolean[] nulls = keys[key].nulls();
+    for (int row = from; nulls != null && row < to; row++) {
+      found[row] = nulls[row] ? NONE : found[row];
+    }
+  }
+
+  /** The row at a place or before it, as the lookup asks, if that is within a range. */
+  private int nearestTo(int place, int low, int high) {
+    int match = isBelow() ? place - 1 : place;
+    return match < low || match == high ? NONE : match;
   }
 
   private static int firstNotBelow(long[] table, long rank) {
@@ -147,10 +180,8 @@ final class Lookups {
   }
 
   private int choose(int key, int row, int low, int high) {
-    int match = search(key, row, low, high, passesEqual()) - (isBelow() ? 1 : 0);
-    return match < low
-            || match == high
-            || (lookup.nearest() == Operation.EQUAL && compare(key, match, row) != 0)
+    int match = nearestTo(search(key, row, low, high, passesEqual()), low, high);
+    return match != NONE && lookup.nearest() == Operation.EQUAL && compare(key, match, row) != 0
         ? NONE
         : match;
   }

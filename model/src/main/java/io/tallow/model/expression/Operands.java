@@ -2,6 +2,7 @@ package io.tallow.model.expression;
 
 import io.tallow.model.memory.Scratch;
 import java.time.DateTimeException;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -42,6 +43,9 @@ final class Operands {
       boolean @Nullable [] left, boolean @Nullable [] right, int size) {
     if (left == null || right == null) {
       return left == null ? right : left;
+    }
+    if (Arrays.equals(left, 0, size, right, 0, size)) {
+      return left;
     }
     boolean[] either = new boolean[size];
     for (int row = 0; row < size; row++) {

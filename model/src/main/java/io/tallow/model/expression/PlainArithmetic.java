@@ -15,7 +15,7 @@ final class PlainArithmetic {
     return expression instanceof Expression.Call call
         && call.type() == ValueType.DOUBLE
         && switch (call.operation()) {
-          case ADD, SUBTRACT, MULTIPLY, DIVIDE, FLOOR, ABS ->
+          case ADD, SUBTRACT, MULTIPLY, DIVIDE, FLOOR, ROUND, ABS ->
               call.argument(0).type() == ValueType.DOUBLE;
           default -> false;
         };
@@ -33,6 +33,12 @@ final class PlainArithmetic {
     if (call.operation() == Operation.ABS) {
       for (int row = 0; row < size; row++) {
         results[row] = Math.abs(values[row]);
+      }
+    } else if (call.operation() == Operation.ROUND) {
+      for (int row = 0; row < size; row++) {
+        // From this size on a double has no fraction, so the addition rounds.
+        double value = values[row];
+        results[row] = value > 0 && value < 0x1p52 ? value + 0x1p52 - 0x1p52 : Math.rint(value);
       }
     } else {
       for (int row = 0; row < size; row++) {
@@ -54,7 +60,13 @@ final class PlainArithmetic {
             : isOfDoubles(call.argument(1)) ? right.values() : new double[size];
     var result =
         new Vector.Doubles(results, Operands.union(left.nulls(), right.nulls(), size), size);
-    combine(call.operation(), left, right, result);
+    if (right.size() == 1
+        && left.size() > 1
+        && (call.operation() == Operation.MULTIPLY || call.operation() == Operation.DIVIDE)) {
+      scale(call.operation(), left.values(), right.values()[0], result);
+    } else {
+      combine(call.operation(), left, right, result);
+    }
     return result;
   }
 
@@ -63,6 +75,33 @@ final class PlainArithmetic {
         (operand instanceof Expression.Constant constant && constant.hasValue()
             ? constant.repeat(1)
             : Evaluator.evaluate(operand, rows));
+  }
+
+  private static void scale(
+      Operation operation, double[] values, double factor, Vector.Doubles into) {
+    double[] results = into.values();
+    boolean divides = operation == Operation.DIVIDE;
+    for (int row = 0, size = into.size(); row < size; row++) {
+      // A loop that holds a call keeps its variables in memory, so the usual rows have their own.
+      for (; row < size; row++) {
+        double result = divides ? values[row] / factor : values[row] * factor;
+        if (!isUsual(result)) {
+          break;
+        }
+        results[row] = result;
+      }
+      if (row < size) {
+        results[row] = unusual(operation, values[row], factor, into.isNull(row));
+      }
+    }
+  }
+
+  private static boolean isUsual(double result) {
+    return Math.abs(result) > 0 && Math.abs(result) <= Double.MAX_VALUE;
+  }
+
+  private static double unusual(Operation operation, double x, double y, boolean isNull) {
+    return isNull ? 1 : Arithmetic.checked(operation, x, y);
   }
 
   private static void combine(
@@ -76,14 +115,19 @@ final class PlainArithmetic {
     boolean divides = operation == Operation.DIVIDE;
     boolean adds = operation == Operation.ADD;
     for (int row = 0, size = into.size(); row < size; row++) {
-      double x = lefts[row & leftMask];
-      double y = rights[row & rightMask];
-      double result = multiplies ? x * y : divides ? x / y : adds ? x + y : x - y;
-      double magnitude = Math.abs(result);
-      results[row] =
-          (magnitude > 0 && magnitude <= Double.MAX_VALUE) || into.isNull(row)
-              ? result
-              : Arithmetic.checked(operation, result, x, y);
+      for (; row < size; row++) {
+        double x = lefts[row & leftMask];
+        double y = rights[row & rightMask];
+        double result = multiplies ? x * y : divides ? x / y : adds ? x + y : x - y;
+        if (!isUsual(result)) {
+          break;
+        }
+        results[row] = result;
+      }
+      if (row < size) {
+        results[row] =
+            unusual(operation, lefts[row & leftMask], rights[row & rightMask], into.isNull(row));
+      }
     }
   }
 

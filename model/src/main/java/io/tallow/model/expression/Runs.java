@@ -55,8 +55,10 @@ public record Runs(int[] starts) {
         end++;
       }
     } else if (values instanceof Vector.Doubles(double[] doubles, var nulls, _)) {
-      double first = doubles[from];
-      while (end < to && doubles[end] == first && (nulls == null || nulls[end] == nulls[from])) {
+      long first = Double.doubleToRawLongBits(doubles[from]);
+      while (end < to
+          && Double.doubleToRawLongBits(doubles[end]) == first
+          && (nulls == null || nulls[end] == nulls[from])) {
         end++;
       }
     }
@@ -101,6 +103,13 @@ public record Runs(int[] starts) {
 
   /** Gives each row the value of its run. */
   public Vector spread(Vector ofRuns) {
+    if (ofRuns instanceof Vector.Doubles(double[] doubles, var nulls, _) && nulls == null) {
+      double[] values = new double[rows()];
+      for (int run = 0; run < count(); run++) {
+        Arrays.fill(values, starts[run], starts[run + 1], doubles[run]);
+      }
+      return new Vector.Doubles(values, null, values.length);
+    }
     if (!(ofRuns instanceof Vector.Texts(var texts, _))) {
       return ofRuns.take(numbers());
     }

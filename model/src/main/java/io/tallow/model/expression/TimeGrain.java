@@ -99,7 +99,9 @@ public final class TimeGrain {
     if (function instanceof Expression.Bucket bucket) {
       return gcd(bucket.width(), bucket.origin());
     }
-    Expression.Call call = (Expression.Call) function;
+    if (!(function instanceof Expression.Call call)) {
+      return 0;
+    }
     return switch (call.operation()) {
       case MONTH_BUCKET -> Timestamps.DAY;
       case CAST -> call.type() == ValueType.DATE ? Timestamps.DAY : 0;

@@ -13,14 +13,13 @@ public final class ValueOrder {
 
   /** Compares two values of one type, neither of them null. */
   public static int compare(ValueType type, Vector left, int leftRow, Vector right, int rightRow) {
-    return switch (left) {
-      case Vector.Longs longs ->
-          compare(type, longs.values()[leftRow], ((Vector.Longs) right).values()[rightRow]);
-      case Vector.Doubles doubles ->
-          compare(doubles.values()[leftRow], ((Vector.Doubles) right).values()[rightRow]);
-      case Vector.Texts texts ->
-          compare(type, texts.get(leftRow), ((Vector.Texts) right).get(rightRow));
-    };
+    // Under the quick compiler, a switch by type costs more than the comparison.
+    if (left instanceof Vector.Longs longs) {
+      return compare(type, longs.values()[leftRow], ((Vector.Longs) right).values()[rightRow]);
+    }
+    return left instanceof Vector.Doubles doubles
+        ? compare(doubles.values()[leftRow], ((Vector.Doubles) right).values()[rightRow])
+        : compare(type, ((Vector.Texts) left).get(leftRow), ((Vector.Texts) right).get(rightRow));
   }
 
   public static int compare(ValueType type, long left, long right) {

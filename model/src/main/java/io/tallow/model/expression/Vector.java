@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,31 +18,35 @@ public sealed interface Vector {
 
   /** Like {@link #take}, but a negative number gives a null. The vector must not be empty. */
   default Vector takeOrNull(int[] rows) {
-    int signs = 0;
-    for (int row : rows) {
-      signs |= row;
-    }
-    if (signs >= 0) {
-      return take(rows);
-    }
     boolean[] own = this instanceof Texts ? null : nulls();
-    boolean[] nulls = new boolean[rows.length];
-    int[] present = new int[rows.length];
+    boolean[] nulls = null;
+    int[] present = rows;
     for (int i = 0; i < rows.length; i++) {
       if (rows[i] < 0 || (own != null && own[rows[i]])) {
+        if (nulls == null) {
+          nulls = new boolean[rows.length];
+          present = rows.clone();
+        }
         nulls[i] = true;
-      } else {
-        present[i] = rows[i];
+        present[i] = 0;
       }
     }
-    return switch (take(present)) {
-      case Longs longs -> new Longs(longs.values(), nulls, rows.length);
-      case Doubles doubles -> new Doubles(doubles.values(), nulls, rows.length);
+    return nulls == null ? take(rows) : take(present).withNulls(nulls);
+  }
+
+  /** The same values, but null where a flag is set. The flags must include its own nulls. */
+  default Vector withNulls(boolean[] nulls) {
+    return switch (this) {
+      case Longs longs -> new Longs(longs.values(), nulls, size());
+      case Doubles doubles -> new Doubles(doubles.values(), nulls, size());
       case Texts texts -> {
-        for (int i = 0; i < rows.length; i++) {
-          texts.values()[i] = nulls[i] ? null : texts.values()[i];
+        @Nullable String[] values = Arrays.copyOf(texts.values(), size());
+        for (int row = 0; row < values.length; row++) {
+          if (nulls[row]) {
+            values[row] = null;
+          }
         }
-        yield texts;
+        yield new Texts(values, values.length);
       }
     };
   }

@@ -93,6 +93,13 @@ public final class VectorBuilder {
     size += count;
   }
 
+  /** Starts again in the same arrays, so no vector that it has built may be in use any more. */
+  public void clear() {
+    Arrays.fill(texts, null);
+    nulls = null;
+    size = 0;
+  }
+
   /** The values so far, without a copy. */
   public Vector build() {
     return switch (storage) {

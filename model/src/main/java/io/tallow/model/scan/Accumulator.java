@@ -88,15 +88,18 @@ abstract sealed class Accumulator
    * Adds each value that is not null. An aggregate that takes times or a second input has its own.
    */
   void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
-    Samples present = Samples.of(inputType);
-    present.reserve(groupOfRow.length);
-    present.addPresent(present.times, values);
+    Samples all = Samples.withoutTimes(values);
     boolean[] nulls = values.nulls();
-    for (int row = 0, from = 0, to = 0; row < groupOfRow.length; row++) {
-      to += nulls != null && nulls[row] ? 0 : 1;
-      if (to > from && (row + 1 == groupOfRow.length || groupOfRow[row + 1] != groupOfRow[row])) {
-        add(groupOfRow[row], present, from, to);
-        from = to;
+    for (int from = 0, to = 0; from < groupOfRow.length; from = to) {
+      int group = groupOfRow[from];
+      while (to < groupOfRow.length && groupOfRow[to] == group && (nulls == null || !nulls[to])) {
+        to++;
+      }
+      if (to > from) {
+        add(group, all, from, to);
+      }
+      while (nulls != null && to < groupOfRow.length && nulls[to]) {
+        to++;
       }
     }
   }

@@ -54,18 +54,30 @@ record KeySort(Vector column, ValueType type, ScanPlan.RowOrder key) {
     return ranks;
   }
 
+  /** Whether each row of some runs is known to come after the one before, as a series' times do. */
+  boolean risesWithin(Runs runs) {
+    if (!(column instanceof Vector.Longs(long[] values, var nulls, _))
+        || nulls != null
+        || key.descending()
+        || type == ValueType.UNSIGNED) {
+      return false;
+    }
+    for (int run = 0; run < runs.count(); run++) {
+      for (int row = runs.starts()[run] + 1, end = runs.starts()[run + 1]; row < end; row++) {
+        if (values[row - 1] >= values[row]) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** Cuts some runs wherever this key changes. Returns null if one is not in this key's order. */
   @SuppressWarnings("ReferenceEquality") // Equal copies of a text are compared.
   @Nullable Runs cut(Runs runs) {
     @Nullable String[] texts = column instanceof Vector.Texts all ? all.values() : null;
     boolean hasExactRanks = texts == null && column.nulls() == null;
-    long[] ranks =
-        hasExactRanks
-                && column instanceof Vector.Longs longs
-                && !key.descending()
-                && type != ValueType.UNSIGNED
-            ? longs.values()
-            : ranks();
+    long[] ranks = ranks();
     int[] starts = new int[runs.rows() + 1];
     int count = 0;
     for (int run = 0; run < runs.count(); run++) {

@@ -20,14 +20,14 @@ public final class Partitions {
   final Rows rows;
   final Runs runs;
 
-  /** Peers are rows of one partition that the order cannot tell apart. */
-  private final Runs peers;
+  /** Peers are rows of one partition that the order cannot tell apart. Null if none has any. */
+  private final @Nullable Runs peers;
 
   private final int size;
   private final List<RowOrder> order;
   private int @Nullable [] groupOfRow;
 
-  private Partitions(Rows rows, Runs runs, Runs peers, List<RowOrder> order) {
+  private Partitions(Rows rows, Runs runs, @Nullable Runs peers, List<RowOrder> order) {
     this.rows = rows;
     this.runs = runs;
     this.peers = peers;
@@ -42,8 +42,14 @@ public final class Partitions {
   public static @Nullable Partitions ifSorted(
       Rows rows, Runs outer, List<RowOrder> partition, List<RowOrder> order) {
     Runs runs = cut(rows, outer, partition);
-    Runs peers = runs == null ? null : cut(rows, runs, order);
-    return runs == null || peers == null ? null : new Partitions(rows, runs, peers, order);
+    if (runs == null) {
+      return null;
+    }
+    if (!order.isEmpty() && KeySort.of(rows, order.getFirst()).risesWithin(runs)) {
+      return new Partitions(rows, runs, null, order);
+    }
+    Runs peers = cut(rows, runs, order);
+    return peers == null ? null : new Partitions(rows, runs, peers, order);
   }
 
   private static @Nullable Runs cut(Rows rows, Runs whole, List<RowOrder> keys) {
@@ -67,7 +73,7 @@ public final class Partitions {
 
   /** The number of a row's group of peers, among those of all partitions. */
   int group(int row) {
-    if (peers.count() == size) {
+    if (peers == null) {
       return row;
     }
     if (groupOfRow == null) {
@@ -77,11 +83,11 @@ public final class Partitions {
   }
 
   int peersStart(int row) {
-    return peers.starts()[group(row)];
+    return peers == null ? row : peers.starts()[group(row)];
   }
 
   int peersEnd(int row) {
-    return peers.starts()[group(row) + 1];
+    return peers == null ? row + 1 : peers.starts()[group(row) + 1];
   }
 
   /** For each row, some rows from a start up to an end. Neither goes back from row to row. */
@@ -119,19 +125,25 @@ public final class Partitions {
     if (!bound.range().isEmpty()) {
       return byValue(bound.range(), isEnd);
     }
-    long count = Math.min(bound.count(), size);
-    long shift = (bound.edge() == Frame.Edge.PRECEDING ? -count : count) + (isEnd ? 1 : 0);
-    boolean countsRows = unit == Frame.Unit.ROWS || peers.count() == size;
+    int count = (int) Math.min(bound.count(), size);
+    int shift = (bound.edge() == Frame.Edge.PRECEDING ? -count : count) + (isEnd ? 1 : 0);
+    Runs groups = unit == Frame.Unit.ROWS ? null : peers;
+    if (groups != null) {
+      int[] starts = starts();
+      int[] ends = ends();
+      return each(row ->
+          Math.clamp(
+              groups.starts()[Math.clamp((long) group(row) + shift, 0, groups.count())],
+              starts[row],
+              ends[row]));
+    }
     int[] edges = new int[size];
     for (int run = 0; run < runs.count(); run++) {
       int start = runs.starts()[run];
       int end = runs.starts()[run + 1];
       for (int row = start; row < end; row++) {
-        long edge =
-            countsRows
-                ? row + shift
-                : peers.starts()[Math.clamp(group(row) + shift, 0, peers.count())];
-        edges[row] = edge < start ? start : edge > end ? end : (int) edge;
+        int edge = row + shift;
+        edges[row] = edge < start ? start : edge > end ? end : edge;
       }
     }
     return edges;

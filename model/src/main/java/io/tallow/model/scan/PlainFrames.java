@@ -44,6 +44,8 @@ final class PlainFrames {
             default -> null;
           };
       case AVG -> type == ValueType.DOUBLE ? frames.get().doubleSums(true) : null;
+      case VAR_POP -> frames.get().variances(0);
+      case VAR_SAMP -> frames.get().variances(1);
       case MIN, MAX ->
           type.storage() == ValueType.Storage.TEXTS
               ? null
@@ -62,10 +64,12 @@ final class PlainFrames {
       before[row + 1] = before[row] + (nulls[row] ? 0 : 1);
     }
     long[] counts = new long[size];
+    int[] from = starts;
+    int[] to = ends;
     for (int row = 0; row < counts.length; row++) {
-      int count =
-          before == null ? ends[row] - starts[row] : before[ends[row]] - before[starts[row]];
-      counts[row] = Math.max(0, count);
+      if (to[row] > from[row]) {
+        counts[row] = before == null ? to[row] - from[row] : before[to[row]] - before[from[row]];
+      }
     }
     return counts;
   }
@@ -170,5 +174,65 @@ final class PlainFrames {
       found[row] = head < tail ? queue[head] : -1;
     }
     return values.takeOrNull(found);
+  }
+
+  /**
+   * Sums the distances from an origin and their squares, in two parts as {@link #sums} does. The
+   * origin is always one of the frame's values, so a large mean costs no accuracy.
+   */
+  private @Nullable Vector variances(int lostFreedom) {
+    double[] terms = ((Vector.Doubles) values).values();
+    long[] counts = counts();
+    double[] variances = new double[size];
+    boolean[] undefined = new boolean[size];
+    double[] suffixes = new double[2 * size];
+    double origin = 0;
+    double prefixSum = 0;
+    double prefixSquares = 0;
+    for (int row = 0, originRow = -1, prefixEnd = 0; row < size; row++) {
+      int start = starts[row];
+      int count = (int) counts[row];
+      if (count <= lostFreedom) {
+        undefined[row] = true;
+        continue;
+      }
+      if (start > originRow) {
+        prefixEnd = ends[row];
+        originRow = sumSuffixes(terms, start, prefixEnd, suffixes);
+        origin = terms[originRow];
+        prefixSum = 0;
+        prefixSquares = 0;
+      }
+      for (; prefixEnd < ends[row]; prefixEnd++) {
+        double distance = nulls != null && nulls[prefixEnd] ? 0 : terms[prefixEnd] - origin;
+        prefixSum += distance;
+        prefixSquares += distance * distance;
+      }
+      double sum = suffixes[2 * start] + prefixSum;
+      double squares = suffixes[2 * start + 1] + prefixSquares - sum * sum / count;
+      if (!(squares >= 0 && squares <= Double.MAX_VALUE)) {
+        return null;
+      }
+      variances[row] = squares / (count - lostFreedom);
+    }
+    return new Vector.Doubles(variances, undefined, size);
+  }
+
+  /** Takes the last value of a frame as the origin, and returns its row. */
+  private int sumSuffixes(double[] terms, int start, int end, double[] suffixes) {
+    int last = end - 1;
+    while (nulls != null && nulls[last]) {
+      last--;
+    }
+    double sum = 0;
+    double squares = 0;
+    for (int row = last; row >= start; row--) {
+      double distance = nulls != null && nulls[row] ? 0 : terms[row] - terms[last];
+      sum += distance;
+      squares += distance * distance;
+      suffixes[2 * row] = sum;
+      suffixes[2 * row + 1] = squares;
+    }
+    return last;
   }
 }

@@ -8,11 +8,13 @@ import java.util.SplittableRandom;
 
 /**
  * SAMPLE. Each value is in the list with the same chance, which is halved whenever the list has
- * grown too long. The cells are the count of all values and the number of halvings.
+ * grown too long. The cells are the count of all values, the number of halvings, and how many
+ * values to pass over before the next is taken.
  */
 final class SampleAccumulator extends ListAccumulator {
-  static final int WIDTH = 3;
+  static final int WIDTH = 4;
   static final int HALVINGS = 1;
+  private static final int GAP = 2;
 
   /** In the place of the halvings, marks a group whose list is its quantiles. */
   static final int SETTLED = -1;
@@ -68,6 +70,11 @@ final class SampleAccumulator extends ListAccumulator {
       addAll(group, samples.numbers, from, to);
       return;
     }
+    long row = from + cells[group * width + GAP];
+    if (row >= to) {
+      cells[group * width + GAP] = row - to;
+      return;
+    }
     long length = lengthOf(group) + ((long) (to - from) >> halvingsOf(group));
     thin(group, halvingsOf(group) + excessOf(group, length));
     int halvings = halvingsOf(group);
@@ -75,15 +82,13 @@ final class SampleAccumulator extends ListAccumulator {
       addAll(group, samples.numbers, from, to);
       return;
     }
-    double logOfMiss = Math.log(1 - 1.0 / (double) (1L << halvings));
-    for (long row = from + gap(logOfMiss); row < to; row += 1 + gap(logOfMiss)) {
+    // Steps from 1 to twice the mean are cheaper than a draw for each value, and as fair.
+    for (;
+        row < to;
+        row += 1 + Math.unsignedMultiplyHigh(random.nextLong(), (2L << halvings) - 1)) {
       append(group, Percentiles.keyOf(samples.numbers[(int) row]));
     }
-  }
-
-  /** How many values to pass over before the next one that is taken. */
-  private long gap(double logOfMiss) {
-    return (long) (Math.log(1 - random.nextDouble()) / logOfMiss);
+    cells[group * width + GAP] = row - to;
   }
 
   @Override

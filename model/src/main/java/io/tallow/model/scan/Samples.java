@@ -34,6 +34,27 @@ public final class Samples {
     return new Samples(type.storage() == ValueType.Storage.TEXTS ? Holds.TEXTS : Holds.NUMBERS);
   }
 
+  /**
+   * A vector's values at their own rows, which may share its array. Its null rows must not be read.
+   */
+  @SuppressWarnings("NullAway")
+  static Samples withoutTimes(Vector values) {
+    Samples samples = new Samples(values instanceof Vector.Texts ? Holds.TEXTS : Holds.NUMBERS);
+    samples.size = values.size();
+    switch (values) {
+      case Vector.Texts texts -> samples.texts = texts.values();
+      case Vector.Longs longs -> samples.numbers = longs.values();
+      case Vector.Doubles(double[] doubles, _, int size) -> {
+        long[] bits = new long[size];
+        for (int row = 0; row < bits.length; row++) {
+          bits[row] = Double.doubleToRawLongBits(doubles[row]);
+        }
+        samples.numbers = bits;
+      }
+    }
+    return samples;
+  }
+
   /** Makes the arrays at least this long, keeping what they hold. */
   public void reserve(int capacity) {
     if (capacity > times.length) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Does the later steps of a {@link ScanPlan.WholeSeries}, for a few series at a time. */
@@ -117,15 +118,15 @@ public final class WholeSeriesSteps {
   private void addPage(ScanPlan.RawRows then, Rows rows) {
     int[] best =
         rows.size() > then.limit() ? new RowSorter(rows, then.order()).sorted(then.limit()) : null;
+    // The caller may reuse a batch's arrays, so even all of its rows are copied.
+    int[] kept = best == null ? IntStream.range(0, rows.size()).toArray() : best;
     List<Vector> wanted = new ArrayList<>();
     for (Expression.Column column : then.columns()) {
-      wanted.add(best == null ? rows.column(column.id()) : rows.column(column.id()).take(best));
+      wanted.add(rows.column(column.id()).take(kept));
       pageBytes += 2 * Long.BYTES * wanted.getLast().weight();
     }
-    pages.add(
-        new ScanResult.Page(
-            wanted, best == null ? rows.size() : best.length, List.of(), ScanStatistics.NONE));
-    pageRows += pages.getLast().size();
+    pages.add(new ScanResult.Page(wanted, kept.length, List.of(), ScanStatistics.NONE));
+    pageRows += kept.length;
   }
 
   /** Called on one of a scan's steps, after the whole first output has been added to any. */

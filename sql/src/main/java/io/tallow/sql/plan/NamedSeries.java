@@ -159,7 +159,8 @@ final class NamedSeries {
                 names.take(complete).columns(),
                 Operation.EQUAL,
                 Constant.TRUE.repeat(complete.length),
-                ValueType.BOOLEAN)));
+                ValueType.BOOLEAN,
+                planner.ids().next(ValueType.BOOLEAN).id())));
     if (complete.length < names.size()) {
       tags.forEach(tag -> tests.add(Expressions.test(Operation.IS_NULL, tag)));
     }

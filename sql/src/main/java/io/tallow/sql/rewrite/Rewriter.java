@@ -33,9 +33,10 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
   }
 
   private Node groupOnStorage(Node node) {
-    Node scanned = sendsNewSteps && ScannedJoins.comesFirst(node) ? ScannedJoins.apply(node) : node;
+    Node scanned =
+        sendsNewSteps && ScannedJoins.comesFirst(node) ? ScannedJoins.apply(node, ids) : node;
     Node early = new EarlyGrouping(ids).apply(scanned);
-    return sendsNewSteps ? ScannedJoins.apply(early) : early;
+    return sendsNewSteps ? ScannedJoins.apply(early, ids) : early;
   }
 
   private static Projection settle(Projection query) {

@@ -11,16 +11,19 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanPlan.RowOrder;
+import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.WeighedRange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * groups above the join are then made on the storage nodes too, and no row travels.
  *
  * <p>It suits a join that gives each stored row at most one partner: by keys that the known rows do
- * not repeat, or as an as-of join does.
+ * not repeat, by ranges that do not overlap, or as an as-of join does.
  */
 final class ScannedJoins {
   /** Every storage node gets them, once for each place that reads one. */
@@ -38,20 +41,24 @@ final class ScannedJoins {
 
   private final Node.Join join;
   private final Node.Values known;
+  private final int tableNumber;
+  private final Node.Group group;
   private final List<Comparison> keys = new ArrayList<>();
   private final List<Expression> others = new ArrayList<>();
   private final List<Vector> columns = new ArrayList<>();
 
-  private ScannedJoins(Node.Join join, Node.Values known) {
+  private ScannedJoins(Node.Join join, Node.Values known, int tableNumber, Node.Group group) {
+    this.group = group;
+    this.tableNumber = tableNumber;
     this.join = join;
     this.known = known;
   }
 
-  static Node apply(Node node) {
+  static Node apply(Node node, ColumnIds ids) {
     if (!(node instanceof Node.Group group) || !canRunOnStorage(group)) {
       return node;
     }
-    Node input = withoutJoins(group.input());
+    Node input = withoutJoins(group.input(), group, ids);
     return input == null ? node : new Node.Group(input, group.keys(), group.reductions());
   }
 
@@ -82,11 +89,11 @@ final class ScannedJoins {
   }
 
   /** The same rows from only a table, filters, windows and computed columns; or null. */
-  private static @Nullable Node withoutJoins(Node node) {
+  private static @Nullable Node withoutJoins(Node node, Node.Group group, ColumnIds ids) {
     if (node instanceof Node.Filter
         || node instanceof Node.Compute
         || node instanceof Node.Window) {
-      Node input = withoutJoins(Nodes.inputs(node).getFirst());
+      Node input = withoutJoins(Nodes.inputs(node).getFirst(), group, ids);
       return input == null ? null : Nodes.mapInputs(node, _ -> input);
     }
     if (!(node instanceof Node.Join join)) {
@@ -101,12 +108,23 @@ final class ScannedJoins {
         || known.rows().columns().stream().mapToLong(Vector::weight).sum() > MOST_VALUES) {
       return null;
     }
-    Node stored = withoutJoins(join.side(side.other()));
-    return stored == null ? null : new ScannedJoins(join, known).into(stored);
+    Node stored = withoutJoins(join.side(side.other()), group, ids);
+    return stored == null
+        ? null
+        : new ScannedJoins(join, known, ids.next(ValueType.BOOLEAN).id(), group).into(stored);
   }
 
   private @Nullable Node into(Node stored) {
-    int[] order = findKeys() ? orderOfRows() : null;
+    Expression weighed = WeighedRange.timeOf(group);
+    if (!findKeys() || (weighed != null && groupsByPartnersOf(weighed))) {
+      return null;
+    }
+    int[] byKeys = keys.isEmpty() ? null : orderOfRows();
+    // As a lookup, a range would be hidden from the checks of a time-weighted aggregate.
+    int[] order =
+        byKeys == null && weighed == null && join.kind() != Node.Kind.NEAREST
+            ? orderOfRanges()
+            : byKeys;
     if (order == null) {
       return null;
     }
@@ -136,6 +154,12 @@ final class ScannedJoins {
     return Nodes.compute(Nodes.where(stored, required), values);
   }
 
+  /** Such a key can change at any time, and storage nodes weigh only by buckets. */
+  private boolean groupsByPartnersOf(Expression time) {
+    return keys.stream().anyMatch(key -> Expressions.reads(key.right(), time::equals))
+        && group.keys().values().stream().anyMatch(key -> Expressions.reads(key, Nodes.of(known)));
+  }
+
   /** Sorts the conditions into keys and others. An as-of join's bound is its last key. */
   private boolean findKeys() {
     for (Expression condition : join.conditions()) {
@@ -163,7 +187,45 @@ final class ScannedJoins {
       }
       columns.add(column);
     }
-    return !keys.isEmpty();
+    return true;
+  }
+
+  /**
+   * Makes the start of a range the last key. If no two ranges overlap, only the one that starts
+   * nearest below a value can hold it. Returns their order, or null if there are no such ranges.
+   */
+  private int @Nullable [] orderOfRanges() {
+    List<Comparison> bounds = others.stream().map(this::keyIn).filter(Objects::nonNull).toList();
+    for (Comparison start : bounds) {
+      for (Comparison end : bounds) {
+        if (start.isBelow() && !end.isBelow() && start.right().equals(end.right())) {
+          return orderOfRanges(start, end);
+        }
+      }
+    }
+    return null;
+  }
+
+  private int @Nullable [] orderOfRanges(Comparison start, Comparison end) {
+    Vector starts = Facts.evaluate(known, start.left());
+    Vector ends = Facts.evaluate(known, end.left());
+    if (starts == null || ends == null) {
+      return null;
+    }
+    others.removeIf(condition -> start.equals(keyIn(condition)));
+    keys.add(start);
+    columns.add(starts);
+    int[] order = orderOfRows();
+    boolean mayTouch = start.isStrict() || end.isStrict();
+    for (int i = 1; order != null && i < order.length; i++) {
+      if (compare(order[i - 1], order[i], keys.size() - 1) == 0
+          && !ends.isNull(order[i - 1])
+          && ValueOrder.compare(end.left().type(), ends, order[i - 1], starts, order[i])
+              >= (mayTouch ? 1 : 0)) {
+        return null;
+      }
+    }
+    return order;
   }
 
   private @Nullable Comparison keyIn(Expression condition) {
@@ -180,18 +242,19 @@ final class ScannedJoins {
             .filter(row -> columns.stream().noneMatch(column -> column.isNull(row)))
             .toArray();
     Scratch.work(64L * order.length);
-    IntArrays.mergeSort(order, this::compare);
-    for (int i = 1; i < order.length && join.kind().showsRight(); i++) {
-      if (compare(order[i - 1], order[i]) == 0) {
+    IntArrays.mergeSort(order, (one, other) -> compare(one, other, keys.size()));
+    boolean isAnyPartnerEnough = !join.kind().showsRight() && others.isEmpty();
+    for (int i = 1; i < order.length && !isAnyPartnerEnough; i++) {
+      if (compare(order[i - 1], order[i], keys.size()) == 0) {
         return null;
       }
     }
     return order;
   }
 
-  private int compare(int one, int other) {
+  private int compare(int one, int other, int keyCount) {
     int order = 0;
-    for (int key = 0; key < keys.size() && order == 0; key++) {
+    for (int key = 0; key < keyCount && order == 0; key++) {
       order =
           ValueOrder.compare(
               keys.get(key).left().type(), columns.get(key), one, columns.get(key), other);
@@ -205,6 +268,7 @@ final class ScannedJoins {
         columns,
         keys.getLast().operation(),
         values,
-        type);
+        type,
+        tableNumber);
   }
 }

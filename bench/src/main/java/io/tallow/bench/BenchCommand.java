@@ -1,5 +1,6 @@
 package io.tallow.bench;
 
+import io.tallow.bench.age.AgeCommand;
 import io.tallow.bench.coordinator.CoordinatorBenchCommand;
 import io.tallow.bench.coordinator.Shard;
 import io.tallow.bench.devices.DevicesCommand;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       ReportCommand.class,
       DevicesCommand.class,
+ AgeCommand.class,
       TenantCommand.class,
       PeersCommand.class,
       FeaturesCommand.class,

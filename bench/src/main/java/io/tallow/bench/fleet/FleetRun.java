@@ -363,6 +363,9 @@ public final class FleetRun implements AutoCloseable {
           load.gateways.execute(database, "CREATE DATABASE IF NOT EXISTS " + database);
           for (Table table : load.fleet.tables()) {
             load.gateways.execute(database, table.definition(tenant.regionsPerTable()));
+            if (options.rollups) {
+              load.gateways.execute(database, table.rollupDefinition());
+            }
           }
         });
     Farm farm = load.collectors.getFirst().farm();

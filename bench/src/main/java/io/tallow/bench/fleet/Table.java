@@ -1,5 +1,6 @@
 package io.tallow.bench.fleet;
 
+import java.util.stream.Stream;
 import static io.tallow.bench.data.Walk.Notation.DECIMAL;
 import static io.tallow.bench.data.Walk.Notation.FLOAT32;
 import static io.tallow.bench.data.Walk.Notation.INTEGER;
@@ -20,6 +21,9 @@ import java.util.List;
  * @param turbines how many of a farm's turbines write to it, at most
  */
 record Table(int index, String name, int period, int turbines, List<Field> fields) {
+  /** Only the spectrum has more, and a query cannot have four columns for each of those. */
+  private static final int MOST_ROLLED_UP_FIELDS = 100;
+
   private record Kind(String name, Signal signal) {}
 
   /** Together, 235 series and 33.3 samples a second for each turbine. The first is at 1 Hz. */
@@ -57,6 +61,15 @@ record Table(int index, String name, int period, int turbines, List<Field> field
         + ", PRIMARY KEY (farm, turbine, time)) WITH (regions = "
         + regions
         + ")";
+  }
+
+  String rollupDefinition() {
+    return """
+        CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_10m AS
+        SELECT date_bin('10 minutes', time) AS time, farm, turbine, %2$s FROM %1$s GROUP BY 1, 2, 3
+        """.formatted(name, fields.stream().limit(MOST_ROLLED_UP_FIELDS)
+            .flatMap(field -> Stream.of("avg", "min", "max", "stddev").map(each -> "%1$s(%2$s) AS %2$s_%1$s".formatted(each, field.name())))
+            .collect(joining(", ")));
   }
 
   private static Kind walk(long seed, String name, Shape shape) {

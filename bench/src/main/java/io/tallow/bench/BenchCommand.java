@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       ReportCommand.class,
       DevicesCommand.class,
- AgeCommand.class,
+      AgeCommand.class,
       TenantCommand.class,
       PeersCommand.class,
       FeaturesCommand.class,

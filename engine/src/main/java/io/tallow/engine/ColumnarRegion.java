@@ -19,6 +19,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.RollupProgress;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.FieldKind;
@@ -323,6 +324,13 @@ final class ColumnarRegion implements RegionStore {
             return step.get();
           }
         };
+  }
+
+  @Override
+  public List<RollupProgress> progressOfRollups(TableSchema schema, long nowNanos) {
+    return schema.allRollups().stream()
+        .map(rollup -> rollups.progressOf(rollup, versions.current().manifest, nowNanos))
+        .toList();
   }
 
   @Override

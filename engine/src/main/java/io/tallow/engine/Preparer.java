@@ -69,7 +69,7 @@ final class Preparer implements RegionStore.Preparation {
             .scanOf(table)
             .notBefore(table.oldestLiveTime(request.nowNanos()))
             .withoutSeriesOfLostTags(table);
-    keys = request.correction().where().scanOf(table).keyRanges(view.range());
+    keys = request.correction().keysIn(table, view.range());
     reader =
         new CorrectionReader(resources, scanner, view.range(), request.turns(), request.accounts());
     editor = Editor.of(request.correction(), scan, table, view.range(), reader.of(manifest));

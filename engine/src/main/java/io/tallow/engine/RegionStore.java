@@ -3,6 +3,7 @@ package io.tallow.engine;
 import io.tallow.engine.object.Section;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
+import io.tallow.model.RollupProgress;
 import io.tallow.model.TableSchema;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.scan.Correction;
@@ -150,6 +151,8 @@ public interface RegionStore {
    * @param full whether even the buckets that may get more rows are due
    */
   @Nullable Rewrite rollUp(TableSchema schema, long nowNanos, long sealableBefore, boolean full);
+
+  List<RollupProgress> progressOfRollups(TableSchema schema, long nowNanos);
 
   /** Tells whether the table has got or lost a rollup since the installed manifest. */
   boolean hasOtherRollups(TableSchema schema);

@@ -13,12 +13,14 @@ import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.scan.StaleBuckets;
+import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.engine.series.TimeSet;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
+import io.tallow.model.RollupProgress;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
@@ -61,6 +63,7 @@ final class RollupKeeper {
   /** By rollup, the buckets whose aggregates fail, as on an overflow. They stay stale. */
   private final Map<Integer, TimeSet> failing = new ConcurrentHashMap<>();
 
+  private final Map<Integer, String> errors = new ConcurrentHashMap<>();
   private long retryAt = Long.MIN_VALUE;
   private volatile @Nullable RunRewriter rewriter;
   private volatile @Nullable Reservation reading;
@@ -200,9 +203,35 @@ final class RollupKeeper {
         (rollup, failure) -> failure == null ? manifest.withRollupOfMinutes(rollup) : manifest);
   }
 
+  RollupProgress progressOf(Rollup rollup, Manifest manifest, long nowNanos) {
+    StoredRollup stored = StoredRollup.in(manifest, rollup.contents());
+    TimeSet due = settledStaleTimes(stored, nowNanos);
+    long rows = 0;
+    long staleRows = 0;
+    for (StoredObject object : manifest.objects()) {
+      Extent extent = object.extent();
+      double share =
+          due.within(extent.minTime(), extent.maxTime()).nanos()
+              / TimeSet.of(extent.minTime(), extent.maxTime()).nanos();
+      rows += extent.rowCount();
+      staleRows += (long) Math.ceil(share * extent.rowCount());
+    }
+    long bytes =
+        stored.buckets().objects().stream().mapToLong(each -> each.summary().bytes()).sum();
+    TimeSet failed = failing.get(rollup.id());
+    return new RollupProgress(
+        rollup.id(),
+        rows,
+        staleRows,
+        bytes,
+        failed == null ? null : failed.first(),
+        errors.get(rollup.id()));
+  }
+
   /** A correction may have removed the cause. */
   void retryFailed() {
     failing.clear();
+    errors.clear();
   }
 
   /** Makes the step that is under way fail soon. */
@@ -282,6 +311,7 @@ final class RollupKeeper {
     }
 
     private TallowException giveUp(TimeSet bucket, TallowException cause) {
+      errors.putIfAbsent(stored.contents().id(), String.valueOf(cause.getMessage()));
       failing.merge(stored.contents().id(), bucket, TimeSet::plus);
       return new TallowException(
           cause.code(),

@@ -17,5 +17,9 @@ public enum RowEffect {
   /** A statement went by these values, which it saw with the block's earlier changes. */
   READ,
   /** A statement found no such rows. */
-  READ_AS_ABSENT
+  READ_AS_ABSENT,
+  /**
+   * In place of rows, it has the conditions of deletes that reach the expired buckets of rollups.
+   */
+  REMOVE_EXPIRED
 }

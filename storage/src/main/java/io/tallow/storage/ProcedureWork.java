@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** This node's part in balancing, splits, corrections, backups and restores. */
 final class ProcedureWork {
@@ -46,6 +47,8 @@ final class ProcedureWork {
   CompletableFuture<?> handle(RegionRequest<?> request) {
     return switch (request) {
       case RegionRequest.ReportLoad _ -> heldWritesApplied().thenApply(_ -> load());
+      case RegionRequest.ReportRollups report ->
+          CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
         long[] keys = require(sample.region(), RegionState.SERVING).store().sampleKeys();
         yield CompletableFuture.completedFuture(
@@ -74,6 +77,18 @@ final class ProcedureWork {
             .filter(region -> region.spec().mark() == RegionSpec.Mark.HELD)
             .map(Region::writesApplied)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private RegionRequest.RollupReport rollupsOf(List<StorageRequest.Target> targets) {
+    long now = services.clock().wallNanos();
+    return new RegionRequest.RollupReport(
+        targets.stream()
+            .flatMap(target -> Stream.ofNullable(regions.serving(target)))
+            .map(region ->
+                new RegionRequest.RegionRollups(
+                    region.spec().regionId(),
+                    region.store().progressOfRollups(region.schema(), now)))
+            .toList());
   }
 
   private RegionRequest.Load load() {

@@ -2,13 +2,14 @@ package io.tallow.wire;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
+import io.tallow.model.RollupProgress;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the coordinator asks of a storage node when it balances, splits, corrects or backs up
- * regions.
+ * regions, and what a gateway asks about their rollups.
  */
 public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> {
   record ReportLoad() implements RegionRequest<Load> {}
@@ -17,6 +18,17 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
 
   /** The bytes written and the scans are counted since this epoch opened. */
   record RegionLoad(long regionId, long epoch, long writtenBytes, long scans, long storedBytes) {}
+
+  /** Asks about those of the regions that serve here. */
+  @Since(5)
+  record ReportRollups(List<StorageRequest.Target> regions)
+      implements RegionRequest<RollupReport> {}
+
+  @Since(5)
+  record RollupReport(List<RegionRollups> regions) {}
+
+  @Since(5)
+  record RegionRollups(long regionId, List<RollupProgress> rollups) {}
 
   record SampleKeys(StorageRequest.Target region) implements RegionRequest<Keys> {}
 

@@ -2,7 +2,9 @@ package io.tallow.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.client.Pause;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,19 +166,60 @@ class RollupsTest extends InDatabase {
   }
 
   @Test
-  void aDeleteThatWouldSpareExpiredBucketsIsRefused() throws SQLException {
+  void aListedDeleteRemovesExpiredBucketsToo() throws SQLException {
     run(HOURLY);
+    run(
+        "INSERT INTO readings SELECT at, farm, 't', 1 FROM unnest(ARRAY['a', 'b', 'c', 'd']) farm,"
+            + " (VALUES (TIMESTAMPTZ '2024-01-01Z'), (now())) times (at) WHERE farm <> 'c' OR at < '2025-01-01Z'");
     run("ALTER TABLE readings SET (ttl = '1 day')");
-    refuse("DELETE FROM readings WHERE farm = 'f' RETURNING *", "0A000", "hourly");
-    run("DELETE FROM readings WHERE time > now() - INTERVAL '1 hour' RETURNING *");
-    run("DELETE FROM readings WHERE power > 1 RETURNING *");
+    String buckets = "SELECT farm, count(*) FROM hourly GROUP BY 1 ORDER BY 1";
+    expect("DELETE FROM readings WHERE farm = 'd' AND power = 1 RETURNING farm", "[[d]]");
+    expect("DELETE FROM readings WHERE farm = 'a' RETURNING farm", "[[a]]");
+    expect(buckets, "[[b, 2], [c, 1], [d, 1]]");
     connection.setAutoCommit(false);
-    for (String change :
-        List.of("ALTER TABLE readings ADD z INT", "CREATE TABLE other (k TEXT PRIMARY KEY)")) {
-      run(change);
-      refuse("DELETE FROM readings WHERE farm = 'f'", "0A000", "hourly");
-      connection.rollback();
-    }
+    run("ALTER TABLE readings ADD z INT; DELETE FROM readings WHERE farm = 'd'");
+    connection.rollback();
+    run("ALTER TABLE readings ADD z INT; DELETE FROM readings WHERE farm = 'b'");
+    connection.commit();
+    run("CREATE TABLE other (k TEXT PRIMARY KEY)");
+    run("DELETE FROM readings WHERE farm = 'none'; DELETE FROM readings WHERE upper(farm) = 'C'");
+    connection.commit();
+    expect(buckets, "[[d, 1]]");
+  }
+
+  @Test
+  void aViewsDefinitionKeepsItsZone() throws SQLException {
+    run("INSERT INTO readings VALUES ('2024-01-01 23:30Z', 'f', 't', 1)");
+    run("SET TIME ZONE 'Europe/Paris'");
+    run(
+        "CREATE MATERIALIZED VIEW days AS SELECT time::date AS day, count(*) FROM readings GROUP BY 1");
+    run("SET TIME ZONE 'UTC'");
+    String definition =
+        Jdbc.query(connection, "SHOW CREATE VIEW days").getFirst().getLast().toString();
+    run("DROP MATERIALIZED VIEW days");
+    refuse(definition.replace("Europe/Paris", "Europe/Nowhere"), "22023", "Europe/Nowhere");
+    run(definition);
+    expect("SELECT day::text FROM days", "[[2024-01-02]]");
+  }
+
+  @Test
+  void aSystemTableShowsHowFarAViewIsFilledAndWhatFails() throws Exception {
+    run("INSERT INTO readings VALUES ('2024-01-01Z', 'f', 't', 1), ('2024-01-02Z', 'f', 't', 0)");
+    run(HOURLY.replace("sum(power)", "sum(1 / power)"));
+    String state =
+        "SELECT view_name, table_name, filled = 1, failing_bucket::text, error FROM system.rollups WHERE database = current_database()";
+    cluster.flush(database);
+    Pause.until(
+        "the bucket to fail",
+        Duration.ofSeconds(90),
+        () -> {
+          var _ = cluster.http().post("/admin/compact?db=" + database, new byte[0]);
+          return cluster.http().execute(database, state + " AND error IS NOT NULL").size() > 0;
+        });
+    expect(state, "[[hourly, readings, false, 2024-01-02 00:00:00+00, division by zero]]");
+    run("DELETE FROM readings WHERE power = 0");
+    cluster.compact(database);
+    expect(state, "[[hourly, readings, true, null, null]]");
   }
 
   @Test

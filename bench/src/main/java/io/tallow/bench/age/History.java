@@ -1,18 +1,21 @@
 package io.tallow.bench.age;
 
-import java.time.Duration;
-import io.tallow.client.TallowClient;
-import java.util.OptionalDouble;
-import io.tallow.check.cluster.LocalCluster;
-import io.tallow.client.Rows;
-import java.util.stream.LongStream;
 import io.tallow.bench.load.WrongAnswerException;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.io.IOException;
-import io.tallow.client.Pause;
+import io.tallow.check.cluster.LocalCluster;
 import io.tallow.client.Parallel;
-/** One cluster's table of four farms, with a ten-minute rollup. Its last day has a row every 10 s. */
+import io.tallow.client.Pause;
+import io.tallow.client.Rows;
+import io.tallow.client.TallowClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalDouble;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * One cluster's table of four farms, with a ten-minute rollup. Its last day has a row every 10 s.
+ */
 record History(LocalCluster cluster, TallowClient client, long end, int days, int step) {
   static final String DATABASE = "age";
   static final int DAY = 86_400;
@@ -27,11 +30,13 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
   /** Writes it in order of time, and waits for the rollup. */
   void load() throws IOException {
     client.execute(null, "CREATE DATABASE " + DATABASE);
-    execute("""
+    execute(
+        """
         CREATE TABLE fleet (time TIMESTAMP, farm TEXT, turbine TEXT, power FLOAT8, wind FLOAT8, pitch FLOAT8,
           PRIMARY KEY (farm, turbine, time)) WITH (regions = 4)
         """);
-    execute("""
+    execute(
+        """
         CREATE MATERIALIZED VIEW ten_minutes AS
         SELECT date_bin('10 minutes', time) AS time, farm, turbine, avg(power) AS power, max(wind) AS gust
         FROM fleet GROUP BY 1, 2, 3
@@ -39,7 +44,10 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
     write(start(), end - DAY, step);
     write(end - DAY, end, LIVE_STEP);
     TallowClient.retrying(() -> client.post("/admin/flush?db=" + DATABASE, new byte[0])).orThrow();
-    Pause.until("the rollup to be filled", Duration.ofMinutes(30), () -> execute("SELECT 1 FROM system.rollups WHERE filled = 1").size() == 1);
+    Pause.until(
+        "the rollup to be filled",
+        Duration.ofMinutes(30),
+        () -> execute("SELECT 1 FROM system.rollups WHERE filled = 1").size() == 1);
   }
 
   long start() {
@@ -48,7 +56,9 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
 
   private void write(long from, long to, int every) throws IOException {
     long span = (long) every * TIMES_IN_A_REQUEST;
-    Parallel.forEach(LongStream.iterate(from, first -> first < to, first -> first + span).boxed().toList(), 4,
+    Parallel.forEach(
+        LongStream.iterate(from, first -> first < to, first -> first + span).boxed().toList(),
+        4,
         first -> client.store(DATABASE, lines(first, Math.min(to, first + span), every)));
   }
 
@@ -56,7 +66,9 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
     var lines = new StringBuilder();
     for (long second = from; second < to; second += every) {
       for (int turbine = 0; turbine < TURBINES; turbine++) {
-        int farm = Math.max(0, 1 + Math.floorDiv(turbine - TURBINES_OF_FIRST_FARM, TURBINES_OF_OTHER_FARMS));
+        int farm =
+            Math.max(
+                0, 1 + Math.floorDiv(turbine - TURBINES_OF_FIRST_FARM, TURBINES_OF_OTHER_FARMS));
         long power = powerOf(turbine, second);
         lines.append("fleet,farm=f").append(farm).append(",turbine=t").append(turbine);
         lines.append(" power=").append(power).append(",wind=").append(power / 80);
@@ -70,10 +82,17 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
     return new SplittableRandom(second * TURBINES + turbine).nextInt(2000);
   }
 
-  /** Adds up the power of the first turbines, over the rows of the last day from some seconds before its end. */
+  /**
+   * Adds up the power of the first turbines, over the rows of the last day from some seconds before
+   * its end.
+   */
   double powerSince(int secondsAgo, int turbines) {
-    return LongStream.iterate(end - secondsAgo, second -> second < end, second -> second + LIVE_STEP)
-        .flatMap(second -> IntStream.range(0, turbines).mapToLong(turbine -> powerOf(turbine, second))).asDoubleStream().sum();
+    return LongStream.iterate(
+            end - secondsAgo, second -> second < end, second -> second + LIVE_STEP)
+        .flatMap(
+            second -> IntStream.range(0, turbines).mapToLong(turbine -> powerOf(turbine, second)))
+        .asDoubleStream()
+        .sum();
   }
 
   Rows execute(String statement) throws IOException {
@@ -85,7 +104,8 @@ record History(LocalCluster cluster, TallowClient client, long end, int days, in
     Rows found = execute(query);
     double sum = IntStream.range(0, found.size()).mapToDouble(row -> found.real(row, 0)).sum();
     if (found.size() != rows || sum != total.orElse(sum)) {
-      throw new WrongAnswerException(query + " gives " + found.size() + " rows that add up to " + sum);
+      throw new WrongAnswerException(
+          query + " gives " + found.size() + " rows that add up to " + sum);
     }
   }
 }

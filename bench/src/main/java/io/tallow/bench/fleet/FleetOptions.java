@@ -125,7 +125,10 @@ public final class FleetOptions {
   @Option(names = "--backlog", description = "A tenth of the farms send 30 minutes of backlog.")
   public boolean backlog;
 
-  @Option(names = "--rollups", description = "Give each table a ten-minute rollup: the mean, least, greatest and deviation of its fields.")
+  @Option(
+      names = "--rollups",
+      description =
+          "Give each table a ten-minute rollup: the mean, least, greatest and deviation of its fields.")
   public boolean rollups;
 
   @Option(

@@ -1,6 +1,5 @@
 package io.tallow.bench.fleet;
 
-import java.util.stream.Stream;
 import static io.tallow.bench.data.Walk.Notation.DECIMAL;
 import static io.tallow.bench.data.Walk.Notation.FLOAT32;
 import static io.tallow.bench.data.Walk.Notation.INTEGER;
@@ -13,6 +12,7 @@ import io.tallow.bench.data.Walk;
 import io.tallow.bench.data.Walk.Shape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A table that every tenant has.
@@ -65,11 +65,17 @@ record Table(int index, String name, int period, int turbines, List<Field> field
 
   String rollupDefinition() {
     return """
-        CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_10m AS
-        SELECT date_bin('10 minutes', time) AS time, farm, turbine, %2$s FROM %1$s GROUP BY 1, 2, 3
-        """.formatted(name, fields.stream().limit(MOST_ROLLED_UP_FIELDS)
-            .flatMap(field -> Stream.of("avg", "min", "max", "stddev").map(each -> "%1$s(%2$s) AS %2$s_%1$s".formatted(each, field.name())))
-            .collect(joining(", ")));
+    CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_10m AS
+    SELECT date_bin('10 minutes', time) AS time, farm, turbine, %2$s FROM %1$s GROUP BY 1, 2, 3
+    """
+        .formatted(
+            name,
+            fields.stream()
+                .limit(MOST_ROLLED_UP_FIELDS)
+                .flatMap(field ->
+                    Stream.of("avg", "min", "max", "stddev")
+                        .map(each -> "%1$s(%2$s) AS %2$s_%1$s".formatted(each, field.name())))
+                .collect(joining(", ")));
   }
 
   private static Kind walk(long seed, String name, Shape shape) {

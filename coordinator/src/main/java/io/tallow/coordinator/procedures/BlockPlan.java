@@ -193,9 +193,7 @@ final class BlockPlan {
                 table.schema().id(),
                 new NetRows(table)
                     .correction()
-                    .where()
-                    .scanOf(requireNonNull(table.origin()))
-                    .keyRanges(KeyRange.ALL)))
+                    .keysIn(requireNonNull(table.origin()), KeyRange.ALL)))
         .toList();
   }
 

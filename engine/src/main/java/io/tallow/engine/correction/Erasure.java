@@ -41,22 +41,29 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
       Manifest manifest,
       long nowNanos,
       Function<Manifest, Editor.Reader> readers) {
-    if (table.allRollups().isEmpty()
-        || !(correction instanceof Correction.ByRule rule)
-        || !rule.assignments().isEmpty()) {
-      return completedFuture(NOTHING);
-    }
-    ScanPlan scan = rule.where().scanOf(table).withoutSeriesOfLostTags(table);
-    long oldestLive = table.oldestLiveTime(nowNanos);
-    if (!scan.fieldsOfRowFilter().isEmpty() || scan.minTime() >= oldestLive) {
-      return completedFuture(NOTHING);
-    }
     var erasure = new Erasure(new ArrayList<>(), new HashMap<>());
     CompletableFuture<?> done = completedFuture(erasure);
+    for (Correction.Where where : correction.deleteConditions()) {
+      done = done.thenCompose(_ -> erasure.add(where, table, manifest, nowNanos, readers));
+    }
+    return done.thenApply(_ -> erasure);
+  }
+
+  private CompletableFuture<?> add(
+      Correction.Where where,
+      TableSchema table,
+      Manifest manifest,
+      long nowNanos,
+      Function<Manifest, Editor.Reader> readers) {
+    ScanPlan scan = where.scanOf(table).withoutSeriesOfLostTags(table);
+    long oldestLive = table.oldestLiveTime(nowNanos);
+    CompletableFuture<?> done = completedFuture(this);
+    if (!scan.fieldsOfRowFilter().isEmpty() || scan.minTime() >= oldestLive) {
+      return done;
+    }
     for (Rollup rollup : table.allRollups()) {
       StoredRollup stored = StoredRollup.in(manifest, rollup.contents());
-      List<Cover> buckets = new ArrayList<>();
-      erasure.buckets.put(rollup.id(), buckets);
+      List<Cover> ofRollup = buckets.computeIfAbsent(rollup.id(), _ -> new ArrayList<>());
       long first = Math.min(manifest.minTime(), stored.buckets().minTime());
       TimeSet span =
           TimeSet.of(stored.query().periodStart(first), stored.query().periodEnd(oldestLive - 1))
@@ -73,12 +80,12 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
         ScanPlan series = part.seriesIn(scan);
         done =
             done.thenCompose(_ -> coversOf(series, sealed, stored.buckets(), readers))
-                .thenAccept(buckets::addAll)
+                .thenAccept(ofRollup::addAll)
                 .thenCompose(_ -> coversOf(series, hidden, manifest, readers))
-                .thenAccept(erasure.rows::addAll);
+                .thenAccept(rows::addAll);
       }
     }
-    return done.thenApply(_ -> erasure);
+    return done;
   }
 
   private static List<TagsAndTimes> partsOf(ScanPlan scan, TimeSet span, Rollup rollup) {

@@ -47,6 +47,12 @@ public record TimeSet(List<Range> ranges) {
     return isEmpty() ? Long.MIN_VALUE : ranges.getLast().last;
   }
 
+  /** Returns its total length. */
+  public double nanos() {
+    // The differences are unsigned.
+    return ranges.stream().mapToDouble(each -> 2.0 * ((each.last - each.first) >>> 1) + 1).sum();
+  }
+
   public TimeSet plus(TimeSet other) {
     return unionOf(Stream.concat(ranges.stream(), other.ranges.stream()));
   }

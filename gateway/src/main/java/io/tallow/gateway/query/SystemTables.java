@@ -9,6 +9,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.query.ClusterTraffic.Moment;
 import io.tallow.gateway.query.ClusterTraffic.Rates;
+import io.tallow.gateway.query.RollupStates.RollupState;
 import io.tallow.gateway.query.TableSizes.TableSize;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Principal;
@@ -121,6 +122,16 @@ final class SystemTables {
           new Field<>("unflushed_bytes", BIGINT, TableSize::unflushedBytes),
           new Field<>("series", BIGINT, TableSize::series));
 
+  private static final List<Field<RollupState>> ROLLUPS =
+      List.of(
+          new Field<>("database", TEXT, RollupState::database),
+          new Field<>("view_name", TEXT, RollupState::view),
+          new Field<>("table_name", TEXT, RollupState::table),
+          new Field<>("filled", DOUBLE, RollupState::filled),
+          new Field<>("bytes", BIGINT, RollupState::bytes),
+          new Field<>("failing_bucket", TIMESTAMP, RollupState::failingBucket),
+          new Field<>("error", TEXT, RollupState::error));
+
   private static final List<Field<DroppedTable>> DROPPED_TABLES =
       List.of(
           new Field<>("database", TEXT, DroppedTable::database),
@@ -191,6 +202,8 @@ final class SystemTables {
           new TableSizes(router, principal, filter)
               .read()
               .thenApply(rows -> tabulate(TABLES, rows));
+      case "rollups" ->
+          new RollupStates(router, principal).read().thenApply(rows -> tabulate(ROLLUPS, rows));
       case "traffic" ->
           statements.traffic(principal, false).thenApply(all -> tabulate(TRAFFIC, all.moments()));
       case "tenants" ->
@@ -203,7 +216,7 @@ final class SystemTables {
                       + name
                       + " does not exist; there are nodes, regions, region_counts,"
                       + " tables, procedures, locks,"
-                      + " session_locks, changes, dropped_tables, failovers, queries, traffic and tenants"));
+                      + " session_locks, changes, rollups, dropped_tables, failovers, queries, traffic and tenants"));
     };
   }
 

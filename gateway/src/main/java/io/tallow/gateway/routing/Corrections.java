@@ -67,9 +67,7 @@ public final class Corrections {
               + " MB; change fewer at a time");
     }
     List<KeyRange> keys =
-        correction == null
-            ? List.of(KeyRange.ALL)
-            : correction.where().scanOf(table).keyRanges(KeyRange.ALL);
+        correction == null ? List.of(KeyRange.ALL) : correction.keysIn(table, KeyRange.ALL);
     // They only choose the regions, so neighbours can be joined.
     return new Encoded(
         encoded,

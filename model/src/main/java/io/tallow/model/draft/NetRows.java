@@ -9,6 +9,7 @@ import io.tallow.model.SeenTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
@@ -44,6 +45,7 @@ public final class NetRows {
   private final Map<Integer, Column> columnsById = new HashMap<>();
   private final Map<Map<Integer, Constant>, Row> byKey = new LinkedHashMap<>();
   private final List<CarriedRows> onlyMerged;
+  private final List<Correction.Where> expired = new ArrayList<>();
 
   /** Throws if a statement read a row just before another client changed it. */
   public NetRows(DraftTable drafted) {
@@ -52,6 +54,13 @@ public final class NetRows {
     table.columns().forEach(column -> columnsById.put(column.id(), column));
     List<CarriedRows> all = drafted.rows();
     onlyMerged = all.stream().allMatch(rows -> rows.effect() == RowEffect.MERGE) ? all : List.of();
+    for (CarriedRows rows : all) {
+      var source = new ByteSource(rows.values().bytes(), 0);
+      while (rows.effect() == RowEffect.REMOVE_EXPIRED
+          && source.position() < source.array().length) {
+        expired.add(Correction.Where.readFrom(source));
+      }
+    }
     if (onlyMerged.isEmpty()) {
       all.stream()
           .filter(NetRows::tellsCommitted)
@@ -63,7 +72,8 @@ public final class NetRows {
   }
 
   public static boolean hasCorrection(DraftTable drafted) {
-    return drafted.rows().stream().anyMatch(NetRows::tellsCommitted);
+    return drafted.rows().stream()
+        .anyMatch(rows -> tellsCommitted(rows) || rows.effect() == RowEffect.REMOVE_EXPIRED);
   }
 
   private static boolean tellsCommitted(CarriedRows rows) {
@@ -148,7 +158,8 @@ public final class NetRows {
         fields.stream()
             .map(field -> new Expression.Column(field.id(), ValueType.of(field)))
             .toList();
-    return new Correction.Listed(tags.stream().map(Column::id).toList(), inScan, inScan, edits);
+    return new Correction.Listed(
+        tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired);
   }
 
   private List<Column> committedColumns(ColumnRole role) {

@@ -2,8 +2,11 @@ package io.tallow.model.scan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,6 +21,21 @@ public sealed interface Correction {
 
   /** No other row is changed. */
   Where where();
+
+  /** Returns the conditions of its deletes that may also cover expired buckets of rollups. */
+  default List<Where> deleteConditions() {
+    return switch (this) {
+      case ByRule rule -> deletesRows() ? List.of(rule.where()) : List.of();
+      case Listed listed -> listed.expired();
+    };
+  }
+
+  /** Returns the keys within a range whose rows or buckets it may change. */
+  default List<KeyRange> keysIn(TableSchema table, KeyRange range) {
+    return this instanceof Listed listed && !listed.expired().isEmpty()
+        ? List.of(range)
+        : where().scanOf(table).keyRanges(range);
+  }
 
   default boolean deletesRows() {
     return switch (this) {
@@ -37,6 +55,14 @@ public sealed interface Correction {
     public static Where of(ScanPlan plan) {
       return new Where(
           plan.minTime(), plan.maxTime(), plan.tagFilters(), plan.seriesFilter(), plan.rowFilter());
+    }
+
+    public void writeTo(ByteSink sink) {
+      RollupQueryFormat.write(this, sink);
+    }
+
+    public static Where readFrom(ByteSource source) {
+      return RollupQueryFormat.readWhere(source);
     }
 
     /** Returns a scan of these rows that gives no columns. */
@@ -65,13 +91,27 @@ public sealed interface Correction {
    * @param tagIds all tags of the table, in the order of each edit's
    * @param compared the fields that the sender read
    * @param assigned the fields that it sets
+   * @param expired the conditions of deletes by tags and time that reach back beyond the table's
+   *     TTL. No list of live rows can name the buckets that they take from its rollups.
    */
   record Listed(
       List<Integer> tagIds,
       List<Expression.Column> compared,
       List<Expression.Column> assigned,
-      List<Edit> edits)
+      List<Edit> edits,
+      List<Where> expired)
       implements Correction {
+    public Listed(
+        List<Integer> tagIds,
+        List<Expression.Column> compared,
+        List<Expression.Column> assigned,
+        List<Edit> edits) {
+      this(tagIds, compared, assigned, edits, List.of());
+    }
+
+    public Listed withExpired(List<Where> deletes) {
+      return new Listed(tagIds, compared, assigned, edits, deletes);
+    }
 
     @Override
     public Where where() {

@@ -12,11 +12,13 @@ import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text in which the catalog and manifests store a {@link RollupQuery}. It holds the names of
- * types, functions and operations, so those must stay readable.
+ * The text in which the catalog and manifests store a {@link RollupQuery}, and in which a block
+ * carries the condition of a delete from a rollup. It holds the names of types, functions and
+ * operations, so those must stay readable.
  */
 final class RollupQueryFormat {
   private static final int NOTHING = 0;
@@ -54,6 +56,31 @@ final class RollupQueryFormat {
           new Aggregate(Aggregate.Function.valueOf(readText(source)), read(source), read(source)));
     }
     return new RollupQuery(bucket, period, filter, aggregates);
+  }
+
+  static Correction.Where readWhere(ByteSource source) {
+    List<ScanPlan.TagFilter> filters = new ArrayList<>();
+    for (int left = source.getCount(); left > 0; left--) {
+      filters.add(
+          new ScanPlan.TagFilter(
+              source.getCount(),
+              Stream.generate(() -> readText(source)).limit(source.getCount()).toList()));
+    }
+    return new Correction.Where(
+        source.getLong(), source.getLong(), filters, read(source), read(source));
+  }
+
+  static void write(Correction.Where where, ByteSink sink) {
+    sink.putUnsigned(where.tagFilters().size());
+    for (ScanPlan.TagFilter filter : where.tagFilters()) {
+      sink.putUnsigned(filter.columnId());
+      sink.putUnsigned(filter.values().size());
+      filter.values().forEach(value -> write(value, sink));
+    }
+    sink.putLong(where.minTime());
+    sink.putLong(where.maxTime());
+    write(where.seriesFilter(), sink);
+    write(where.rowFilter(), sink);
   }
 
   private static void write(@Nullable Expression expression, ByteSink sink) {

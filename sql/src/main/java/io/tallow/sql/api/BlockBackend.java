@@ -219,24 +219,21 @@ final class BlockBackend extends ForwardingBackend {
       RowEffect effect,
       List<Column> columns,
       List<IntFunction<Expression.Constant>> rows) {
-    if (rows.isEmpty()) {
-      return;
+    if (!rows.isEmpty()) {
+      var sink = new ByteSink(64);
+      rows.forEach(row -> CarriedRows.encode(columns, row, sink));
+      carry(table, effect, columns, new RowValues(rows.size(), sink.toArray()));
     }
+  }
+
+  void carry(TableSchema table, RowEffect effect, List<Column> columns, RowValues values) {
     if (!table.equals(presentVersionOf(table))) {
       throw new StaleSchemaException();
     }
-    var sink = new ByteSink(64);
-    rows.forEach(row -> CarriedRows.encode(columns, row, sink));
     Database database = requireNonNull(database(table.databaseId()));
     List<String> names = columns.stream().map(Column::name).toList();
     block.add(
-        database,
-        new SchemaChange.PutRows(
-            database.name(),
-            table.name(),
-            effect,
-            names,
-            new RowValues(rows.size(), sink.toArray())));
+        database, new SchemaChange.PutRows(database.name(), table.name(), effect, names, values));
     closeOverlay();
   }
 

@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.RowEffect;
+import io.tallow.model.RowValues;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.Optional;
@@ -165,6 +168,13 @@ public final class Session {
       List<Column> columns,
       List<IntFunction<Expression.Constant>> rows) {
     inBlock().carry(table, effect, columns, rows);
+  }
+
+  /** See {@link RowEffect#REMOVE_EXPIRED}. */
+  public void carry(TableSchema table, Correction.Where expired) {
+    var sink = new ByteSink(64);
+    expired.writeTo(sink);
+    inBlock().carry(table, RowEffect.REMOVE_EXPIRED, List.of(), new RowValues(0, sink.toArray()));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Tables;
@@ -93,7 +94,7 @@ public abstract sealed class ViewBinder {
 
   /** Whether its days are those of the zone that it was made in, whoever reads it. */
   final boolean keepsItsZone() {
-    return this instanceof Using using && using.viewed.view().materialized();
+    return !(this instanceof Using using) || using.viewed.view().materialized();
   }
 
   /** Called if the query finds a table by a name in a text. */
@@ -121,11 +122,13 @@ public abstract sealed class ViewBinder {
   }
 
   public static BoundView define(Context context, Tables tables, Definition.CreateView create) {
+    String zone =
+        create.materialized() == null ? null : create.materialized().options().get("zone");
     Supplier<Defining> binders =
         () ->
             new Defining(
                 tables.homeOf(create.name()).id(),
-                context.zone(),
+                zone == null ? context.zone() : Timestamps.zone(zone),
                 new ResolvedQuery(create.text()),
                 context.session().backend().isVersionOn(5));
     BoundView view = define(context, tables, create, binders.get());
@@ -153,7 +156,7 @@ public abstract sealed class ViewBinder {
     return new BoundView(
         new View(
             defining.resolved.text(),
-            context.zone().getId(),
+            defining.zone.getId(),
             outputs,
             defining.sources(),
             defining.typesAsDeclared),

@@ -121,6 +121,12 @@ public final class Listings {
     return new SystemTable(columns, rows.toList());
   }
 
+  private static String optionsOf(Rollup rollup, View view) {
+    String ttl =
+        rollup.ttlNanos() == 0 ? "" : "ttl = '" + Interval.format(rollup.ttlNanos()) + "', ";
+    return " WITH (" + ttl + "zone = '" + (view.zone().equals("Z") ? "UTC" : view.zone()) + "')";
+  }
+
   private String definition(Tables tables, TableSchema table) {
     View view = table.view();
     if (view != null) {
@@ -141,9 +147,7 @@ public final class Listings {
               view.materialized() ? "MATERIALIZED " : "",
               Keywords.quote(table.name()),
               columns,
-              rollup == null || rollup.ttlNanos() == 0
-                  ? ""
-                  : " WITH (ttl = '" + Interval.format(rollup.ttlNanos()) + "')",
+              rollup == null ? "" : optionsOf(rollup, view),
               ViewText.of(
                   restated.apply(tables, table), home.name(), name -> backend.table(home, name)));
     }

@@ -18,6 +18,7 @@ import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.TableName;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -187,9 +188,13 @@ public final class SchemaChanges {
       case Definition.CreateView create -> {
         String database = administered(create.name());
         Definition.Materialized materialized = create.materialized();
-        Options options = new Options(materialized == null ? Map.of() : materialized.options());
+        Map<String, String> given =
+            new HashMap<>(materialized == null ? Map.of() : materialized.options());
+        // The view has been bound in that zone.
+        given.remove("zone");
+        Options options = new Options(given);
         long ttl = options.ttl(() -> ttlOf(database));
-        options.refuseOthers("ttl");
+        options.refuseOthers("ttl and zone");
         yield new SchemaChange.CreateView(
             database,
             tableName(database, create.name().name()),

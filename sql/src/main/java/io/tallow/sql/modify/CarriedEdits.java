@@ -56,6 +56,7 @@ record CarriedEdits(Session session, TableSchema table) {
               named(listed.assigned()),
               RowEffect.ASSIGN,
               RowEffect.REMOVE);
+          listed.expired().forEach(where -> session.carry(table, where));
           return new RowChanges.Count(edits.size(), false);
         });
   }

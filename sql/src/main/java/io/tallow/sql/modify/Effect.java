@@ -44,6 +44,8 @@ record Effect(
   }
 
   boolean changesNothing() {
-    return correction instanceof Correction.Listed listed && listed.edits().isEmpty();
+    return correction instanceof Correction.Listed listed
+        && listed.edits().isEmpty()
+        && listed.expired().isEmpty();
   }
 }

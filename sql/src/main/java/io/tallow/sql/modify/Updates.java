@@ -5,9 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnUse;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.scan.Aggregate;
@@ -88,37 +86,32 @@ record Updates(
         return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), rule, 0));
       }
     }
-    refuseIfItSparesBuckets();
     return listed();
   }
 
   /**
-   * A list of live rows cannot name the expired buckets that a DELETE by tags and time must remove.
+   * Returns the condition of a DELETE by tags and time, if it reaches expired buckets of a rollup.
    */
-  private void refuseIfItSparesBuckets() {
+  private List<Correction.Where> ofExpiredBuckets() {
     TableSchema table = bound.table();
     Session session = context.session();
     if (table.allRollups().isEmpty()
         || !update.assignments().isEmpty()
         || update.others() != null
         || (session.defers(table) && !session.carries(table))) {
-      return;
+      return List.of();
     }
     Plan plan = planOf(List.of(bound.valueOf(table.timeColumn())));
     while (plan instanceof Plan.Project project) {
       plan = project.input();
     }
-    if (plan instanceof Plan.Scan rows
-        && rows.scan().fieldsOfRowFilter().isEmpty()
-        && rows.scan().minTime()
-            < Math.min(
-                rows.scan().maxTime(), table.oldestLiveTime(session.backend().wallNanos()))) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED,
-          ("this DELETE reaches expired buckets of materialized view \"%s\"; run it without RETURNING and in a transaction of its own,"
-                  + " or limit it to times within the table's TTL")
-              .formatted(table.allRollups().getFirst().name()));
-    }
+    return plan instanceof Plan.Scan rows
+            && rows.scan().fieldsOfRowFilter().isEmpty()
+            && rows.scan().minTime()
+                < Math.min(
+                    rows.scan().maxTime(), table.oldestLiveTime(session.backend().wallNanos()))
+        ? List.of(Correction.Where.of(rows.scan()))
+        : List.of();
   }
 
   /** Locks the rows of a statement that will not list them. */
@@ -217,7 +210,8 @@ record Updates(
               changesKey()
                   ? new KeyChanges(context.session(), table, bound.assigned()).of(edits)
                   : completedFuture(
-                      Edits.of(table, compared, bound.assigned(), List.copyOf(edits.values())));
+                      Edits.of(table, compared, bound.assigned(), List.copyOf(edits.values()))
+                          .withExpired(ofExpiredBuckets()));
           // A row that gets another key takes two edits, but counts once.
           return listed.thenApply(all ->
               new Effect(table, all, (long) edits.size() - all.edits().size(), columns, page));

@@ -46,9 +46,6 @@ final class ParquetChunk {
   private final ByteSink pages = new ByteSink(0);
   private final ColumnMetaData metadata;
 
-  /** The open page's doubles. The library would copy them singly, and lose the bits of a NaN. */
-  private final ByteSink doubles = new ByteSink(0);
-
   private long nulls;
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
@@ -67,10 +64,13 @@ final class ParquetChunk {
             0,
             0,
             0);
+    // A double is encoded as the integer with its bits, since the library would lose those of a NaN.
     PrimitiveTypeName physical =
-        type == FileType.TEXT
-            ? PrimitiveTypeName.BINARY
-            : PrimitiveTypeName.valueOf(metadata.type.name());
+        switch (type) {
+          case TEXT -> PrimitiveTypeName.BINARY;
+          case DOUBLE -> PrimitiveTypeName.INT64;
+          default -> PrimitiveTypeName.valueOf(metadata.type.name());
+        };
     var descriptor =
         new ColumnDescriptor(
             new String[] {column.name()}, Types.optional(physical).named(column.name()), 0, 1);
@@ -82,11 +82,16 @@ final class ParquetChunk {
                 holdsTimes
                     ? new DefaultV2ValuesWriterFactory()
                     : new DefaultV1ValuesWriterFactory())
-            .withDictionaryEncoding(type == FileType.TEXT)
+            .withDictionaryEncoding(triesDictionary())
             .withDictionaryPageSize(dictionaryBytes)
             .build();
     presence = properties.newDefinitionLevelWriter(descriptor);
     values = properties.newValuesWriter(descriptor);
+  }
+
+  /** Sensors report few decimals, so their values repeat. The library gives up if they do not. */
+  private boolean triesDictionary() {
+    return type == FileType.TEXT || type == FileType.DOUBLE;
   }
 
   void add(Vector vector, int from, int to) {
@@ -111,7 +116,7 @@ final class ParquetChunk {
     if (type == FileType.FLOAT) {
       values.writeFloat((float) value);
     } else {
-      doubles.putLong(Double.doubleToRawLongBits(value));
+      values.writeLong(Double.doubleToRawLongBits(value));
     }
   }
 
@@ -130,8 +135,7 @@ final class ParquetChunk {
     BytesInput content =
         BytesInput.concat(
             presence.getBytes(),
-            values.getBytes(),
-            BytesInput.from(doubles.array(), 0, doubles.size()));
+            values.getBytes());
     var details =
         new DataPageHeader(
             rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
@@ -140,7 +144,7 @@ final class ParquetChunk {
     metadata.num_values += rows;
     presence.reset();
     values.reset();
-    doubles.resize(0);
+    
   }
 
   long compressedBytes() {
@@ -149,8 +153,7 @@ final class ParquetChunk {
 
   long encoderBytes() {
     return presence.getAllocatedSize()
-        + doubles.array().length
-        + (type == FileType.TEXT ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
+        + (triesDictionary() ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
   }
 
   /** Ends the chunk, which begins at this position of the file. */

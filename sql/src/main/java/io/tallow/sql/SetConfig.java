@@ -1,5 +1,6 @@
 package io.tallow.sql;
 
+import io.tallow.sql.syntax.Body;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Syntax;
@@ -14,11 +15,12 @@ final class SetConfig {
 
   private SetConfig() {}
 
-  /** A call's arguments as "local,name,value", or null if it is no call of this function. */
-  static @Nullable Syntax argumentsOf(Syntax.Call call) {
-    if (!call.name().equals(NAME) || call.arguments().size() != 3) {
-      return null;
-    }
+  static boolean isCall(Body.Item item) {
+    return item.value() instanceof Syntax.Call call && call.name().equals(NAME) && call.arguments().size() == 3;
+  }
+
+  /** A call's arguments as "local,name,value". */
+  static Syntax argumentsOf(Syntax.Call call) {
     var comma = new Syntax.Untyped(",");
     // A value of NULL resets the setting. It takes its comma with it.
     return Syntax.Call.of(

@@ -53,7 +53,8 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
             switch (call.name()) {
               case CANCEL ->
                   call.arguments().size() == 1 ? digitsOf(call.argument(0), "int8") : null;
-              case SetConfig.NAME -> SetConfig.argumentsOf(call);
+              // A later column would be computed under the old setting.
+              case SetConfig.NAME -> items.stream().skip(i).allMatch(SetConfig::isCall) ? SetConfig.argumentsOf(call) : null;
               default -> AdvisoryLocks.keyOf(call);
             };
         if (argument != null) {

@@ -215,7 +215,7 @@ final class CatalogFunctions {
     String value = binder.context().session().settings().get(name);
     if (!arguments.text(1, value).equals(value)) {
       throw Errors.unsupported(
-          "changing a setting by set_config() anywhere but in a column of the outermost SELECT");
+          "changing a setting by set_config() anywhere but in the last columns of the outermost SELECT");
     }
     return always(Constant.of(value));
   }

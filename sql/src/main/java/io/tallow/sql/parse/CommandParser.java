@@ -1,5 +1,10 @@
 package io.tallow.sql.parse;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import io.tallow.model.expression.IntervalText;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TypeName;
 import io.tallow.model.expression.Interval;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
@@ -159,8 +164,9 @@ final class CommandParser {
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
-    if (setting.equals("timezone") && tokens.accept("interval")) {
-      return new SessionCommand.Assign(setting, zoneOfInterval(), local);
+    if (setting.equals("timezone") && tokens.peek(0).is("interval") && TypeNames.acceptLiteral(tokens) instanceof Syntax.Cast(Syntax.Untyped(String text), TypeName type)) {
+ 
+ return new SessionCommand.Assign(setting, zoneAt(requireNonNull(text), type.fields()), local);
     }
     boolean toDefault =
         tokens.accept("default") || (setting.equals("timezone") && tokens.accept("local"));
@@ -171,10 +177,10 @@ final class CommandParser {
   }
 
   /** An interval counts eastwards, and the offset in a zone's name westwards. */
-  private String zoneOfInterval() {
-    String text = tokens.value();
-    boolean inHours = !tokens.accept("hour", "to", "minute") && tokens.accept("hour");
-    var east = Duration.ofNanos(Interval.parse(inHours ? text + " hours" : text).totalNanos());
+  private static String zoneAt(String text, @Nullable String fields) {
+ Interval offset = fields == null ? Interval.parse(text) : IntervalText.parse(text, fields);
+ var east = Duration.ofNanos(offset.totalNanos());
+ if (fields != null && fields.endsWith("hour")) { east = Duration.ofHours(east.toHours()); }
     if (east.abs().toMinutes() > 18 * 60 || !east.equals(Duration.ofMinutes(east.toMinutes()))) {
       throw Errors.invalid("a zone's interval must be whole minutes, and at most 18 hours");
     }

@@ -33,4 +33,13 @@ mean much. Each cell gives the second and third of three runs, in seconds.
 Two changes to the files went in with it: fetching the next page while a worker encodes, and copying doubles past the library's stream. Neither shows a gain in these
 runs. Fetching ahead needs a spare core or a network's delay to pay, and has not been timed alone with either.
 
-Zstandard at level 1 takes 42% of the profile's samples for Parquet. The next things to try are compressing a row group's columns on several workers, and dictionaries for doubles of few values.
+Zstandard at level 1 takes about 40% of the processor time for Parquet, so two cheaper ways were tried on the same table. The cores were crowded, and times varied by a third.
+
+| Doubles are | File, MB | Zstandard's share of the profile | Encoding's whole share | Warm runs, s |
+|---|---|---|---|---|
+| Plain, at level 1 (kept) | 103 | 40% | 71% | 3.2, 3.1 |
+| In the library's dictionaries (the commit "Try dictionaries for doubles in Parquet") | 82 | 12% | 67% | 4.1, 4.1 |
+| Plain, at level -1 | 107 | 32% | 60% | 2.7 |
+
+The guess was that a dictionary would remove most of the cost. It only moved it into hashing, and each column's dictionary also takes memory that the library does not report.
+PostgreSQL took 5.3 to 8.1 s beside these runs, so none is three times as fast. Compressing a row group's columns on several workers is untried.

@@ -1,13 +1,12 @@
 package io.tallow.sql;
 
-import io.tallow.sql.syntax.Body;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's {@code set_config(name, value, local)}, which is SET as a function. */
 final class SetConfig {
@@ -16,7 +15,9 @@ final class SetConfig {
   private SetConfig() {}
 
   static boolean isCall(Body.Item item) {
-    return item.value() instanceof Syntax.Call call && call.name().equals(NAME) && call.arguments().size() == 3;
+    return item.value() instanceof Syntax.Call call
+        && call.name().equals(NAME)
+        && call.arguments().size() == 3;
   }
 
   /** A call's arguments as "local,name,value". */

@@ -54,7 +54,10 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
               case CANCEL ->
                   call.arguments().size() == 1 ? digitsOf(call.argument(0), "int8") : null;
               // A later column would be computed under the old setting.
-              case SetConfig.NAME -> items.stream().skip(i).allMatch(SetConfig::isCall) ? SetConfig.argumentsOf(call) : null;
+              case SetConfig.NAME ->
+                  items.stream().skip(i).allMatch(SetConfig::isCall)
+                      ? SetConfig.argumentsOf(call)
+                      : null;
               default -> AdvisoryLocks.keyOf(call);
             };
         if (argument != null) {

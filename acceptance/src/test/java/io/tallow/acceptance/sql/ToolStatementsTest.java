@@ -52,7 +52,10 @@ class ToolStatementsTest extends InDatabase {
         "'-03:30' HOUR TO MINUTE | 08:30",
         "'-00:30' | 11:30",
         "'2 hours' | 14:00",
-        "'-8' HOUR | 04:00", "'1.5' HOUR | 13:00", "'120' HOUR TO MINUTE | 14:00", "'90' MINUTE | 13:30"
+        "'-8' HOUR | 04:00",
+        "'1.5' HOUR | 13:00",
+        "'120' HOUR TO MINUTE | 14:00",
+        "'90' MINUTE | 13:30"
       })
   void anIntervalIsAZoneEastOfGreenwich(String interval, String atNoon) throws SQLException {
     run("SET TIME ZONE INTERVAL " + interval);
@@ -87,8 +90,9 @@ class ToolStatementsTest extends InDatabase {
     expect("SHOW timezone", "[[Europe/Oslo]]");
     run("SET statement_timeout = '5s'");
     expect("SELECT set_config('statement_timeout', NULL, false)", "[[0]]");
-    refuse("SELECT set_config('timezone', 'Asia/Tokyo', false), now()::text", "0A000", "set_config");
-refuse("SELECT set_config('work_mem', '1GB', false)", "42704", "work_mem");
+    refuse(
+        "SELECT set_config('timezone', 'Asia/Tokyo', false), now()::text", "0A000", "set_config");
+    refuse("SELECT set_config('work_mem', '1GB', false)", "42704", "work_mem");
   }
 
   @Test

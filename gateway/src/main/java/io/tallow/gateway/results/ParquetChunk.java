@@ -46,6 +46,9 @@ final class ParquetChunk {
   private final ByteSink pages = new ByteSink(0);
   private final ColumnMetaData metadata;
 
+  /** The open page's doubles. The library would copy them singly, and lose the bits of a NaN. */
+  private final ByteSink doubles = new ByteSink(0);
+
   private long nulls;
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
@@ -64,13 +67,10 @@ final class ParquetChunk {
             0,
             0,
             0);
-    // A double is encoded as the integer with its bits, since the library would lose those of a NaN.
     PrimitiveTypeName physical =
-        switch (type) {
-          case TEXT -> PrimitiveTypeName.BINARY;
-          case DOUBLE -> PrimitiveTypeName.INT64;
-          default -> PrimitiveTypeName.valueOf(metadata.type.name());
-        };
+        type == FileType.TEXT
+            ? PrimitiveTypeName.BINARY
+            : PrimitiveTypeName.valueOf(metadata.type.name());
     var descriptor =
         new ColumnDescriptor(
             new String[] {column.name()}, Types.optional(physical).named(column.name()), 0, 1);
@@ -82,16 +82,11 @@ final class ParquetChunk {
                 holdsTimes
                     ? new DefaultV2ValuesWriterFactory()
                     : new DefaultV1ValuesWriterFactory())
-            .withDictionaryEncoding(triesDictionary())
+            .withDictionaryEncoding(type == FileType.TEXT)
             .withDictionaryPageSize(dictionaryBytes)
             .build();
     presence = properties.newDefinitionLevelWriter(descriptor);
     values = properties.newValuesWriter(descriptor);
-  }
-
-  /** Sensors report few decimals, so their values repeat. The library gives up if they do not. */
-  private boolean triesDictionary() {
-    return type == FileType.TEXT || type == FileType.DOUBLE;
   }
 
   void add(Vector vector, int from, int to) {
@@ -116,7 +111,7 @@ final class ParquetChunk {
     if (type == FileType.FLOAT) {
       values.writeFloat((float) value);
     } else {
-      values.writeLong(Double.doubleToRawLongBits(value));
+      doubles.putLong(Double.doubleToRawLongBits(value));
     }
   }
 
@@ -135,7 +130,8 @@ final class ParquetChunk {
     BytesInput content =
         BytesInput.concat(
             presence.getBytes(),
-            values.getBytes());
+            values.getBytes(),
+            BytesInput.from(doubles.array(), 0, doubles.size()));
     var details =
         new DataPageHeader(
             rows, used(values.getEncoding()), used(presence.getEncoding()), Encoding.RLE);
@@ -144,7 +140,7 @@ final class ParquetChunk {
     metadata.num_values += rows;
     presence.reset();
     values.reset();
-    
+    doubles.resize(0);
   }
 
   long compressedBytes() {
@@ -153,7 +149,8 @@ final class ParquetChunk {
 
   long encoderBytes() {
     return presence.getAllocatedSize()
-        + (triesDictionary() ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
+        + doubles.array().length
+        + (type == FileType.TEXT ? ENCODER_OVERHEAD : 1) * values.getAllocatedSize();
   }
 
   /** Ends the chunk, which begins at this position of the file. */

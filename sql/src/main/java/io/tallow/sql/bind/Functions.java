@@ -1,6 +1,5 @@
 package io.tallow.sql.bind;
 
-import io.tallow.model.expression.ValueType;
 import static io.tallow.model.expression.ValueType.DOUBLE;
 import static io.tallow.model.expression.ValueType.NUMERIC;
 import static io.tallow.model.expression.ValueType.REAL;
@@ -85,7 +84,8 @@ final class Functions {
           withoutArguments(setting("session_authorization"));
       case "current_setting" -> currentSetting();
       case "pg_backend_pid" ->
-          withoutArguments(Constant.of(ValueType.INTEGER, binder.context().session().settings().processId()));
+          withoutArguments(
+              Constant.of(ValueType.INTEGER, binder.context().session().settings().processId()));
       case "pg_relation_size", "pg_table_size", "pg_total_relation_size" ->
           new SizeFunctions(arguments).ofTable();
       case "pg_get_viewdef" -> {

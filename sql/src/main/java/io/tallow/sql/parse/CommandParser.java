@@ -1,16 +1,16 @@
 package io.tallow.sql.parse;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import io.tallow.model.expression.IntervalText;
-import io.tallow.sql.syntax.Syntax;
-import io.tallow.sql.syntax.TypeName;
+
 import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.IntervalText;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
+import io.tallow.sql.syntax.TypeName;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** SHOW, SET and the other short commands that drivers and shells send. */
 final class CommandParser {
@@ -164,9 +165,12 @@ final class CommandParser {
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
-    if (setting.equals("timezone") && tokens.peek(0).is("interval") && TypeNames.acceptLiteral(tokens) instanceof Syntax.Cast(Syntax.Untyped(String text), TypeName type)) {
- 
- return new SessionCommand.Assign(setting, zoneAt(requireNonNull(text), type.fields()), local);
+    if (setting.equals("timezone")
+        && tokens.peek(0).is("interval")
+        && TypeNames.acceptLiteral(tokens)
+            instanceof Syntax.Cast(Syntax.Untyped(String text), TypeName type)) {
+
+      return new SessionCommand.Assign(setting, zoneAt(requireNonNull(text), type.fields()), local);
     }
     boolean toDefault =
         tokens.accept("default") || (setting.equals("timezone") && tokens.accept("local"));
@@ -178,9 +182,11 @@ final class CommandParser {
 
   /** An interval counts eastwards, and the offset in a zone's name westwards. */
   private static String zoneAt(String text, @Nullable String fields) {
- Interval offset = fields == null ? Interval.parse(text) : IntervalText.parse(text, fields);
- var east = Duration.ofNanos(offset.totalNanos());
- if (fields != null && fields.endsWith("hour")) { east = Duration.ofHours(east.toHours()); }
+    Interval offset = fields == null ? Interval.parse(text) : IntervalText.parse(text, fields);
+    var east = Duration.ofNanos(offset.totalNanos());
+    if (fields != null && fields.endsWith("hour")) {
+      east = Duration.ofHours(east.toHours());
+    }
     if (east.abs().toMinutes() > 18 * 60 || !east.equals(Duration.ofMinutes(east.toMinutes()))) {
       throw Errors.invalid("a zone's interval must be whole minutes, and at most 18 hours");
     }

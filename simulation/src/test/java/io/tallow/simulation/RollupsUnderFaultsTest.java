@@ -128,8 +128,9 @@ final class RollupsUnderFaultsTest {
     rows.keySet().removeIf(key -> key.farm.equals("f0") && key.time / BUCKET * BUCKET == edge);
     rows.keySet().removeIf(key -> key.farm.equals(key.time < edge ? "f1" : "f2"));
     assertExact(DATABASE, "totals");
-    assertThat(client.decide(DATABASE, "DELETE FROM t WHERE farm = 'f3' RETURNING n").error())
-        .contains("totals");
+    run("DELETE FROM t WHERE farm = 'f3' RETURNING n");
+    run("ALTER TABLE t ADD m BIGINT; DELETE FROM t WHERE farm = 'f4'");
+    rows.keySet().removeIf(key -> key.farm.equals("f3") || key.farm.equals("f4"));
     assertThat(client.decide(DATABASE, "DELETE FROM t WHERE time::text < farm").error())
         .contains("totals");
     assertExact(DATABASE, "totals");

@@ -52,8 +52,12 @@ public final class DoubleDecoder {
   private void divide(long[] bits, int from, int to, double power, boolean narrows) {
     double[] decimals = DoubleArrays.grow(quotients, to - from, 0);
     quotients = decimals;
+    // In one loop, the quick compiler's conversion would wait for the division before it.
     for (int i = 0; i < to - from; i++) {
-      decimals[i] = (double) bits[from + i] / power;
+      decimals[i] = (double) bits[from + i];
+    }
+    for (int i = 0; power != 1 && i < to - from; i++) {
+      decimals[i] /= power;
     }
     for (int i = 0; narrows && i < to - from; i++) {
       decimals[i] = (float) decimals[i];

@@ -6,6 +6,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
+import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.LogPressure;
@@ -39,6 +40,21 @@ final class EarlyFlushTest {
 
     assertThat(flushedWithinSeconds(2)).containsExactly(1L);
     assertThat(bench.asked(TrimLog.class)).contains(new TrimLog(bench.lease, 1));
+  }
+
+  @Test
+  void onlyFlushesThatNothingWaitsForMayWaitToShareARaftEntry() {
+    write(1, 1);
+    write(2, 1);
+    bench.pressure = new LogPressure(1, 1, false);
+
+    assertThat(flushedWithinSeconds(220)).containsExactly(1L, 2L);
+    assertThat(bench.asked(BeginRewrite.class))
+        .map(BeginRewrite::unhurried)
+        .containsExactly(false, true);
+    assertThat(bench.asked(CommitManifest.class))
+        .map(CommitManifest::unhurried)
+        .containsExactly(false, true);
   }
 
   @Test

@@ -110,9 +110,18 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   /** Only a revoked lease is refused. */
   record Rolled(boolean accepted) {}
 
-  /** Asks before a flush or a compaction in the background, so that the leader knows of it. */
-  record BeginRewrite(long lease, long regionId, boolean isFlush)
-      implements CoordinatorRequest<Permit> {}
+  /**
+   * Asks before a flush or a compaction in the background, so that the leader knows of it.
+   *
+   * @param unhurried nothing waits for the rewrite, so its requests may wait to share a Raft entry
+   */
+  record BeginRewrite(
+      long lease, long regionId, boolean isFlush, @Since(value = 5, hint = true) boolean unhurried)
+      implements CoordinatorRequest<Permit> {
+    public BeginRewrite(long lease, long regionId, boolean isFlush) {
+      this(lease, regionId, isFlush, false);
+    }
+  }
 
   /**
    * Asks whether a correction that a region has staged by now may be discarded. It may if its
@@ -131,6 +140,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param flushedBefore for a flush: the manifest holds all earlier epochs' records, and this
    *     epoch's before this entry. Null for a compaction.
+   * @param unhurried as in {@link BeginRewrite}
    */
   record CommitManifest(
       long lease,
@@ -139,8 +149,20 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       long placementVersion,
       @Nullable ObjectName previous,
       ObjectName manifest,
-      @Nullable Long flushedBefore)
-      implements CoordinatorRequest<Committed> {}
+      @Nullable Long flushedBefore,
+      @Since(value = 5, hint = true) boolean unhurried)
+      implements CoordinatorRequest<Committed> {
+    public CommitManifest(
+        long lease,
+        long regionId,
+        long epoch,
+        long placementVersion,
+        @Nullable ObjectName previous,
+        ObjectName manifest,
+        @Nullable Long flushedBefore) {
+      this(lease, regionId, epoch, placementVersion, previous, manifest, flushedBefore, false);
+    }
+  }
 
   /**
    * A refusal is final, but an earlier try of the same commit may have been accepted.

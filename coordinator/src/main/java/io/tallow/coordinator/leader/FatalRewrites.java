@@ -9,6 +9,7 @@ import io.tallow.coordinator.state.RewriteTry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,13 +79,13 @@ final class FatalRewrites {
     }
   }
 
-  boolean mayBegin(long leaseId, Work work) {
+  boolean mayBegin(long leaseId, Work work, Consumer<Change> record) {
     long now = workspace.term().nanoTime();
     Attempt last = attempts.get(work);
     if (last == null || (last.begun && workspace.state().leases().findLive(last.lease) != null)) {
       // An owner that has outlived its attempt speaks for the work, unless a move cut that short.
       int losses = last == null || last.lease == leaseId ? 0 : last.losses;
-      note(work, new Attempt(leaseId, true, losses, now));
+      note(work, new Attempt(leaseId, true, losses, now), record);
       return true;
     }
     int losses = last.losses + (last.begun ? 1 : 0);
@@ -101,17 +102,17 @@ final class FatalRewrites {
     if (last.lease != leaseId) {
       until = Math.max(until, now + SETTLING.toNanos());
     }
-    note(work, new Attempt(leaseId, now >= until, losses, until));
+    note(work, new Attempt(leaseId, now >= until, losses, until), record);
     return now >= until;
   }
 
-  private void note(Work work, Attempt next) {
+  private void note(Work work, Attempt next, Consumer<Change> record) {
     Attempt last = attempts.put(work, next);
     if (!next.isLike(last) && workspace.state().version() >= RewriteTry.SINCE) {
       long left = NANOSECONDS.toMillis(next.heldUntil - workspace.term().nanoTime());
       var noted =
           new RewriteTry(next.lease, next.begun, next.losses, workspace.wallClockMillis() + left);
-      workspace.change(new Change.RewriteTried(work.regionId, work.isFlush, noted));
+      record.accept(new Change.RewriteTried(work.regionId, work.isFlush, noted));
     }
   }
 

@@ -71,12 +71,26 @@ final class StorageRequests {
     boolean neverAccepted = follows && contents.placementVersion() > request.placementVersion();
     if (valid && !repeated) {
       fatal.committed(new FatalRewrites.Work(region.id(), request.flushedBefore() != null));
-      workspace.change(
-          new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()));
+      change(
+          new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()),
+          request.unhurried());
     }
     Placement placement = state.placement(region);
-    return workspace.answer(
-        () -> new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted));
+    return answer(
+        new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted),
+        request.unhurried());
+  }
+
+  private void change(Change change, boolean unhurried) {
+    if (unhurried) {
+      workspace.changeAtLeisure(change);
+    } else {
+      workspace.change(change);
+    }
+  }
+
+  private <R> CompletableFuture<R> answer(R reply, boolean unhurried) {
+    return unhurried ? workspace.answerAtLeisure(() -> reply) : workspace.answer(() -> reply);
   }
 
   /** The try is on record before it begins, so that the next leader can count its loss. */
@@ -87,8 +101,10 @@ final class StorageRequests {
         region != null
             && state.leases().findLive(request.lease()) != null
             && fatal.mayBegin(
-                request.lease(), new FatalRewrites.Work(region.id(), request.isFlush()));
-    return workspace.answer(() -> new CoordinatorRequest.Permit(granted));
+                request.lease(),
+                new FatalRewrites.Work(region.id(), request.isFlush()),
+                tried -> change(tried, request.unhurried()));
+    return answer(new CoordinatorRequest.Permit(granted), request.unhurried());
   }
 
   CompletableFuture<CoordinatorRequest.Permit> discardStage(

@@ -96,7 +96,9 @@ final class Flusher {
   /** Must be told of every region that takes rows, since the log is trimmed by these alone. */
   void watch(Region region) {
     if (region.tail().isDirty()) {
-      watched.computeIfAbsent(region, Unflushed::new);
+      if (!watched.containsKey(region)) {
+        watched.put(region, new Unflushed(region));
+      }
       if (running < services.config().parallelRewrites() && policy.isUrgent(region)) {
         wake();
       }
@@ -158,9 +160,10 @@ final class Flusher {
       Unflushed next = due.remove();
       if (next.isDue(now) && (policy.isUrgent(next.region) || takeTurn(next, now))) {
         running++;
-        rewriters
-            .apply(next.region)
-            .flushUnlessHeld()
+        Rewriter rewriter = rewriters.apply(next.region);
+        boolean isPressing =
+            policy.isUrgent(next.region) || policy.isLate(next.region, now - next.since);
+        (isPressing ? rewriter.flushUnlessHeld() : rewriter.flushWithoutHurry())
             .thenAccept(committed -> ended(next, now, committed));
       }
     }

@@ -31,6 +31,9 @@ public final class Rewriter {
   /** A region with this share of a full flush is summarized in less time than an object is read. */
   private static final int FLUSHES_TOO_SMALL_FOR_MINUTES = 512;
 
+  /** Each of an unhurried rewrite's two requests may wait 100 ms, and a node must keep up. */
+  private static final Duration TIME_FOR_UNHURRIED_REWRITE = Duration.ofMillis(400);
+
   private final Services services;
   private final long lease;
   private final Regions regions;
@@ -39,6 +42,9 @@ public final class Rewriter {
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> flushingAhead = latest;
   private final Interruptions interruptions;
+
+  /** Whether nothing waits for the rewrite under way, so that it can share others' Raft entries. */
+  private boolean isUnhurried;
 
   public Rewriter(
       Services services, long lease, Regions regions, Region region, Runnable installed) {
@@ -68,7 +74,16 @@ public final class Rewriter {
 
   /** The leader is asked first, so that it can count the owners that are lost in a flush. */
   public CompletableFuture<Boolean> flushUnlessHeld() {
-    return inTurn(() -> region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow());
+    return inTurn(this::flushIfPermitted);
+  }
+
+  /** The same, when no more than the rows' age calls for it. */
+  CompletableFuture<Boolean> flushWithoutHurry() {
+    return inTurn(this::flushIfPermitted, true);
+  }
+
+  private CompletableFuture<Boolean> flushIfPermitted() {
+    return region.tail().isDirty() ? ifPermitted(true, this::flushNow) : flushNow();
   }
 
   /**
@@ -153,13 +168,18 @@ public final class Rewriter {
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
-    return inTurn(() -> {
-      RegionStore.Rewrite compaction = region.store().compact(keptSchema(), expiryClock(), false);
-      RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
-      return due == null
-          ? discardAbandonedCorrection()
-          : interruptions.watch(ifPermitted(false, () -> run(due, null)));
-    });
+    return inTurn(
+        () -> {
+          RegionStore.Rewrite compaction =
+              region.store().compact(keptSchema(), expiryClock(), false);
+          RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
+          // A client may be waiting for a rollup.
+          isUnhurried &= compaction != null;
+          return due == null
+              ? discardAbandonedCorrection()
+              : interruptions.watch(ifPermitted(false, () -> run(due, null)));
+        },
+        true);
   }
 
   /**
@@ -185,6 +205,7 @@ public final class Rewriter {
 
   /** Cuts a long compaction short, because a client waits for the rewrites behind it. */
   void hurry() {
+    isUnhurried = false;
     interruptions.request();
   }
 
@@ -192,7 +213,7 @@ public final class Rewriter {
       boolean isFlush, Supplier<CompletableFuture<Boolean>> rewrite) {
     return services
         .coordinator()
-        .call(new BeginRewrite(lease, region.spec().regionId(), isFlush), COMMIT_LIMIT)
+        .call(new BeginRewrite(lease, region.spec().regionId(), isFlush, isUnhurried), COMMIT_LIMIT)
         .thenCompose(permit ->
             permit.granted() && region.state() != RegionState.CLOSED
                 ? rewrite.get()
@@ -222,6 +243,13 @@ public final class Rewriter {
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {
+    return inTurn(rewrite, false);
+  }
+
+  private CompletableFuture<Boolean> inTurn(
+      Supplier<CompletableFuture<Boolean>> rewrite, boolean mayWait) {
+    long fewRegions = services.config().flushAge().dividedBy(TIME_FOR_UNHURRIED_REWRITE);
+    isUnhurried = mayWait && !isBusy() && regions.all().size() <= fewRegions;
     latest =
         latest
             .thenCompose(_ ->
@@ -257,7 +285,8 @@ public final class Rewriter {
                     placementVersion,
                     folder.manifest(),
                     manifest,
-                    flushedBefore)))
+                    flushedBefore,
+                    isUnhurried)))
         .whenComplete((committed, failure) -> {
           if (region.state() == RegionState.CLOSED) {
             return;

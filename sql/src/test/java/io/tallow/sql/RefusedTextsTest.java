@@ -36,6 +36,7 @@ class RefusedTextsTest {
         "SELECT date_bin('7 minutes', time), max(power::text), count(*) FROM fleet GROUP BY 1 ORDER BY 1",
         "SELECT date_bin('7 minutes', time), first(power::text, time), count(*) FROM fleet GROUP BY 1 ORDER BY 1 DESC LIMIT 50",
         "SELECT turbine, date_trunc('hour', time), min(power::text), count(*) FROM fleet GROUP BY 1, 2 ORDER BY 1, 2",
+        "SELECT sum(length(p)) FROM (SELECT max(power::text) p FROM fleet GROUP BY farm, turbine, date_bin('7 minutes', time)) s",
         "SELECT power::int % 50, max(power::text), count(*) FROM fleet WHERE time > now() - interval '9 hours' GROUP BY 1 ORDER BY 1"
       })
   void aLongHistoryIsReadInParts(String sql) {

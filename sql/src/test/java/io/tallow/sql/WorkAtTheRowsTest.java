@@ -117,6 +117,17 @@ class WorkAtTheRowsTest {
   }
 
   @Test
+  void aWindowByAnyTagThatNamesItsSeriesBringsNoRows() {
+    Client client = withRows(new Random(1), false);
+    String query =
+        "SELECT sum(x) FROM (SELECT sum(power) OVER (PARTITION BY farm ORDER BY time) x FROM fleet) t";
+    compare(client, query);
+    client.backend.rows.removeIf(row -> row.get(2) == null || row.get(2).equals("t3"));
+    compare(client, query);
+    assertThat(client.backend.scans).noneMatch(scan -> scan.output() instanceof ScanPlan.RawRows);
+  }
+
+  @Test
   void aPercentileOfAWindowBringsNoRows() {
     noRowTravelsUnlessItsTurbineIsInTwoFarms(
         "SELECT farm, median(x) FROM (SELECT farm, lag(power) OVER (PARTITION BY turbine ORDER BY time) x FROM fleet) t GROUP BY 1");

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans work on whole series that names every tag but the first, as {@code PARTITION BY turbine}
- * does where the key is {@code (farm, turbine)}.
+ * Plans work on whole series that names only some tags, as {@code PARTITION BY turbine} does where
+ * the key is {@code (farm, turbine)}.
  *
  * <p>It first asks which names occur in more than one series. The others are worked on where they
  * are stored, and only those on the gateway. It asks again afterwards, since a write may have
@@ -41,13 +41,12 @@ final class NamedSeries {
   /** The tags that make a name. */
   private final List<Column> tags;
 
-  NamedSeries(Planner planner, Node input, Node source) {
+  NamedSeries(Planner planner, Node input, SeriesChain chain) {
     this.planner = planner;
     this.input = input;
-    this.source = source;
-    table = requireNonNull(Nodes.tableOf(source));
-    int firstTag = table.firstId() + table.schema().firstTagId();
-    tags = table.tags().stream().filter(tag -> tag.id() != firstTag).toList();
+    source = chain.source;
+    table = chain.table;
+    tags = table.tags().stream().filter(tag -> !chain.implied.contains(tag)).toList();
   }
 
   /** The keys and then the reductions, which must be mergeable. */

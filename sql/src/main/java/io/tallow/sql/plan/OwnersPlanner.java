@@ -31,7 +31,7 @@ record OwnersPlanner(Planner planner, boolean triesNames) {
 
   private @Nullable NamedSeries namesOf(Node node) {
     SeriesChain chain = triesNames && planner.sendsNewSteps() ? SeriesChain.ofNames(node) : null;
-    return chain == null ? null : new NamedSeries(planner.withoutNames(), node, chain.source);
+    return chain == null ? null : new NamedSeries(planner.withoutNames(), node, chain);
   }
 
   boolean canGroup(Node input) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,18 +39,17 @@ final class SeriesChain {
   /** For the input of each step, and then for the result: what its columns are in terms of tags. */
   private final List<Map<Column, Expression>> ofSeries = new ArrayList<>();
 
-  /** The first tag, if it is taken to follow from the others. */
-  private final List<Expression> implied;
+  /** The tags that are taken to follow from the others. */
+  final List<Column> implied;
 
-  private SeriesChain(Node source, List<Node> steps, boolean impliesFirstTag) {
+  private SeriesChain(Node source, List<Node> steps, boolean goesByNames) {
     this.source = source;
     this.steps = steps;
     table = requireNonNull(Nodes.tableOf(source));
     scans = new ScanPlanner(table, Nodes.conditionsOf(source));
-    implied =
-        impliesFirstTag
-            ? List.of(new Column(table.firstId() + table.schema().firstTagId(), ValueType.TEXT))
-            : List.of();
+    Collection<Expression> named =
+        goesByNames && !steps.isEmpty() ? keysOf(steps.getFirst()) : null;
+    implied = table.tags().stream().filter(tag -> named != null && !named.contains(tag)).toList();
     ofSeries.add(Node.Group.distinct(table, table.tags()).keys());
   }
 
@@ -60,7 +58,7 @@ final class SeriesChain {
     return of(node, false);
   }
 
-  private static @Nullable SeriesChain of(Node node, boolean impliesFirstTag) {
+  private static @Nullable SeriesChain of(Node node, boolean goesByNames) {
     List<Node> steps = new ArrayList<>();
     Node rest = node;
     for (; Nodes.tableOf(rest) == null; rest = Nodes.inputs(rest).getFirst()) {
@@ -69,28 +67,35 @@ final class SeriesChain {
       }
       steps.addFirst(rest);
     }
-    SeriesChain chain = new SeriesChain(rest, steps, impliesFirstTag);
+    SeriesChain chain = new SeriesChain(rest, steps, goesByNames);
     return steps.stream().allMatch(chain::follow) ? chain : null;
   }
 
-  /**
-   * The same for series that differ in more than their first tag: see {@link NamedSeries}. Returns
-   * null where that would not pay, since a few values for each series may as well travel.
-   */
+  /** The same for a first step that names only some tags: see {@link NamedSeries}. */
   static @Nullable SeriesChain ofNames(Node node) {
     SeriesChain chain = of(node, true);
-    if (chain == null || chain.steps.isEmpty()) {
-      return null;
+    return chain != null && !chain.steps.isEmpty() && chain.isWorthASearch() ? chain : null;
+  }
+
+  /**
+   * A search for repeated names is cheap beside raw rows. Groups may as well travel if a series has
+   * only a few values in them, or if their names are likely to repeat.
+   */
+  private boolean isWorthASearch() {
+    if (implied.size() == table.tags().size()) {
+      return false;
     }
-    Collection<Expression> keys = keysOf(chain.steps.getFirst());
-    boolean givesFewValues =
-        chain.steps.getFirst() instanceof Node.Group group
-            && keys.stream().allMatch(chain.table::isOfSeries)
-            && group.reductions().values().stream()
-                .noneMatch(each ->
+    if (!(steps.getFirst() instanceof Node.Group group)) {
+      return true;
+    }
+    int firstTag = table.firstId() + table.schema().firstTagId();
+    return scans.tagsThatVary().stream()
+            .allMatch(tag -> tag.id() == firstTag || !implied.contains(tag))
+        && (!group.keys().values().stream().allMatch(table::isOfSeries)
+            || group.reductions().values().stream()
+                .anyMatch(each ->
                     each instanceof Reduction.Plain plain
-                        && plain.function() == Aggregate.Function.ALL_VALUES);
-    return !givesFewValues && chain.table.tags().stream().anyMatch(keys::contains) ? chain : null;
+                        && plain.function() == Aggregate.Function.ALL_VALUES));
   }
 
   private static Collection<Expression> keysOf(Node step) {

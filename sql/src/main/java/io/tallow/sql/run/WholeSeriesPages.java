@@ -1,5 +1,6 @@
 package io.tallow.sql.run;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Aggregator;
@@ -37,11 +38,17 @@ final class WholeSeriesPages implements Pages {
     this.others = new ArrayList<>(others);
     plan = scan.scan();
     work = (ScanPlan.WholeSeries) plan.output();
-    List<Expression.Column> columns = ((ScanPlan.RawRows) work.first()).columns();
-    int pageRows = Planner.pageRows(columns.size(), execution.backend().regionCount(scan.table()));
+    series =
+        work.first() instanceof ScanPlan.RawRows rows
+            ? rowsOf(scan.table(), rows.columns())
+            : new ScanPages(execution, new Plan.Scan(scan.table(), plan.giving(work.first())));
+  }
+
+  private Pages rowsOf(TableSchema table, List<Expression.Column> columns) {
+    int pageRows = Planner.pageRows(columns.size(), execution.backend().regionCount(table));
     var all =
         new Plan.Scan(
-            scan.table(),
+            table,
             plan.giving(
                 new ScanPlan.RawRows(columns, List.of(), ScanPlan.RawRows.NO_LIMIT, pageRows)));
     Pages rows = new ScanPages(execution, all);
@@ -53,14 +60,16 @@ final class WholeSeriesPages implements Pages {
         work.allSteps().stream()
             .anyMatch(
                 step -> step instanceof SeriesStep.Window || step instanceof SeriesStep.Group);
-    series =
-        needsWholeSeries ? PartitionPages.of(execution, rows, all.types(), keys, List.of()) : rows;
+    return needsWholeSeries
+        ? PartitionPages.of(execution, rows, all.types(), keys, List.of())
+        : rows;
   }
 
   /** Whether a scan that was refused as too large may succeed this way. */
   static boolean suit(ScanPlan plan, Throwable refusal) {
     return plan.output() instanceof ScanPlan.WholeSeries work
-        && work.first() instanceof ScanPlan.RawRows
+        && work.weighing() == null
+        && (work.first() instanceof ScanPlan.RawRows || GroupParts.suit(plan.giving(work.first())))
         && !Scratch.isTooSlow(refusal)
         && !Aggregator.isForTooManyGroups(refusal);
   }

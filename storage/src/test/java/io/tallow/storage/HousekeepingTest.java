@@ -60,10 +60,11 @@ class HousekeepingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2", "3, 3"})
+  @CsvSource({"4, 2", "5, 3"})
   void aFlushStoresMinutesOnlyOnceEveryNodeCanReadThem(int version, int objects) {
     Bench bench = new Bench(32 << 20);
     bench.coordinator.learnVersion(version);
+    bench.confirmTime();
     bench.serve(10);
     write(bench, Bench.REGION, Bench.schema(1), 3600, -1_000_000_000);
     assertThat(bench.world.await(bench.scan(1))).isEqualTo(Outcome.DONE);

@@ -67,7 +67,9 @@ final class JvmSizing {
     long floor = Math.max(MIN_HEAP_MEGABYTES, kind.leastHeapMegabytes());
     long heap = Math.clamp((long) (heaps * share), floor, maxHeapMegabytes(kind));
     long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64);
-    long young = Math.clamp(heap / 12, 40, 1024);
+    boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
+    // G1 frees old garbage only along with young collections, which a small node seldom needs.
+    long young = small ? Math.clamp(heap / 24, 24, 1024) : Math.clamp(heap / 12, 40, 1024);
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -88,7 +90,6 @@ final class JvmSizing {
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     flags.addAll(collector(cores, heap));
     // A storage node with less than a core never earns back what the optimizing compiler costs.
-    boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
       flags.addAll(FEW_WAKE_UPS);

@@ -17,5 +17,6 @@ When its call returns, it begins again if it still needed them, with four times 
 On real processes with a heap of 619 MB, five folders hung in the middle of objects of 1.2 MB: in reads and in writes, on S3 and on a share.
 A backup and a restore with a sound folder had not ended after 30 s before the fix, and took 0.3 to 0.5 s after it. The hung jobs ended once their folders were back.
 
-**Left.** A tester of the fix ran local backups beside one that crawled to S3 at 300 KB/s. They took 0.6 s, 5.3 s and then over 30 s, against 0.3 s alone. By the code, each recall quadruples the slow copy's patience.
-No fix was tried, and it has no test yet.
+**A second fault.** A tester of the fix ran local backups beside one that crawled to S3 at 300 KB/s. They took 0.6 s, 5.3 s and then over 30 s, against 0.3 s alone. By the code, each recall quadruples the slow copy's patience.
+A waiting copy now grants a stalled one no more patience than it has itself. A quick folder thus waits one second at most, and two slow ones still lengthen each other's tries.
+`CopyMemoryTest.aSlowFolderHoldsUpOthersNoLongerAfterManyRecalls` failed at its second backup before that.

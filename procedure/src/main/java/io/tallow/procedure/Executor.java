@@ -73,18 +73,14 @@ public final class Executor<P extends Step<P>, C> {
     return known != null ? known : submitAnew(submission);
   }
 
-  /** As {@link #submit}, but a new one fails at once, so that nothing queues behind its locks. */
-  public long refuse(Submission<P> submission, Failure failure) {
-    Long known = submission.key() == null ? null : ledger.idOf(submission.key());
-    if (known != null) {
-      return known;
-    }
-    long id = submitAnew(submission);
-    abandon(ledger.get(id), failure);
-    return id;
-  }
+  
 
-  /** Starts a procedure, which takes its key over from any earlier one. */
+/** Fails a procedure, or starts to roll it back, even while it waits for its locks. */
+public void fail(long id, Failure failure) {
+abandon(ledger.get(id), failure);
+}
+
+/** Starts a procedure, which takes its key over from any earlier one. */
   public long submitAnew(Submission<P> submission) {
     return add(submission, Procedure.NO_PARENT);
   }
@@ -200,7 +196,7 @@ public final class Executor<P extends Step<P>, C> {
   /** Runs steps now. A host calls this before it closes an entry, so that they share it. */
   public void runReadySteps() {
     for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
-      Procedure<P> procedure = scheduler.next(host.entryIsFull(), host::admitsMore);
+      Procedure<P> procedure = host.entryIsOverfull() ? null : scheduler.next(host.entryIsFull(), host::admitsMore);
       if (procedure == null) {
         return;
       }

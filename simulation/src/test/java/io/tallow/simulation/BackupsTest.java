@@ -1,4 +1,5 @@
 package io.tallow.simulation;
+import io.tallow.model.Database;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -181,6 +182,26 @@ final class BackupsTest {
     scene.cancel(backup);
     scene.ask("DROP DATABASE east");
     assertThat(stage.await(stage.ask(toEast)).id()).isEqualTo(refused);
+  }
+
+  @Test
+  void aWaitingRestoreIsRefusedOnceAnEarlierStatementTakesItsName() {
+    Scene scene = new Scene(1, folders);
+    Stage stage = scene.stage;
+    scene.write("east", "t", 0, 100);
+    long backup = scene.begin(scene.add("east", 0));
+    stage.await(stage.ask(new AdminRequest.HoldStep("plan", "taken", true)));
+    var created = stage.change(new SchemaChange.CreateDatabase("taken", Database.Options.DEFAULT, false));
+    stage.until("the statement is queued", () -> stage.running("create_database") != null);
+    long restore = stage.await(stage.start(new Operation.Restore("taken", scene.folder, null))).id();
+
+    stage.await(stage.ask(new AdminRequest.HoldStep("plan", "taken", false)));
+    stage.await(created);
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.ledger().result(restore)).isNotNull().extracting(result -> result.failure().code()).isEqualTo("DUPLICATE_DATABASE");
+    scene.write("taken", "fresh", 0, 1);
+    assertThat(stage.ledger().result(backup)).isNull();
   }
 
   @Test

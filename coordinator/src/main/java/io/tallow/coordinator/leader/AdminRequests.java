@@ -100,10 +100,10 @@ final class AdminRequests {
       membership.revokeIfDead(seal.lease());
     }
     Submission<Task> submission = Operations.submission(operation).withKey("operation:" + key);
-    // While it waits for its folder, a restore holds up changes to any database of its name.
-    Failure refusal = Restore.refusal(catalog, workspace.ledger(), Operations.restores(operation));
-    long id = refusal == null ? executor.submit(submission) : executor.refuse(submission, refusal);
-    return report(reporter.procedure(id));
+    long id = executor.submit(submission);
+new DoomedRestores(workspace).check(id);
+
+return report(reporter.procedure(id));
   }
 
   private CompletableFuture<Reports.Procedure> await(long id, int waitMillis) {

@@ -128,7 +128,8 @@ public final class Leader {
     new FullDisks(workspace).start();
     new PlacementKeeper(workspace).start();
     workspace.executor().start();
-    tries.start();
+    new DoomedRestores(workspace).start();
+tries.start();
     staged.start();
     locks.start();
     new ChangeRecorder(workspace).start();

@@ -30,12 +30,6 @@ final class Operations {
     };
   }
 
-  /** The names of the databases that an operation would make from a backup. */
-  static List<String> restores(Operation operation) {
-    return switch (operation) {
-      case Operation.Restore o -> List.of(o.database());
-      case Operation.RestoreAll o -> o.databases();
-      default -> List.of();
-    };
-  }
+  
+
 }

@@ -69,18 +69,26 @@ public sealed interface Restore extends Task {
   }
 
   /** Why a restore can only fail, if one of its names is in use and is not about to be freed. */
-  static @Nullable Failure refusal(Catalog catalog, Ledger<Task> ledger, List<String> databases) {
-    for (String name : databases) {
-      if (catalog.findDatabase(name) != null
-          && ledger.unfinished().stream().noneMatch(procedure -> frees(procedure, name))) {
-        TallowException taken = CreateDatabase.taken(name);
+  static @Nullable Failure refusal(Catalog catalog, Ledger<Task> ledger, long id, Task step) {
+for (String name : namesToMake(step)) {
+if (catalog.findDatabase(name) != null && ledger.unfinished().stream().noneMatch(other -> other.id() < id && frees(other, name))) {
+
+TallowException taken = CreateDatabase.taken(name);
         return new Failure(taken.code().name(), taken.getMessage());
       }
     }
     return null;
   }
 
-  private static boolean frees(Procedure<Task> procedure, String database) {
+  private static List<String> namesToMake(Task step) {
+return switch (step) {
+case Plan plan -> List.of(plan.database());
+case PlanAll plan -> plan.request().databases();
+default -> List.of();
+};
+}
+
+private static boolean frees(Procedure<Task> procedure, String database) {
     return (procedure.type().equals(SchemaChanges.DROP_DATABASE)
             || procedure.step() instanceof Rollback)
         && procedure.locks().containsAll(Locks.database(database));

@@ -61,6 +61,20 @@ class CopyMemoryTest {
   }
 
   @Test
+  void aSlowFolderHoldsUpOthersNoLongerAfterManyRecalls() {
+    Duration crawl = Duration.ofMinutes(1);
+    var slow = copy(false, "slow", () -> loop.sleep(crawl));
+    for (int backup = 0; backup < 40; backup++) {
+      var sound = copy(false, "sound", () -> DONE);
+      world.runFor(Duration.ofSeconds(2));
+      assertThat(sound).as("backup %d", backup).isCompleted();
+      world.runFor(crawl.minusMillis(1990));
+    }
+    world.runFor(crawl);
+    assertThat(slow).isCompleted();
+  }
+
+  @Test
   void aSlowFolderOnItsOwnDoesNothingTwice() {
     Delay slow = () -> loop.sleep(Duration.ofMinutes(1));
     var first = copy(true, "one", slow);

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.health;
+import io.tallow.wire.runtime.CoreTimes;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
@@ -19,12 +20,20 @@ public final class Succession {
   /** Time for the followers to find out whether they are cut from the same nodes. */
   private static final int PERIODS_CUT_OFF = 15;
 
-  private final Term term;
+  private static final Duration WORK_WINDOW = Duration.ofMillis(400);
+
+/** It outlasts the observers' memory of late answers. */
+private static final Duration WORK_MEMORY = Duration.ofSeconds(8);
+
+private final Term term;
   private final String self;
   private final ClusterState state;
   private final Liveness liveness;
   private final Consensus consensus;
   private int periodsCutOff;
+private CoreTimes coreTimes = CoreTimes.UNKNOWN;
+private long windowStart;
+private long busyUntil;
 
   public Succession(
       Term term, String self, ClusterState state, Liveness liveness, Consensus consensus) {
@@ -36,19 +45,37 @@ public final class Succession {
   }
 
   public void start() {
-    term.every(PERIOD, this::check);
-  }
+    coreTimes = term.environment().loop().coreTimes();
+windowStart = term.nanoTime();
+busyUntil = windowStart;
+term.every(PERIOD, this::check);
+}
+
+/** Any successor would answer as late under the same work, and would have to begin it again. */
+private boolean wasJustFullOfWork() {
+long now = term.nanoTime();
+if (now - windowStart >= WORK_WINDOW.toNanos()) {
+CoreTimes total = term.environment().loop().coreTimes();
+if (100 * total.since(coreTimes).ranNanos() > Liveness.SATURATED * (now - windowStart)) {
+busyUntil = now + WORK_MEMORY.toNanos();
+}
+coreTimes = total;
+windowStart = now;
+}
+return now - busyUntil < 0;
+}
 
   private void check() {
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
-    periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
+    boolean isExcused = wasJustFullOfWork() && own.verdict() == HealthState.SLOW;
+periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");
     } else if (own.verdict() == HealthState.CUT_OFF
         ? periodsCutOff > PERIODS_CUT_OFF
-        : own.verdict().isImpaired()) {
+        : own.verdict().isImpaired() && !isExcused) {
       handOver(HealthState.PROBATION, own.reason());
     }
   }

@@ -61,6 +61,7 @@ final class EntryWriter {
   private final long termNumber;
   private final long author;
   private final Runnable beforeClosing;
+private final Runnable afterOverfull;
   private Batch open = new Batch();
   private @Nullable Batch inFlight;
   private Loop.@Nullable Timer retry;
@@ -69,7 +70,8 @@ final class EntryWriter {
   private boolean atLeisure;
 
   EntryWriter(
-      Term term, Consensus consensus, long termNumber, long sequence, Runnable beforeClosing) {
+      Term term, Consensus consensus, long termNumber, long sequence, Runnable beforeClosing, Runnable afterOverfull) {
+this.afterOverfull = afterOverfull;
     this.term = term;
     this.consensus = consensus;
     this.termNumber = termNumber;
@@ -101,7 +103,15 @@ final class EntryWriter {
     return Math.max(open.size(), open.touched) >= FULL;
   }
 
-  /** Runs the action once everything added so far has committed. */
+  /**
+ * Failovers wait while this holds. Applying a larger entry would keep the loop from probes for so
+ * long that the leader would put off its verdicts on the remaining hosts.
+ */
+boolean isOverfull() {
+return Math.max(open.size(), open.touched) >= 2 * FULL;
+}
+
+/** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {
     if (!open.isEmpty()) {
       afterBarrier(action);
@@ -171,6 +181,9 @@ final class EntryWriter {
 
   private void close() {
     beforeClosing.run();
+if (isOverfull()) {
+term.soon(afterOverfull);
+}
     Batch batch = open;
     if (batch.lingering != null) {
       batch.lingering.cancel();

@@ -16,28 +16,29 @@ import java.util.Queue;
  * end of its procedure, which only assigns them.
  */
 final class FailoverHistory {
-  private record Unfinished(Failover failover, Queue<Long> regions) {}
+  private record Unfinished(Failover failover, Queue<Long> regions, boolean isInherited) {}
 
   private final Workspace workspace;
   private final ClusterState state;
   private final List<Unfinished> unfinished = new ArrayList<>();
+
+/** Any region that was opening may stem from any failover that an earlier leader began. */
+private Queue<Long> inherited = new ArrayDeque<>();
 
   FailoverHistory(Workspace workspace) {
     this.workspace = workspace;
     state = workspace.state();
   }
 
-  /** Any region that is opening may stem from a failover that an earlier leader began. */
   void start() {
-    List<Region> opening = state.regions().opening();
-    for (Failover failover : state.failovers()) {
-      if (failover.finishedAtMillis() == 0) {
-        List<Region> regions = new ArrayList<>(state.regions().ownedBy(failover.lease()));
-        regions.addAll(opening);
-        follow(failover, regions);
-      }
-    }
-    entryApplied();
+inherited = idsOf(state.regions().opening());
+for (Failover failover : state.failovers()) {
+if (failover.finishedAtMillis() == 0) {
+unfinished.add(new Unfinished(failover, idsOf(state.regions().ownedBy(failover.lease())), true));
+}
+}
+
+entryApplied();
   }
 
   void began(Lease lease, String cause) {
@@ -51,7 +52,7 @@ final class FailoverHistory {
         new Failover(
             lease.id(), node, lease.node().host(), cause, regions.size(), silent, now, 0, known);
     workspace.change(new Change.FailoverNoted(failover));
-    follow(failover, regions);
+    unfinished.add(new Unfinished(failover, idsOf(regions), false));
   }
 
   void entryApplied() {
@@ -66,24 +67,26 @@ final class FailoverHistory {
     }
   }
 
-  private void follow(Failover failover, Collection<Region> regions) {
-    unfinished.add(
-        new Unfinished(failover, new ArrayDeque<>(regions.stream().map(Region::id).toList())));
-  }
+  private static Queue<Long> idsOf(List<Region> regions) {
+return new ArrayDeque<>(regions.stream().map(Region::id).toList());
+}
 
-  private boolean finishIfServed(Unfinished watched) {
-    Queue<Long> waiting = watched.regions();
-    while (!waiting.isEmpty() && isServedOrGone(waiting.element())) {
-      waiting.remove();
-    }
-    if (waiting.isEmpty()) {
-      workspace.change(
-          new Change.FailoverNoted(watched.failover().finishedAt(workspace.wallClockMillis())));
-    }
-    return waiting.isEmpty();
-  }
+private boolean finishIfServed(Unfinished watched) {
+boolean isServed = areServed(watched.regions()) && (!watched.isInherited() || areServed(inherited));
+if (isServed) {
+workspace.change(new Change.FailoverNoted(watched.failover().finishedAt(workspace.wallClockMillis())));
+}
+return isServed;
+}
 
-  private boolean isServedOrGone(long regionId) {
+private boolean areServed(Queue<Long> waiting) {
+while (!waiting.isEmpty() && isServedOrGone(waiting.element())) {
+waiting.remove();
+}
+return waiting.isEmpty();
+}
+
+private boolean isServedOrGone(long regionId) {
     Region region = state.regions().find(regionId);
     return region == null
         || region.hidden()

@@ -72,7 +72,7 @@ public final class Workspace implements Host<Task, Change> {
     context = new Context(state, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =
-        new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps);
+        new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps, executor::entryClosed);
     priorities = new Priorities(term);
     resumeSteps = executor::entryClosed;
     LongConsumer touched = executor::signal;
@@ -255,7 +255,12 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   @Override
-  public void afterCommit(Runnable action) {
+public boolean entryIsOverfull() {
+return writer.isOverfull();
+}
+
+@Override
+public void afterCommit(Runnable action) {
     writer.afterCommit(action);
   }
 

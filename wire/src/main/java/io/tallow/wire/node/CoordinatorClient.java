@@ -27,11 +27,19 @@ public final class CoordinatorClient {
   /** A stalled leader never refuses, so a silent one is left after this long. */
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
-  private final Loop loop;
+  /** No election takes this long. After it, thousands of nodes must not swamp those that start. */
+private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
+
+private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+private final Loop loop;
   private final Network network;
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
+
+/** Since when every call has been refused, and no probe has come. */
+private @Nullable Long refusedSince;
   private volatile @Nullable Address lastHeard;
   private volatile int version = VersionRange.OF_THIS_BUILD.oldest();
 
@@ -73,7 +81,9 @@ public final class CoordinatorClient {
       coordinators.add(leader);
     }
     int index = coordinators.indexOf(leader);
-    if (index != favourite) {
+    boolean wasResting = rest().isPositive();
+refusedSince = null;
+if (index != favourite || wasResting) {
       favourite = index;
       List.copyOf(unanswered).forEach(Call::send);
     }
@@ -89,7 +99,13 @@ public final class CoordinatorClient {
     return call.reply;
   }
 
-  private final class Call<R> {
+  /** The pause after a round in which all coordinators have refused. A leader's probe ends it. */
+private Duration rest() {
+long overdue = refusedSince == null ? 0 : loop.nanoTime() - refusedSince - LONG_ABSENCE.toNanos();
+return Duration.ofNanos(Math.clamp(overdue / 4, 0, LONGEST_REST.toNanos()));
+}
+
+private final class Call<R> {
     final CoordinatorRequest<R> request;
     final Duration limit;
     final long began = loop.nanoTime();
@@ -143,14 +159,18 @@ public final class CoordinatorClient {
       }
       if (failure == null) {
         favourite = target;
+refusedSince = null;
         reply.complete(Objects.requireNonNull(value));
       } else if (TallowException.unwrap(failure) instanceof TallowException error
           && error.code() != ErrorCode.NOT_LEADER) {
-        reply.completeExceptionally(error);
+        refusedSince = null;
+reply.completeExceptionally(error);
       } else {
         refusals++;
+refusedSince = Objects.requireNonNullElse(refusedSince, loop.nanoTime());
         // After one quick round, back off, so that an election does not start a stampede.
-        sendLater(BACKOFF.after(refusals / coordinators.size()), target + 1);
+        Duration pause = BACKOFF.after(refusals / coordinators.size());
+sendLater(refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause, target + 1);
       }
     }
 

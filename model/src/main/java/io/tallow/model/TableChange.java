@@ -68,7 +68,7 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
       kinds.add(Kind.ROLLUPS);
     }
     List<Column> differing = inOnlyOne(old.columns(), next.columns());
-    int lastOldId = old.columns().stream().mapToInt(Column::id).max().orElse(-1);
+    int lastOldId = old.columns().isEmpty() ? -1 : old.columns().getLast().id();
     for (Column column : differing) {
       boolean isNew = column.id() > lastOldId;
       if (column.declaration().notNull() || column.declaration().byDefault() != null) {

@@ -166,6 +166,6 @@ final class Coordinators implements AutoCloseable {
   void stop() {
     processes.stream()
         .filter(Process::isAlive)
-        .forEach(process -> process.destroyForcibly().onExit().join());
+        .map(process -> process.destroyForcibly().onExit()).toList().forEach(CompletableFuture::join);
   }
 }

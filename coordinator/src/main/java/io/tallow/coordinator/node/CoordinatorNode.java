@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
   private static final int WITNESSES_SINCE = 3;
-  private static final Duration SPARE_PERIOD = Duration.ofSeconds(3);
+  
 
   private final Environment environment;
   private final CoordinatorConfig config;
@@ -106,7 +106,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     }
     consensus.start(this);
     presence.register(config.self());
-    keepSpare();
+    
     syncTimer.setRunning(config.coordinators().size() > 1);
     new OpenConnections(environment, () -> committed.cluster().nodes()).start();
   }
@@ -195,6 +195,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void follow(@Nullable String name) {
     resign();
     followed = name;
+if (name != null && spare == null) {
+spare = new SpareState(environment.loop(), committed.snapshot());
+}
   }
 
   @Override
@@ -218,15 +221,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     consensus.close();
   }
 
-  /** A leader uses its spare up. */
-  private void keepSpare() {
-    if (leader == null && followed != null && spare == null) {
-      spare = new SpareState(environment.loop(), committed.snapshot());
-    }
-    environment.loop().schedule(SPARE_PERIOD, this::keepSpare);
-  }
+  
 
-  private void restart() {
+private void restart() {
     if (leader != null && leader.hasStopped()) {
       lead(term);
     }

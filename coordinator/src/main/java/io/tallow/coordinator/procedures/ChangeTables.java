@@ -39,16 +39,12 @@ sealed interface ChangeTables extends Task {
       List<Long> marked,
       List<Prepared> prepared,
       List<CorrectRows.Job> corrections) {
-    List<Region> regions(Context context) {
-      return regionsOf(
-          context,
-          Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId))
-              .distinct()
-              .toList());
-    }
-  }
+    List<Long> tableIds() {
+return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId)).distinct().toList();
+}
+}
 
-  /**
+/**
    * The hidden regions of a new or a truncated table.
    *
    * @param draftId the table's id in the draft. It differs from {@code tableId} for a new table.
@@ -82,18 +78,17 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Region> regions = job.regions(context);
+      
       boolean isMarked =
           job.marked().stream()
               .allMatch(id -> context.catalog().table(id).mark() != RegionSpec.Mark.NONE);
       if (isMarked
           && onlyAlters()
-          && regions.stream().anyMatch(region -> failsOver(context, region))) {
+          && unconfirmedOf(context, job.tableIds()).stream().anyMatch(region -> failsOver(context, region))) {
         // Marks make requests wait for the coordinator, just when it has most to do.
         return next(context, this, unmarkings(job.marked()));
       }
-      return context.whenInformed(
-          regions,
+      return whenInformed(context, job.tableIds(),
           () ->
               context.whenConfirmed(
                   regionsOf(
@@ -234,7 +229,7 @@ sealed interface ChangeTables extends Task {
   record Publish(List<Long> tableIds) implements ChangeTables, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.whenInformed(regionsOf(context, tableIds), context::done);
+      return whenInformed(context, tableIds, context::done);
     }
   }
 
@@ -322,4 +317,15 @@ sealed interface ChangeTables extends Task {
   private static List<Region> regionsOf(Context context, List<Long> tableIds) {
     return tableIds.stream().flatMap(id -> context.regions().ofTable(id).stream()).toList();
   }
+
+
+private static List<Region> unconfirmedOf(Context context, List<Long> tableIds) {
+return tableIds.stream().flatMap(id -> context.regions().unconfirmedOf(id).stream()).toList();
+}
+
+/** Like {@link Context#whenInformed} for whole tables, without listing their regions. */
+private static Outcome<Task, Change> whenInformed(Context context, List<Long> tableIds, Supplier<Outcome<Task, Change>> then) {
+return context.whenInformed(unconfirmedOf(context, tableIds),
+() -> tableIds.stream().filter(id -> context.state().pendingTables().orderedAt(id) != 0).findFirst().map(context::waitForOwnersOf).orElseGet(then));
+}
 }

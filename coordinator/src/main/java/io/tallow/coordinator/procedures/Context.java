@@ -250,15 +250,18 @@ public final class Context {
         return waitOn(region.id(), "region " + region.id() + where);
       }
       if (state.awaitsTable(region)) {
-        return waitOn(
-            region.tableId(),
-            "the owners of table " + catalog().table(region.tableId()).schema().name());
-      }
+        return waitForOwnersOf(region.tableId());
+
+}
     }
     return then.get();
   }
 
-  /** The same for a step that needs no region to serve, so long as none serves by older orders. */
+  Outcome<Task, Change> waitForOwnersOf(long tableId) {
+return waitOn(tableId, "the owners of table " + catalog().table(tableId).schema().name());
+}
+
+/** Like {@link #whenConfirmed}, for a step that needs no region to serve, so long as none serves by older orders. */
   Outcome<Task, Change> whenInformed(List<Region> regions, Supplier<Outcome<Task, Change>> then) {
     return whenConfirmed(
         regions.stream().filter(region -> !stalledOpenings.hasOrders(region)).toList(), then);

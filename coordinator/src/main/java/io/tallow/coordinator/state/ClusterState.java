@@ -123,7 +123,7 @@ public final class ClusterState {
     image.databases().forEach(catalog::put);
     image.tables().forEach(catalog::put);
     image.tokens().forEach(catalog::put);
-    image.regions().forEach(regions::put);
+    regions.load(image.regions());
     image.leases().forEach(lease -> regions.setLive(lease.id(), lease.isLive()));
   }
 

@@ -1,4 +1,6 @@
 package io.tallow.coordinator.state;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
@@ -21,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** All regions, and the ways to look them up. */
 public final class Regions {
 
-  private record Owner(int regions, long lease) {}
+  
 
-  private record Standing(long lease, Tenure.Stage stage) {}
+private static final int MANY_REGIONS = 10_000;
+
+private record Standing(long lease, Tenure.Stage stage) {}
 
   /** The indexes refer to this, so listing needs no look-ups and most changes touch no index. */
   private static final class Slot {
@@ -63,10 +67,23 @@ public final class Regions {
   private final Map<String, PlacedRegions> onDisks = new HashMap<>();
   private final IdMap<Slot> tried = new IdMap<>();
 
-  private final NavigableSet<Owner> liveOwners =
-      new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
+  private final OwnerRanking liveOwners = new OwnerRanking(byOwner::count);
 
-  private final Charges<Long> charges;
+/** The indexes that only some changes can concern. */
+private final List<Filing<?>> filings = List.of(
+new Filing<>(byTable, region -> List.of(region.tableId())),
+new Filing<>(byOwner, region -> List.of(region.lease())),
+new Filing<>(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of()),
+new Filing<>(bySuccessor, region -> region.tenure().successor() == 0 ? List.of() : List.of(region.tenure().successor())),
+new Filing<>(byHeir, region -> List.of(region.heir())),
+new Filing<>(byHome, region -> region.home() == null ? List.of() : List.of(region.home())),
+new Filing<>(byDisk, region -> region.contents().disks()),
+new Filing<>(byDiskCount, region -> List.of(region.contents().disks().size())),
+new Filing<>(byReplayedLease, Regions::replayedLeases));
+
+private final Filing<Long> ofUnconfirmed = new Filing<>(unconfirmedByTable, region -> region.tenure().isConfirmed() ? List.of() : List.of(region.tableId()));
+
+private final Charges<Long> charges;
   private LongConsumer onRefiled = _ -> {};
 
   Regions(Charges<Long> charges) {
@@ -182,12 +199,12 @@ public final class Regions {
 
   /** The live leases, those with the fewest regions first. */
   public Iterator<Long> ownersEmptiestFirst() {
-    return liveOwners.stream().map(Owner::lease).iterator();
+    return liveOwners.emptiestFirst().iterator();
   }
 
   /** The live leases that have no regions. */
   public Stream<Long> ownersOfNothing() {
-    return liveOwners.stream().takeWhile(owner -> owner.regions() == 0).map(Owner::lease);
+    return liveOwners.emptiestFirst().takeWhile(lease -> countOwnedBy(lease) == 0);
   }
 
   public int countOwners() {
@@ -285,33 +302,50 @@ public final class Regions {
   }
 
   void setLive(long lease, boolean live) {
-    Owner owner = new Owner(countOwnedBy(lease), lease);
-    if (live) {
-      liveOwners.add(owner);
-    } else {
-      liveOwners.remove(owner);
-    }
-  }
+    liveOwners.setLive(lease, live);
+}
 
-  void put(Region region) {
+/** Takes the first regions. A large cluster's indexes are built side by side. */
+void load(List<Region> regions) {
+List<Slot> slots = regions.stream().map(Slot::new).toList();
+List<Consumer<Slot>> passes = new ArrayList<>();
+passes.add(this::add);
+passes.add(slot -> addOwner(ownersByGroup, slot.region.group(), slot.region));
+passes.add(slot -> addOwner(ownersByDatabase, slot.region.databaseId(), slot.region));
+passes.add(slot -> countIfVisible(slot.region, 1));
+passes.add(slot -> file(slot, tried, false, isTried(slot.region)));
+passes.add(slot -> ofUnconfirmed.change(slot, null, slot.region));
+filings.forEach(filing -> passes.add(slot -> filing.change(slot, null, slot.region)));
+(slots.size() < MANY_REGIONS ? passes.stream() : passes.parallelStream()).forEach(slots::forEach);
+}
+
+private void add(Slot slot) {
+byId.put(slot.region.id(), slot);
+inOrder.put(slot.region.id(), slot);
+charges.add(slot.region.databaseId(), CatalogBytes.REGION);
+}
+
+private static <K> void addOwner(OwnerIndex<K> index, K key, Region region) {
+if (region.lease() != Tenure.NO_OWNER) {
+index.add(key, region.lease());
+}
+}
+
+void put(Region region) {
     Slot slot = byId.get(region.id());
     Region old = slot == null ? null : slot.region;
     if (slot == null) {
       slot = new Slot(region);
-      byId.put(region.id(), slot);
-      inOrder.put(region.id(), slot);
-      charges.add(region.databaseId(), CatalogBytes.REGION);
-    }
+      add(slot);
+
+}
     slot.region = region;
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
-    new Refiling(slot, old, region)
-        .in(
-            unconfirmedByTable,
-            each -> each.tenure().isConfirmed() ? List.of() : List.of(each.tableId()));
+    ofUnconfirmed.change(slot, old, region);
 
-    file(slot, tried, old != null && isTried(old), isTried(region));
+file(slot, tried, old != null && isTried(old), isTried(region));
   }
 
   private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
@@ -331,7 +365,7 @@ public final class Regions {
     byId.remove(region.id());
     inOrder.remove(region.id());
     charges.add(region.databaseId(), -CatalogBytes.REGION);
-    unconfirmedByTable.remove(region.tableId(), region.id());
+    ofUnconfirmed.change(slot, slot.region, null);
     tried.remove(region.id());
     refile(slot, slot.region, null);
   }
@@ -366,19 +400,9 @@ public final class Regions {
         || old.contents().placementVersion() != now.contents().placementVersion()) {
       onRefiled.accept(id);
     }
-    var change = new Refiling(slot, old, now);
-    change.in(byTable, region -> List.of(region.tableId()));
-    change.in(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of());
-    change.in(
-        bySuccessor,
-        region ->
-            region.tenure().successor() == 0 ? List.of() : List.of(region.tenure().successor()));
-    change.in(byHeir, region -> List.of(region.heir()));
-    change.in(byHome, region -> region.home() == null ? List.of() : List.of(region.home()));
-    change.in(byDisk, region -> region.contents().disks());
-    change.in(byDiskCount, region -> List.of(region.contents().disks().size()));
-    change.in(byReplayedLease, Regions::replayedLeases);
-    if (old == null
+    filings.forEach(filing -> filing.change(slot, old, now));
+
+if (old == null
         || now == null
         || old.epoch() != now.epoch()
         || old.lease() != now.lease()
@@ -394,22 +418,20 @@ public final class Regions {
       return;
     }
     if (old != null) {
-      recount(old.lease(), () -> byOwner.remove(old.lease(), id));
+      liveOwners.countChanged(old.lease());
     }
     if (old != null && old.lease() != Tenure.NO_OWNER) {
       ownersByGroup.remove(old.group(), old.lease());
       ownersByDatabase.remove(old.databaseId(), old.lease());
     }
     if (now != null) {
-      recount(now.lease(), () -> byOwner.put(now.lease(), id, slot));
-    }
-    if (now != null && now.lease() != Tenure.NO_OWNER) {
-      ownersByGroup.add(now.group(), now.lease());
-      ownersByDatabase.add(now.databaseId(), now.lease());
-    }
-  }
+      liveOwners.countChanged(now.lease());
+addOwner(ownersByGroup, now.group(), now);
+addOwner(ownersByDatabase, now.databaseId(), now);
+}
+}
 
-  private void forgetSharesOf(@Nullable Region region) {
+private void forgetSharesOf(@Nullable Region region) {
     if (region != null) {
       sharesByTable.remove(region.tableId());
     }
@@ -448,20 +470,17 @@ public final class Regions {
     return spans.isEmpty() ? List.of() : spans.stream().map(Span::lease).toList();
   }
 
-  private void recount(long lease, Runnable change) {
-    boolean live = liveOwners.remove(new Owner(countOwnedBy(lease), lease));
-    change.run();
-    setLive(lease, live);
-  }
+  
 
-  private static boolean isOpening(Region region) {
+private static boolean isOpening(Region region) {
     return region.tenure().confirmedAt() == 0 && !region.tenure().isConfirmed();
   }
 
-  /** Files a region under the keys of its new value in place of the old. Either may be absent. */
-  private record Refiling(Slot slot, @Nullable Region old, @Nullable Region now) {
-    <K> void in(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
-      List<K> before = old == null ? List.of() : keysOf.apply(old);
+  private record Filing<K>(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
+/** Files a region under the keys of its new value in place of the old. Either may be absent. */
+void change(Slot slot, @Nullable Region old, @Nullable Region now) {
+
+List<K> before = old == null ? List.of() : keysOf.apply(old);
       List<K> after = now == null ? List.of() : keysOf.apply(now);
       if (!before.equals(after)) {
         before.forEach(key -> index.remove(key, slot.region.id()));

@@ -118,11 +118,9 @@ record Views(CatalogDraft draft) {
     List<Column> before = old.columns();
     List<Column> after = altered.columns();
     int first = Column.commonStart(before, after);
-    int last =
-        Column.commonStart(
-            before.subList(first, before.size()).reversed(),
-            after.subList(first, after.size()).reversed());
-    Map<Integer, ValueType> types =
+    int last = Column.commonEnd(before, after, Math.min(before.size(), after.size()) - first);
+
+Map<Integer, ValueType> types =
         after.subList(first, after.size() - last).stream()
             .filter(column -> !column.isHidden())
             .collect(Collectors.toMap(Column::id, ValueType::shownFor));

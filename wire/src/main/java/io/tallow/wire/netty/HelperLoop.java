@@ -17,7 +17,7 @@ final class HelperLoop {
   private static final Duration WINDOW = Duration.ofMillis(50);
 
   /** With fewer tasks in a window, batches would be too small to be worth their delay. */
-  static final int BUSY_TASKS = 200;
+  static final int BUSY_TASKS = 50;
 
   private final NettyLoop node;
   private final NettyLoop helper;

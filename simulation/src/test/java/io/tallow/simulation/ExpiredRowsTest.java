@@ -119,6 +119,24 @@ final class ExpiredRowsTest {
   }
 
   @Test
+  void rowsThatExpiredBeforeABackupDoNotStopItsRestore() {
+    run("DROP TABLE t");
+    run("CREATE TABLE sparse (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time)) WITH (ttl = '1 hour')");
+    for (int age : new int[] {58, 50}) {
+      assertThat(write("sparse,farm=a n=1i " + (start - age * MINUTE)).error()).isEmpty();
+    }
+    
+    moveClocksTo(4);
+    backUp();
+    moveClocksTo(6);
+
+    assertThat(restore("copy", null).failure()).isNull();
+
+    moveClocksTo(12);
+    assertThat(restore("late", null).failure().message()).contains("table \"sparse\"", "--ttl none");
+  }
+
+  @Test
   void aLeaderWhoseClockIsAheadRefusesNoRestore() {
     backUp();
     stage.leader().shiftWallClock(Duration.ofDays(365));

@@ -66,6 +66,7 @@ final class ProcedureWork {
       case RegionRequest.SettleCorrection settle ->
           corrector.settle(require(settle.region(), RegionState.SERVING), settle);
       case RegionRequest.FindOldest find -> copies.findOldest(find);
+      case RegionRequest.SearchBackup search -> copies.search(search);
       case RegionRequest.Import copy -> copies.importObject(copy);
     };
   }

@@ -1,4 +1,5 @@
 package io.tallow.wire;
+import io.tallow.model.scan.ScanPlan;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -94,7 +95,13 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   /** Finds the earliest time in some backed-up regions, from their manifests alone. */
   record FindOldest(String folder, List<Source> regions) implements RegionRequest<Oldest> {}
 
-  record Source(long regionId, ObjectName manifest) {}
+  /** Asks whether a plan for raw rows finds any in some backed-up regions. */
+@Since(5)
+record SearchBackup(String folder, List<Source> regions, ScanPlan plan) implements RegionRequest<Searched> {}
+
+record Searched(boolean found) {}
+
+record Source(long regionId, ObjectName manifest) {}
 
   /** The time is {@code Long.MAX_VALUE} if they hold no row. */
   record Oldest(long time) {}

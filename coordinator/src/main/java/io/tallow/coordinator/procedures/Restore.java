@@ -1,4 +1,8 @@
 package io.tallow.coordinator.procedures;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.Column;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -279,25 +283,42 @@ private static boolean frees(Procedure<Task> procedure, String database) {
       return context.call(
           job.progress(number),
           context.folders().copy(worker, request),
-          oldest -> judge(context, copy.schema(), oldest.time()));
+          oldest -> judge(context, worker, copy, oldest.time()));
     }
 
-    private Outcome<Task, Change> judge(Context context, TableSchema table, long oldestStored) {
+    private Outcome<Task, Change> judge(Context context, long worker, BackupIndex.TableCopy copy, long oldestStored) {
+TableSchema table = copy.schema();
       long now = context.expiryTime();
       if (now == Probe.UNKNOWN_TIME) {
         return context.waitForTime();
       }
       long oldestLive = table.oldestLiveTime(now);
-      if (Math.max(oldestStored, table.expiredBefore()) < oldestLive) {
-        throw new TallowException(
+      if (Math.max(oldestStored, table.expiredBefore()) >= oldestLive) {
+return next(context);
+}
+if (oldestStored >= table.expiredBefore() || context.state().version() < 5) {
+return refuse(table, oldestLive);
+}
+// Its objects also hold rows that had expired before the backup, so their bounds cannot tell.
+Column time = table.timeColumn();
+var oneTime = new ScanPlan.RawRows(List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
+ScanPlan expiredSince = ScanPlan.of(table, table.expiredBefore(), oldestLive - 1, List.of(), null, null, oneTime);
+if (context.state().leases().findLive(worker) == null) {
+return context.next(this);
+}
+return context.call(job.progress(number),
+context.folders().copy(worker, new RegionRequest.SearchBackup(job.folder(), copy.sources(), expiredSince)),
+search -> search.found() ? refuse(table, oldestLive) : next(context));
+}
+
+private static Outcome<Task, Change> refuse(TableSchema table, long oldestLive) {
+throw new TallowException(
             ErrorCode.INVALID_VALUE,
             ("the rows of table \"%s\" from before %s have passed its TTL since the backup. Restore with"
                     + " --ttl none to get every row back and lift the tables' TTLs, or with --ttl keep to leave such rows out")
                 .formatted(
                     table.name(),
                     Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
-      }
-      return next(context);
     }
 
     private Outcome<Task, Change> next(Context context) {

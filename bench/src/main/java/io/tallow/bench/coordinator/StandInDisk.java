@@ -1,4 +1,5 @@
 package io.tallow.bench.coordinator;
+import java.util.stream.LongStream;
 
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
@@ -65,6 +66,6 @@ final class StandInDisk extends StandIn {
   }
 
   private DiskRequest.Tail emptyFrom(long entry) {
-    return new DiskRequest.Tail(identity.bootId(), entry, entry);
+    return new DiskRequest.Tail(identity.bootId(), entry, entry, LongStream.range(1, identity.bootId()).boxed().toList());
   }
 }

@@ -140,8 +140,9 @@ final class StandInFleet implements AutoCloseable {
     return working.size();
   }
 
-  int lastHostWithRegions() {
-    return IntStream.range(0, hosts)
+  /** Not the very last, which a blackout takes. */
+int lastHostWithRegions() {
+return IntStream.range(0, hosts - 1)
         .filter(host ->
             IntStream.range(0, storagePerHost)
                 .anyMatch(i -> !heldBy(storageName(host, i)).isEmpty()))

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.balance;
+import java.util.Comparator;
 
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
@@ -204,7 +205,8 @@ public final class Balancer {
         weight,
         () ->
             state.regions().ownedBy(lease.id()).stream()
-                .map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
+                // Those that a failover brought here will move again anyway, so they go first.
+.sorted(Comparator.comparing(region -> region.home() == null)).map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
                 .filter(item -> item.weight() > 0)
                 .toList());
   }

@@ -42,7 +42,8 @@ final class Health {
   /** The longest wait for any silence. */
   final long patience;
 
-  final Map<Address, NodeWatch> byAddress = new HashMap<>();
+  final DueAnswers dueAnswers = new DueAnswers();
+final Map<Address, NodeWatch> byAddress = new HashMap<>();
   private final Map<String, NodeWatch> nodes = new LinkedHashMap<>();
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
   long now;
@@ -102,6 +103,7 @@ final class Health {
     node.uselessSince = NEVER;
     node.evidence = Finding.HEALTHY;
     node.dueAt = dueAt;
+    dueAnswers.note(node);
     node.dueAtUptime = uptime;
     node.vouchedUntil = uptime;
     node.silentFrom = dueAt;
@@ -122,7 +124,8 @@ final class Health {
     NodeWatch node = nodes.remove(name);
     if (node != null) {
       byAddress.remove(node.identity.address(), node);
-      leaveHost(node);
+leaveHost(node);
+node.dueAt = Long.MAX_VALUE / 2;
     }
   }
 
@@ -145,6 +148,7 @@ final class Health {
     // A storage node is back only with a new lease.
     node.hasDied &= node.identity.role() == Role.STORAGE;
     node.dueAt = now + hold;
+    dueAnswers.note(node);
     node.vouchedUntil = Math.min(uptime, node.dueAtUptime) + hold;
     node.dueAtUptime = uptime + hold;
     if (reply.healthy() || node.identity.role() != Role.STORAGE) {
@@ -157,6 +161,7 @@ final class Health {
   /** The node has been asked to answer at once. */
   void dueNow(NodeWatch node) {
     node.dueAt = now;
+    dueAnswers.note(node);
     node.silentFrom = now;
     node.dueAtUptime = uptime;
     node.vouchedUntil = Math.min(node.vouchedUntil, uptime);

@@ -77,18 +77,17 @@ public final class Watchdog {
   /** While every node is on time, a large cluster is reviewed only as often as its nodes answer. */
   private void tick() {
     liveness.advanceClock();
-    if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
+    boolean anyLate = health.dueAnswers.isAnyDueBefore(health.now - health.inquiry / 2);
+if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
         || anyDoomed
-        || health.nodes().stream().anyMatch(this::isFallingSilent)) {
+        || anyLate) {
       review();
     }
   }
 
-  private boolean isFallingSilent(NodeWatch node) {
-    return health.now - node.dueAt > health.inquiry / 2 && !node.isDead();
-  }
+  
 
-  private void review() {
+private void review() {
     ticksSinceReview = 0;
     liveness.review();
     observers.askAboutTheSilent();

@@ -111,6 +111,10 @@ boolean isOverfull() {
 return Math.max(open.size(), open.touched) >= 2 * FULL;
 }
 
+boolean isHuge() {
+return Math.max(open.size(), open.touched) >= 16 * FULL;
+}
+
 /** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {
     if (!open.isEmpty()) {

@@ -256,7 +256,8 @@ public final class Workspace implements Host<Task, Change> {
 
   @Override
 public boolean entryIsOverfull() {
-return writer.isOverfull();
+// After a blackout no verdict is due, and small entries would only take longer.
+return writer.isOverfull() && (!liveness.isAfterBlackout() || writer.isHuge());
 }
 
 @Override

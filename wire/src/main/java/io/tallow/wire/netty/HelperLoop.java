@@ -9,11 +9,11 @@ import java.util.List;
  * Passes tasks between a node's loop and another loop that runs some of its sockets.
  *
  * <p>Waking a thread costs more than most tasks do. So while there are many tasks, the helper wakes
- * itself every millisecond, and passes on all that it has gathered in one batch. The node's loop
+ * itself at short intervals, and passes on all that it has gathered in one batch. The node's loop
  * then never has to wake it.
  */
 final class HelperLoop {
-  private static final Duration TICK = Duration.ofMillis(1);
+  private static final Duration TICK = Duration.ofMillis(2);
   private static final Duration WINDOW = Duration.ofMillis(50);
 
   /** With fewer tasks in a window, batches would be too small to be worth their delay. */

@@ -73,14 +73,12 @@ public final class Executor<P extends Step<P>, C> {
     return known != null ? known : submitAnew(submission);
   }
 
-  
+  /** Fails a procedure, or starts to roll it back, even while it waits for its locks. */
+  public void fail(long id, Failure failure) {
+    abandon(ledger.get(id), failure);
+  }
 
-/** Fails a procedure, or starts to roll it back, even while it waits for its locks. */
-public void fail(long id, Failure failure) {
-abandon(ledger.get(id), failure);
-}
-
-/** Starts a procedure, which takes its key over from any earlier one. */
+  /** Starts a procedure, which takes its key over from any earlier one. */
   public long submitAnew(Submission<P> submission) {
     return add(submission, Procedure.NO_PARENT);
   }
@@ -196,7 +194,8 @@ abandon(ledger.get(id), failure);
   /** Runs steps now. A host calls this before it closes an entry, so that they share it. */
   public void runReadySteps() {
     for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
-      Procedure<P> procedure = host.entryIsOverfull() ? null : scheduler.next(host.entryIsFull(), host::admitsMore);
+      Procedure<P> procedure =
+          host.entryIsOverfull() ? null : scheduler.next(host.entryIsFull(), host::admitsMore);
       if (procedure == null) {
         return;
       }

@@ -16,10 +16,10 @@ public interface Host<P extends Step<P>, C> {
   /** Whether the entry being gathered is large enough, so that further steps should wait. */
   boolean entryIsFull();
 
-/** Whether the entry is so large that the cluster's own steps, too, must wait for the next. */
-default boolean entryIsOverfull() {
-return false;
-}
+  /** Whether the entry is so large that the cluster's own steps, too, must wait for the next. */
+  default boolean entryIsOverfull() {
+    return false;
+  }
 
   /** Whether another of the tenants' procedures may start now. Those that have started go on. */
   default boolean admitsMore() {

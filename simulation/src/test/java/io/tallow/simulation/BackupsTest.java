@@ -1,10 +1,10 @@
 package io.tallow.simulation;
-import io.tallow.model.Database;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Result;
@@ -191,15 +191,20 @@ final class BackupsTest {
     scene.write("east", "t", 0, 100);
     long backup = scene.begin(scene.add("east", 0));
     stage.await(stage.ask(new AdminRequest.HoldStep("plan", "taken", true)));
-    var created = stage.change(new SchemaChange.CreateDatabase("taken", Database.Options.DEFAULT, false));
+    var created =
+        stage.change(new SchemaChange.CreateDatabase("taken", Database.Options.DEFAULT, false));
     stage.until("the statement is queued", () -> stage.running("create_database") != null);
-    long restore = stage.await(stage.start(new Operation.Restore("taken", scene.folder, null))).id();
+    long restore =
+        stage.await(stage.start(new Operation.Restore("taken", scene.folder, null))).id();
 
     stage.await(stage.ask(new AdminRequest.HoldStep("plan", "taken", false)));
     stage.await(created);
     stage.world.runFor(Duration.ofSeconds(1));
 
-    assertThat(stage.ledger().result(restore)).isNotNull().extracting(result -> result.failure().code()).isEqualTo("DUPLICATE_DATABASE");
+    assertThat(stage.ledger().result(restore))
+        .isNotNull()
+        .extracting(result -> result.failure().code())
+        .isEqualTo("DUPLICATE_DATABASE");
     scene.write("taken", "fresh", 0, 1);
     assertThat(stage.ledger().result(backup)).isNull();
   }

@@ -121,11 +121,12 @@ final class ExpiredRowsTest {
   @Test
   void rowsThatExpiredBeforeABackupDoNotStopItsRestore() {
     run("DROP TABLE t");
-    run("CREATE TABLE sparse (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time)) WITH (ttl = '1 hour')");
+    run(
+        "CREATE TABLE sparse (time TIMESTAMP, farm TEXT, n BIGINT, PRIMARY KEY (farm, time)) WITH (ttl = '1 hour')");
     for (int age : new int[] {58, 50}) {
       assertThat(write("sparse,farm=a n=1i " + (start - age * MINUTE)).error()).isEmpty();
     }
-    
+
     moveClocksTo(4);
     backUp();
     moveClocksTo(6);
@@ -133,7 +134,8 @@ final class ExpiredRowsTest {
     assertThat(restore("copy", null).failure()).isNull();
 
     moveClocksTo(12);
-    assertThat(restore("late", null).failure().message()).contains("table \"sparse\"", "--ttl none");
+    assertThat(restore("late", null).failure().message())
+        .contains("table \"sparse\"", "--ttl none");
   }
 
   @Test

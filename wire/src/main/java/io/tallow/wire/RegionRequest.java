@@ -1,9 +1,9 @@
 package io.tallow.wire;
-import io.tallow.model.scan.ScanPlan;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.RollupProgress;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,12 +96,13 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   record FindOldest(String folder, List<Source> regions) implements RegionRequest<Oldest> {}
 
   /** Asks whether a plan for raw rows finds any in some backed-up regions. */
-@Since(5)
-record SearchBackup(String folder, List<Source> regions, ScanPlan plan) implements RegionRequest<Searched> {}
+  @Since(5)
+  record SearchBackup(String folder, List<Source> regions, ScanPlan plan)
+      implements RegionRequest<Searched> {}
 
-record Searched(boolean found) {}
+  record Searched(boolean found) {}
 
-record Source(long regionId, ObjectName manifest) {}
+  record Source(long regionId, ObjectName manifest) {}
 
   /** The time is {@code Long.MAX_VALUE} if they hold no row. */
   record Oldest(long time) {}

@@ -159,15 +159,17 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param use that of all the request's lines for this table, in any region
    * @param id the same in every try; null before cluster version 5
    * @param unanswered the first of this batch's tries that may have been stored, if any
+   * @param firstInEpoch whether all such tries went to earlier epochs
    */
   record Batch(
       Target target,
       byte[] rows,
       @Since(value = 3, hint = true) @Nullable ColumnUse use,
       @Since(5) @Nullable ChangeId id,
-      @Since(5) @Nullable TryMark unanswered) {
+      @Since(5) @Nullable TryMark unanswered,
+      @Since(5) boolean firstInEpoch) {
     public Batch(Target target, byte[] rows) {
-      this(target, rows, null, null, null);
+      this(target, rows, null, null, null, false);
     }
   }
 

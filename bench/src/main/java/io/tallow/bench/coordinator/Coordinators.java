@@ -166,6 +166,8 @@ final class Coordinators implements AutoCloseable {
   void stop() {
     processes.stream()
         .filter(Process::isAlive)
-        .map(process -> process.destroyForcibly().onExit()).toList().forEach(CompletableFuture::join);
+        .map(process -> process.destroyForcibly().onExit())
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 }

@@ -1,5 +1,4 @@
 package io.tallow.bench.coordinator;
-import java.util.stream.LongStream;
 
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties;
@@ -14,6 +13,7 @@ import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Answers fences as an empty replica, and asks for its duties as often as a real disk node. */
 final class StandInDisk extends StandIn {
@@ -66,6 +66,7 @@ final class StandInDisk extends StandIn {
   }
 
   private DiskRequest.Tail emptyFrom(long entry) {
-    return new DiskRequest.Tail(identity.bootId(), entry, entry, LongStream.range(1, identity.bootId()).boxed().toList());
+    return new DiskRequest.Tail(
+        identity.bootId(), entry, entry, LongStream.range(1, identity.bootId()).boxed().toList());
   }
 }

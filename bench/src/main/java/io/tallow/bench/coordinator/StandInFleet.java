@@ -141,8 +141,8 @@ final class StandInFleet implements AutoCloseable {
   }
 
   /** Not the very last, which a blackout takes. */
-int lastHostWithRegions() {
-return IntStream.range(0, hosts - 1)
+  int lastHostWithRegions() {
+    return IntStream.range(0, hosts - 1)
         .filter(host ->
             IntStream.range(0, storagePerHost)
                 .anyMatch(i -> !heldBy(storageName(host, i)).isEmpty()))

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.balance;
-import java.util.Comparator;
 
 import io.tallow.coordinator.balance.MovePlanner.Carrier;
 import io.tallow.coordinator.balance.MovePlanner.Item;
@@ -18,6 +17,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.Database;
 import io.tallow.procedure.Submission;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +206,8 @@ public final class Balancer {
         () ->
             state.regions().ownedBy(lease.id()).stream()
                 // Those that a failover brought here will move again anyway, so they go first.
-.sorted(Comparator.comparing(region -> region.home() == null)).map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
+                .sorted(Comparator.comparing(region -> region.home() == null))
+                .map(r -> new Item(r.id(), r.group(), weigh.applyAsDouble(r), isMovable(r)))
                 .filter(item -> item.weight() > 0)
                 .toList());
   }

@@ -31,8 +31,7 @@ final class DueAnswers {
     return reached.stream().anyMatch(node -> node.dueAt < time && !node.isDead());
   }
 
-
-private static long slotOf(long time) {
-return Math.floorDiv(time, SLOT_NANOS);
-}
+  private static long slotOf(long time) {
+    return Math.floorDiv(time, SLOT_NANOS);
+  }
 }

@@ -43,7 +43,7 @@ final class Health {
   final long patience;
 
   final DueAnswers dueAnswers = new DueAnswers();
-final Map<Address, NodeWatch> byAddress = new HashMap<>();
+  final Map<Address, NodeWatch> byAddress = new HashMap<>();
   private final Map<String, NodeWatch> nodes = new LinkedHashMap<>();
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
   long now;
@@ -124,8 +124,8 @@ final Map<Address, NodeWatch> byAddress = new HashMap<>();
     NodeWatch node = nodes.remove(name);
     if (node != null) {
       byAddress.remove(node.identity.address(), node);
-leaveHost(node);
-node.dueAt = Long.MAX_VALUE / 2;
+      leaveHost(node);
+      node.dueAt = Long.MAX_VALUE / 2;
     }
   }
 

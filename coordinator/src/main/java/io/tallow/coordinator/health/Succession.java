@@ -1,11 +1,11 @@
 package io.tallow.coordinator.health;
-import io.tallow.wire.runtime.CoreTimes;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Role;
+import io.tallow.wire.runtime.CoreTimes;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -22,18 +22,18 @@ public final class Succession {
 
   private static final Duration WORK_WINDOW = Duration.ofMillis(400);
 
-/** It outlasts the observers' memory of late answers. */
-private static final Duration WORK_MEMORY = Duration.ofSeconds(8);
+  /** It outlasts the observers' memory of late answers. */
+  private static final Duration WORK_MEMORY = Duration.ofSeconds(8);
 
-private final Term term;
+  private final Term term;
   private final String self;
   private final ClusterState state;
   private final Liveness liveness;
   private final Consensus consensus;
   private int periodsCutOff;
-private CoreTimes coreTimes = CoreTimes.UNKNOWN;
-private long windowStart;
-private long busyUntil;
+  private CoreTimes coreTimes = CoreTimes.UNKNOWN;
+  private long windowStart;
+  private long busyUntil;
 
   public Succession(
       Term term, String self, ClusterState state, Liveness liveness, Consensus consensus) {
@@ -46,30 +46,30 @@ private long busyUntil;
 
   public void start() {
     coreTimes = term.environment().loop().coreTimes();
-windowStart = term.nanoTime();
-busyUntil = windowStart;
-term.every(PERIOD, this::check);
-}
+    windowStart = term.nanoTime();
+    busyUntil = windowStart;
+    term.every(PERIOD, this::check);
+  }
 
-/** Any successor would answer as late under the same work, and would have to begin it again. */
-private boolean wasJustFullOfWork() {
-long now = term.nanoTime();
-if (now - windowStart >= WORK_WINDOW.toNanos()) {
-CoreTimes total = term.environment().loop().coreTimes();
-if (100 * total.since(coreTimes).ranNanos() > Liveness.SATURATED * (now - windowStart)) {
-busyUntil = now + WORK_MEMORY.toNanos();
-}
-coreTimes = total;
-windowStart = now;
-}
-return now - busyUntil < 0;
-}
+  /** Any successor would answer as late under the same work, and would have to begin it again. */
+  private boolean wasJustFullOfWork() {
+    long now = term.nanoTime();
+    if (now - windowStart >= WORK_WINDOW.toNanos()) {
+      CoreTimes total = term.environment().loop().coreTimes();
+      if (100 * total.since(coreTimes).ranNanos() > Liveness.SATURATED * (now - windowStart)) {
+        busyUntil = now + WORK_MEMORY.toNanos();
+      }
+      coreTimes = total;
+      windowStart = now;
+    }
+    return now - busyUntil < 0;
+  }
 
   private void check() {
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
     boolean isExcused = wasJustFullOfWork() && own.verdict() == HealthState.SLOW;
-periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
+    periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");

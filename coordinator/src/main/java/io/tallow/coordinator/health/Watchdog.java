@@ -78,16 +78,14 @@ public final class Watchdog {
   private void tick() {
     liveness.advanceClock();
     boolean anyLate = health.dueAnswers.isAnyDueBefore(health.now - health.inquiry / 2);
-if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
+    if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
         || anyDoomed
         || anyLate) {
       review();
     }
   }
 
-  
-
-private void review() {
+  private void review() {
     ticksSinceReview = 0;
     liveness.review();
     observers.askAboutTheSilent();

@@ -3,7 +3,6 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.balance.Balancer;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CatalogLimits;
-import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
@@ -11,7 +10,6 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
-import io.tallow.procedure.Failure;
 import io.tallow.procedure.Hold;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
@@ -101,9 +99,9 @@ final class AdminRequests {
     }
     Submission<Task> submission = Operations.submission(operation).withKey("operation:" + key);
     long id = executor.submit(submission);
-new DoomedRestores(workspace).check(id);
+    new DoomedRestores(workspace).check(id);
 
-return report(reporter.procedure(id));
+    return report(reporter.procedure(id));
   }
 
   private CompletableFuture<Reports.Procedure> await(long id, int waitMillis) {

@@ -19,7 +19,11 @@ record DoomedRestores(Workspace workspace) {
 
   void check(long id) {
     Procedure<Task> procedure = workspace.ledger().find(id);
-    Failure refusal = procedure == null ? null : Restore.refusal(workspace.state().catalog(), workspace.ledger(), id, procedure.step());
+    Failure refusal =
+        procedure == null
+            ? null
+            : Restore.refusal(
+                workspace.state().catalog(), workspace.ledger(), id, procedure.step());
     if (refusal != null) {
       workspace.executor().fail(id, refusal);
     }

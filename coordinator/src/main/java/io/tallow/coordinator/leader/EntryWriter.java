@@ -61,7 +61,7 @@ final class EntryWriter {
   private final long termNumber;
   private final long author;
   private final Runnable beforeClosing;
-private final Runnable afterOverfull;
+  private final Runnable afterOverfull;
   private Batch open = new Batch();
   private @Nullable Batch inFlight;
   private Loop.@Nullable Timer retry;
@@ -70,8 +70,13 @@ private final Runnable afterOverfull;
   private boolean atLeisure;
 
   EntryWriter(
-      Term term, Consensus consensus, long termNumber, long sequence, Runnable beforeClosing, Runnable afterOverfull) {
-this.afterOverfull = afterOverfull;
+      Term term,
+      Consensus consensus,
+      long termNumber,
+      long sequence,
+      Runnable beforeClosing,
+      Runnable afterOverfull) {
+    this.afterOverfull = afterOverfull;
     this.term = term;
     this.consensus = consensus;
     this.termNumber = termNumber;
@@ -104,18 +109,18 @@ this.afterOverfull = afterOverfull;
   }
 
   /**
- * Failovers wait while this holds. Applying a larger entry would keep the loop from probes for so
- * long that the leader would put off its verdicts on the remaining hosts.
- */
-boolean isOverfull() {
-return Math.max(open.size(), open.touched) >= 2 * FULL;
-}
+   * Failovers wait while this holds. Applying a larger entry would keep the loop from probes for so
+   * long that the leader would put off its verdicts on the remaining hosts.
+   */
+  boolean isOverfull() {
+    return Math.max(open.size(), open.touched) >= 2 * FULL;
+  }
 
-boolean isHuge() {
-return Math.max(open.size(), open.touched) >= 16 * FULL;
-}
+  boolean isHuge() {
+    return Math.max(open.size(), open.touched) >= 16 * FULL;
+  }
 
-/** Runs the action once everything added so far has committed. */
+  /** Runs the action once everything added so far has committed. */
   void afterCommit(Runnable action) {
     if (!open.isEmpty()) {
       afterBarrier(action);
@@ -185,9 +190,9 @@ return Math.max(open.size(), open.touched) >= 16 * FULL;
 
   private void close() {
     beforeClosing.run();
-if (isOverfull()) {
-term.soon(afterOverfull);
-}
+    if (isOverfull()) {
+      term.soon(afterOverfull);
+    }
     Batch batch = open;
     if (batch.lingering != null) {
       batch.lingering.cancel();

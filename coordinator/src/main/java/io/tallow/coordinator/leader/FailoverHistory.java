@@ -7,7 +7,6 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Reports.Failover;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 
@@ -22,8 +21,8 @@ final class FailoverHistory {
   private final ClusterState state;
   private final List<Unfinished> unfinished = new ArrayList<>();
 
-/** Any region that was opening may stem from any failover that an earlier leader began. */
-private Queue<Long> inherited = new ArrayDeque<>();
+  /** Any region that was opening may stem from any failover that an earlier leader began. */
+  private Queue<Long> inherited = new ArrayDeque<>();
 
   FailoverHistory(Workspace workspace) {
     this.workspace = workspace;
@@ -31,14 +30,15 @@ private Queue<Long> inherited = new ArrayDeque<>();
   }
 
   void start() {
-inherited = idsOf(state.regions().opening());
-for (Failover failover : state.failovers()) {
-if (failover.finishedAtMillis() == 0) {
-unfinished.add(new Unfinished(failover, idsOf(state.regions().ownedBy(failover.lease())), true));
-}
-}
+    inherited = idsOf(state.regions().opening());
+    for (Failover failover : state.failovers()) {
+      if (failover.finishedAtMillis() == 0) {
+        unfinished.add(
+            new Unfinished(failover, idsOf(state.regions().ownedBy(failover.lease())), true));
+      }
+    }
 
-entryApplied();
+    entryApplied();
   }
 
   void began(Lease lease, String cause) {
@@ -68,25 +68,27 @@ entryApplied();
   }
 
   private static Queue<Long> idsOf(List<Region> regions) {
-return new ArrayDeque<>(regions.stream().map(Region::id).toList());
-}
+    return new ArrayDeque<>(regions.stream().map(Region::id).toList());
+  }
 
-private boolean finishIfServed(Unfinished watched) {
-boolean isServed = areServed(watched.regions()) && (!watched.isInherited() || areServed(inherited));
-if (isServed) {
-workspace.change(new Change.FailoverNoted(watched.failover().finishedAt(workspace.wallClockMillis())));
-}
-return isServed;
-}
+  private boolean finishIfServed(Unfinished watched) {
+    boolean isServed =
+        areServed(watched.regions()) && (!watched.isInherited() || areServed(inherited));
+    if (isServed) {
+      workspace.change(
+          new Change.FailoverNoted(watched.failover().finishedAt(workspace.wallClockMillis())));
+    }
+    return isServed;
+  }
 
-private boolean areServed(Queue<Long> waiting) {
-while (!waiting.isEmpty() && isServedOrGone(waiting.element())) {
-waiting.remove();
-}
-return waiting.isEmpty();
-}
+  private boolean areServed(Queue<Long> waiting) {
+    while (!waiting.isEmpty() && isServedOrGone(waiting.element())) {
+      waiting.remove();
+    }
+    return waiting.isEmpty();
+  }
 
-private boolean isServedOrGone(long regionId) {
+  private boolean isServedOrGone(long regionId) {
     Region region = state.regions().find(regionId);
     return region == null
         || region.hidden()

@@ -129,7 +129,7 @@ public final class Leader {
     new PlacementKeeper(workspace).start();
     workspace.executor().start();
     new DoomedRestores(workspace).start();
-tries.start();
+    tries.start();
     staged.start();
     locks.start();
     new ChangeRecorder(workspace).start();

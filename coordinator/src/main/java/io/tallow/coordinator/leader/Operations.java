@@ -10,7 +10,6 @@ import io.tallow.coordinator.procedures.SplitRegion;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Operation;
-import java.util.List;
 
 /** Says which procedure carries out each of the operators' operations. */
 final class Operations {
@@ -29,7 +28,4 @@ final class Operations {
       case Operation.RestoreAll o -> Restore.of(o);
     };
   }
-
-  
-
 }

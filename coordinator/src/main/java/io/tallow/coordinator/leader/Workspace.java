@@ -72,7 +72,13 @@ public final class Workspace implements Host<Task, Change> {
     context = new Context(state, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =
-        new EntryWriter(term, consensus, termNumber, committed.sequence(), executor::runReadySteps, executor::entryClosed);
+        new EntryWriter(
+            term,
+            consensus,
+            termNumber,
+            committed.sequence(),
+            executor::runReadySteps,
+            executor::entryClosed);
     priorities = new Priorities(term);
     resumeSteps = executor::entryClosed;
     LongConsumer touched = executor::signal;
@@ -255,13 +261,13 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   @Override
-public boolean entryIsOverfull() {
-// After a blackout no verdict is due, and small entries would only take longer.
-return writer.isOverfull() && (!liveness.isAfterBlackout() || writer.isHuge());
-}
+  public boolean entryIsOverfull() {
+    // After a blackout no verdict is due, and small entries would only take longer.
+    return writer.isOverfull() && (!liveness.isAfterBlackout() || writer.isHuge());
+  }
 
-@Override
-public void afterCommit(Runnable action) {
+  @Override
+  public void afterCommit(Runnable action) {
     writer.afterCommit(action);
   }
 

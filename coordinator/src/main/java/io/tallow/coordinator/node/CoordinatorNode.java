@@ -32,7 +32,6 @@ import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
   private static final int WITNESSES_SINCE = 3;
-  
 
   private final Environment environment;
   private final CoordinatorConfig config;
@@ -106,7 +104,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     }
     consensus.start(this);
     presence.register(config.self());
-    
+
     syncTimer.setRunning(config.coordinators().size() > 1);
     new OpenConnections(environment, () -> committed.cluster().nodes()).start();
   }
@@ -195,9 +193,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void follow(@Nullable String name) {
     resign();
     followed = name;
-if (name != null && spare == null) {
-spare = new SpareState(environment.loop(), committed.snapshot());
-}
+    if (name != null && spare == null) {
+      spare = new SpareState(environment.loop(), committed.snapshot());
+    }
   }
 
   @Override
@@ -221,9 +219,7 @@ spare = new SpareState(environment.loop(), committed.snapshot());
     consensus.close();
   }
 
-  
-
-private void restart() {
+  private void restart() {
     if (leader != null && leader.hasStopped()) {
       lead(term);
     }

@@ -40,11 +40,13 @@ sealed interface ChangeTables extends Task {
       List<Prepared> prepared,
       List<CorrectRows.Job> corrections) {
     List<Long> tableIds() {
-return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId)).distinct().toList();
-}
-}
+      return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId))
+          .distinct()
+          .toList();
+    }
+  }
 
-/**
+  /**
    * The hidden regions of a new or a truncated table.
    *
    * @param draftId the table's id in the draft. It differs from {@code tableId} for a new table.
@@ -78,17 +80,20 @@ return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId)).
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      
+
       boolean isMarked =
           job.marked().stream()
               .allMatch(id -> context.catalog().table(id).mark() != RegionSpec.Mark.NONE);
       if (isMarked
           && onlyAlters()
-          && unconfirmedOf(context, job.tableIds()).stream().anyMatch(region -> failsOver(context, region))) {
+          && unconfirmedOf(context, job.tableIds()).stream()
+              .anyMatch(region -> failsOver(context, region))) {
         // Marks make requests wait for the coordinator, just when it has most to do.
         return next(context, this, unmarkings(job.marked()));
       }
-      return whenInformed(context, job.tableIds(),
+      return whenInformed(
+          context,
+          job.tableIds(),
           () ->
               context.whenConfirmed(
                   regionsOf(
@@ -318,14 +323,20 @@ return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId)).
     return tableIds.stream().flatMap(id -> context.regions().ofTable(id).stream()).toList();
   }
 
+  private static List<Region> unconfirmedOf(Context context, List<Long> tableIds) {
+    return tableIds.stream().flatMap(id -> context.regions().unconfirmedOf(id).stream()).toList();
+  }
 
-private static List<Region> unconfirmedOf(Context context, List<Long> tableIds) {
-return tableIds.stream().flatMap(id -> context.regions().unconfirmedOf(id).stream()).toList();
-}
-
-/** Like {@link Context#whenInformed} for whole tables, without listing their regions. */
-private static Outcome<Task, Change> whenInformed(Context context, List<Long> tableIds, Supplier<Outcome<Task, Change>> then) {
-return context.whenInformed(unconfirmedOf(context, tableIds),
-() -> tableIds.stream().filter(id -> context.state().pendingTables().orderedAt(id) != 0).findFirst().map(context::waitForOwnersOf).orElseGet(then));
-}
+  /** Like {@link Context#whenInformed} for whole tables, without listing their regions. */
+  private static Outcome<Task, Change> whenInformed(
+      Context context, List<Long> tableIds, Supplier<Outcome<Task, Change>> then) {
+    return context.whenInformed(
+        unconfirmedOf(context, tableIds),
+        () ->
+            tableIds.stream()
+                .filter(id -> context.state().pendingTables().orderedAt(id) != 0)
+                .findFirst()
+                .map(context::waitForOwnersOf)
+                .orElseGet(then));
+  }
 }

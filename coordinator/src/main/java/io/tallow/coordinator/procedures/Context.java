@@ -251,17 +251,19 @@ public final class Context {
       }
       if (state.awaitsTable(region)) {
         return waitForOwnersOf(region.tableId());
-
-}
+      }
     }
     return then.get();
   }
 
   Outcome<Task, Change> waitForOwnersOf(long tableId) {
-return waitOn(tableId, "the owners of table " + catalog().table(tableId).schema().name());
-}
+    return waitOn(tableId, "the owners of table " + catalog().table(tableId).schema().name());
+  }
 
-/** Like {@link #whenConfirmed}, for a step that needs no region to serve, so long as none serves by older orders. */
+  /**
+   * Like {@link #whenConfirmed}, for a step that needs no region to serve, so long as none serves
+   * by older orders.
+   */
   Outcome<Task, Change> whenInformed(List<Region> regions, Supplier<Outcome<Task, Change>> then) {
     return whenConfirmed(
         regions.stream().filter(region -> !stalledOpenings.hasOrders(region)).toList(), then);

@@ -1,8 +1,4 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.Column;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -13,12 +9,16 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.backup.BackupFolder;
+import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.SchemaEditor;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
@@ -74,10 +74,12 @@ public sealed interface Restore extends Task {
 
   /** Why a restore can only fail, if one of its names is in use and is not about to be freed. */
   static @Nullable Failure refusal(Catalog catalog, Ledger<Task> ledger, long id, Task step) {
-for (String name : namesToMake(step)) {
-if (catalog.findDatabase(name) != null && ledger.unfinished().stream().noneMatch(other -> other.id() < id && frees(other, name))) {
+    for (String name : namesToMake(step)) {
+      if (catalog.findDatabase(name) != null
+          && ledger.unfinished().stream()
+              .noneMatch(other -> other.id() < id && frees(other, name))) {
 
-TallowException taken = CreateDatabase.taken(name);
+        TallowException taken = CreateDatabase.taken(name);
         return new Failure(taken.code().name(), taken.getMessage());
       }
     }
@@ -85,14 +87,14 @@ TallowException taken = CreateDatabase.taken(name);
   }
 
   private static List<String> namesToMake(Task step) {
-return switch (step) {
-case Plan plan -> List.of(plan.database());
-case PlanAll plan -> plan.request().databases();
-default -> List.of();
-};
-}
+    return switch (step) {
+      case Plan plan -> List.of(plan.database());
+      case PlanAll plan -> plan.request().databases();
+      default -> List.of();
+    };
+  }
 
-private static boolean frees(Procedure<Task> procedure, String database) {
+  private static boolean frees(Procedure<Task> procedure, String database) {
     return (procedure.type().equals(SchemaChanges.DROP_DATABASE)
             || procedure.step() instanceof Rollback)
         && procedure.locks().containsAll(Locks.database(database));
@@ -286,39 +288,48 @@ private static boolean frees(Procedure<Task> procedure, String database) {
           oldest -> judge(context, worker, copy, oldest.time()));
     }
 
-    private Outcome<Task, Change> judge(Context context, long worker, BackupIndex.TableCopy copy, long oldestStored) {
-TableSchema table = copy.schema();
+    private Outcome<Task, Change> judge(
+        Context context, long worker, BackupIndex.TableCopy copy, long oldestStored) {
+      TableSchema table = copy.schema();
       long now = context.expiryTime();
       if (now == Probe.UNKNOWN_TIME) {
         return context.waitForTime();
       }
       long oldestLive = table.oldestLiveTime(now);
       if (Math.max(oldestStored, table.expiredBefore()) >= oldestLive) {
-return next(context);
-}
-if (oldestStored >= table.expiredBefore() || context.state().version() < 5) {
-return refuse(table, oldestLive);
-}
-// Its objects also hold rows that had expired before the backup, so their bounds cannot tell.
-Column time = table.timeColumn();
-var oneTime = new ScanPlan.RawRows(List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
-ScanPlan expiredSince = ScanPlan.of(table, table.expiredBefore(), oldestLive - 1, List.of(), null, null, oneTime);
-if (context.state().leases().findLive(worker) == null) {
-return context.next(this);
-}
-return context.call(job.progress(number),
-context.folders().copy(worker, new RegionRequest.SearchBackup(job.folder(), copy.sources(), expiredSince)),
-search -> search.found() ? refuse(table, oldestLive) : next(context));
-}
+        return next(context);
+      }
+      if (oldestStored >= table.expiredBefore() || context.state().version() < 5) {
+        return refuse(table, oldestLive);
+      }
+      // Its objects also hold rows that had expired before the backup, so their bounds cannot tell.
+      Column time = table.timeColumn();
+      var oneTime =
+          new ScanPlan.RawRows(
+              List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
+      ScanPlan expiredSince =
+          ScanPlan.of(table, table.expiredBefore(), oldestLive - 1, List.of(), null, null, oneTime);
+      if (context.state().leases().findLive(worker) == null) {
+        return context.next(this);
+      }
+      return context.call(
+          job.progress(number),
+          context
+              .folders()
+              .copy(
+                  worker,
+                  new RegionRequest.SearchBackup(job.folder(), copy.sources(), expiredSince)),
+          search -> search.found() ? refuse(table, oldestLive) : next(context));
+    }
 
-private static Outcome<Task, Change> refuse(TableSchema table, long oldestLive) {
-throw new TallowException(
-            ErrorCode.INVALID_VALUE,
-            ("the rows of table \"%s\" from before %s have passed its TTL since the backup. Restore with"
-                    + " --ttl none to get every row back and lift the tables' TTLs, or with --ttl keep to leave such rows out")
-                .formatted(
-                    table.name(),
-                    Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
+    private static Outcome<Task, Change> refuse(TableSchema table, long oldestLive) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          ("the rows of table \"%s\" from before %s have passed its TTL since the backup. Restore with"
+                  + " --ttl none to get every row back and lift the tables' TTLs, or with --ttl keep to leave such rows out")
+              .formatted(
+                  table.name(),
+                  Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
     }
 
     private Outcome<Task, Change> next(Context context) {

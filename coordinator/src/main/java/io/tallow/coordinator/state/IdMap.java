@@ -25,8 +25,8 @@ final class IdMap<V> {
 
     int search(long id) {
       int size = values.size();
-// Ids mostly come in rising order.
-return id > ids[size - 1] ? -size - 1 : Arrays.binarySearch(ids, 0, size, id);
+      // Ids mostly come in rising order.
+      return id > ids[size - 1] ? -size - 1 : Arrays.binarySearch(ids, 0, size, id);
     }
 
     void insert(int at, long id, V value) {
@@ -117,7 +117,7 @@ return id > ids[size - 1] ? -size - 1 : Arrays.binarySearch(ids, 0, size, id);
   /** The last run that begins at or before the id, or else the first. */
   private int runOf(long id) {
     int high = runs.size() - 1;
-int low = high > 0 && runs.get(high).ids[0] <= id ? high : 0;
+    int low = high > 0 && runs.get(high).ids[0] <= id ? high : 0;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (runs.get(middle).ids[0] <= id) {

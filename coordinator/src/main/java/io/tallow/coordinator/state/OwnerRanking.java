@@ -20,7 +20,8 @@ final class OwnerRanking {
   private final LongToIntFunction countOf;
   private final Map<Long, Owner> byLease = new HashMap<>();
   private final SequencedSet<Long> changed = new LinkedHashSet<>();
-  private final NavigableSet<Owner> sorted = new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
+  private final NavigableSet<Owner> sorted =
+      new TreeSet<>(Comparator.comparingInt(Owner::regions).thenComparingLong(Owner::lease));
 
   OwnerRanking(LongToIntFunction countOf) {
     this.countOf = countOf;

@@ -1,20 +1,17 @@
 package io.tallow.coordinator.state;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 
 import io.tallow.procedure.Charges;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.Placement;
 import java.util.AbstractCollection;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -23,11 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** All regions, and the ways to look them up. */
 public final class Regions {
 
-  
+  private static final int MANY_REGIONS = 10_000;
 
-private static final int MANY_REGIONS = 10_000;
-
-private record Standing(long lease, Tenure.Stage stage) {}
+  private record Standing(long lease, Tenure.Stage stage) {}
 
   /** The indexes refer to this, so listing needs no look-ups and most changes touch no index. */
   private static final class Slot {
@@ -69,21 +64,32 @@ private record Standing(long lease, Tenure.Stage stage) {}
 
   private final OwnerRanking liveOwners = new OwnerRanking(byOwner::count);
 
-/** The indexes that only some changes can concern. */
-private final List<Filing<?>> filings = List.of(
-new Filing<>(byTable, region -> List.of(region.tableId())),
-new Filing<>(byOwner, region -> List.of(region.lease())),
-new Filing<>(openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of()),
-new Filing<>(bySuccessor, region -> region.tenure().successor() == 0 ? List.of() : List.of(region.tenure().successor())),
-new Filing<>(byHeir, region -> List.of(region.heir())),
-new Filing<>(byHome, region -> region.home() == null ? List.of() : List.of(region.home())),
-new Filing<>(byDisk, region -> region.contents().disks()),
-new Filing<>(byDiskCount, region -> List.of(region.contents().disks().size())),
-new Filing<>(byReplayedLease, Regions::replayedLeases));
+  /** The indexes that only some changes can concern. */
+  private final List<Filing<?>> filings =
+      List.of(
+          new Filing<>(byTable, region -> List.of(region.tableId())),
+          new Filing<>(byOwner, region -> List.of(region.lease())),
+          new Filing<>(
+              openingByOwner, region -> isOpening(region) ? List.of(region.lease()) : List.of()),
+          new Filing<>(
+              bySuccessor,
+              region ->
+                  region.tenure().successor() == 0
+                      ? List.of()
+                      : List.of(region.tenure().successor())),
+          new Filing<>(byHeir, region -> List.of(region.heir())),
+          new Filing<>(
+              byHome, region -> region.home() == null ? List.of() : List.of(region.home())),
+          new Filing<>(byDisk, region -> region.contents().disks()),
+          new Filing<>(byDiskCount, region -> List.of(region.contents().disks().size())),
+          new Filing<>(byReplayedLease, Regions::replayedLeases));
 
-private final Filing<Long> ofUnconfirmed = new Filing<>(unconfirmedByTable, region -> region.tenure().isConfirmed() ? List.of() : List.of(region.tableId()));
+  private final Filing<Long> ofUnconfirmed =
+      new Filing<>(
+          unconfirmedByTable,
+          region -> region.tenure().isConfirmed() ? List.of() : List.of(region.tableId()));
 
-private final Charges<Long> charges;
+  private final Charges<Long> charges;
   private LongConsumer onRefiled = _ -> {};
 
   Regions(Charges<Long> charges) {
@@ -303,49 +309,49 @@ private final Charges<Long> charges;
 
   void setLive(long lease, boolean live) {
     liveOwners.setLive(lease, live);
-}
+  }
 
-/** Takes the first regions. A large cluster's indexes are built side by side. */
-void load(List<Region> regions) {
-List<Slot> slots = regions.stream().map(Slot::new).toList();
-List<Consumer<Slot>> passes = new ArrayList<>();
-passes.add(this::add);
-passes.add(slot -> addOwner(ownersByGroup, slot.region.group(), slot.region));
-passes.add(slot -> addOwner(ownersByDatabase, slot.region.databaseId(), slot.region));
-passes.add(slot -> countIfVisible(slot.region, 1));
-passes.add(slot -> file(slot, tried, false, isTried(slot.region)));
-passes.add(slot -> ofUnconfirmed.change(slot, null, slot.region));
-filings.forEach(filing -> passes.add(slot -> filing.change(slot, null, slot.region)));
-(slots.size() < MANY_REGIONS ? passes.stream() : passes.parallelStream()).forEach(slots::forEach);
-}
+  /** Takes the first regions. A large cluster's indexes are built side by side. */
+  void load(List<Region> regions) {
+    List<Slot> slots = regions.stream().map(Slot::new).toList();
+    List<Consumer<Slot>> passes = new ArrayList<>();
+    passes.add(this::add);
+    passes.add(slot -> addOwner(ownersByGroup, slot.region.group(), slot.region));
+    passes.add(slot -> addOwner(ownersByDatabase, slot.region.databaseId(), slot.region));
+    passes.add(slot -> countIfVisible(slot.region, 1));
+    passes.add(slot -> file(slot, tried, false, isTried(slot.region)));
+    passes.add(slot -> ofUnconfirmed.change(slot, null, slot.region));
+    filings.forEach(filing -> passes.add(slot -> filing.change(slot, null, slot.region)));
+    (slots.size() < MANY_REGIONS ? passes.stream() : passes.parallelStream())
+        .forEach(slots::forEach);
+  }
 
-private void add(Slot slot) {
-byId.put(slot.region.id(), slot);
-inOrder.put(slot.region.id(), slot);
-charges.add(slot.region.databaseId(), CatalogBytes.REGION);
-}
+  private void add(Slot slot) {
+    byId.put(slot.region.id(), slot);
+    inOrder.put(slot.region.id(), slot);
+    charges.add(slot.region.databaseId(), CatalogBytes.REGION);
+  }
 
-private static <K> void addOwner(OwnerIndex<K> index, K key, Region region) {
-if (region.lease() != Tenure.NO_OWNER) {
-index.add(key, region.lease());
-}
-}
+  private static <K> void addOwner(OwnerIndex<K> index, K key, Region region) {
+    if (region.lease() != Tenure.NO_OWNER) {
+      index.add(key, region.lease());
+    }
+  }
 
-void put(Region region) {
+  void put(Region region) {
     Slot slot = byId.get(region.id());
     Region old = slot == null ? null : slot.region;
     if (slot == null) {
       slot = new Slot(region);
       add(slot);
-
-}
+    }
     slot.region = region;
     if (old == null || !isFiledAlike(old, region)) {
       refile(slot, old, region);
     }
     ofUnconfirmed.change(slot, old, region);
 
-file(slot, tried, old != null && isTried(old), isTried(region));
+    file(slot, tried, old != null && isTried(old), isTried(region));
   }
 
   private static void file(Slot slot, IdMap<Slot> set, boolean wasMember, boolean isMember) {
@@ -402,7 +408,7 @@ file(slot, tried, old != null && isTried(old), isTried(region));
     }
     filings.forEach(filing -> filing.change(slot, old, now));
 
-if (old == null
+    if (old == null
         || now == null
         || old.epoch() != now.epoch()
         || old.lease() != now.lease()
@@ -426,12 +432,12 @@ if (old == null
     }
     if (now != null) {
       liveOwners.countChanged(now.lease());
-addOwner(ownersByGroup, now.group(), now);
-addOwner(ownersByDatabase, now.databaseId(), now);
-}
-}
+      addOwner(ownersByGroup, now.group(), now);
+      addOwner(ownersByDatabase, now.databaseId(), now);
+    }
+  }
 
-private void forgetSharesOf(@Nullable Region region) {
+  private void forgetSharesOf(@Nullable Region region) {
     if (region != null) {
       sharesByTable.remove(region.tableId());
     }
@@ -470,17 +476,15 @@ private void forgetSharesOf(@Nullable Region region) {
     return spans.isEmpty() ? List.of() : spans.stream().map(Span::lease).toList();
   }
 
-  
-
-private static boolean isOpening(Region region) {
+  private static boolean isOpening(Region region) {
     return region.tenure().confirmedAt() == 0 && !region.tenure().isConfirmed();
   }
 
   private record Filing<K>(IdIndex<K, Slot> index, Function<Region, List<K>> keysOf) {
-/** Files a region under the keys of its new value in place of the old. Either may be absent. */
-void change(Slot slot, @Nullable Region old, @Nullable Region now) {
+    /** Files a region under the keys of its new value in place of the old. Either may be absent. */
+    void change(Slot slot, @Nullable Region old, @Nullable Region now) {
 
-List<K> before = old == null ? List.of() : keysOf.apply(old);
+      List<K> before = old == null ? List.of() : keysOf.apply(old);
       List<K> after = now == null ? List.of() : keysOf.apply(now);
       if (!before.equals(after)) {
         before.forEach(key -> index.remove(key, slot.region.id()));

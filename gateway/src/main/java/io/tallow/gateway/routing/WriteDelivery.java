@@ -81,6 +81,10 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       this.id = id;
     }
 
+    boolean isFirstResendInEpoch() {
+      return firstUnanswered != null && (lastUnanswered == null || lastUnanswered.epoch() < epoch);
+    }
+
     Target target() {
       return new Target(batch.regionId(), epoch, batch.tableId(), batch.version());
     }
@@ -444,7 +448,13 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       for (Part part : carried) {
         RegionBatch batch = part.batch;
         content.add(
-            new Batch(part.target(), batch.rows(), batch.use(), part.id, part.firstUnanswered));
+            new Batch(
+                part.target(),
+                batch.rows(),
+                batch.use(),
+                part.id,
+                part.firstUnanswered,
+                part.isFirstResendInEpoch()));
         // The owner rules out a batch's earlier tries only until this try's deadline.
         if (part.lastUnanswered != null && part.lastUnanswered.epoch() == part.epoch) {
           notAfter = Math.max(notAfter, part.lastUnanswered.notAfter());

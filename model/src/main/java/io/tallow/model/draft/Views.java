@@ -120,7 +120,7 @@ record Views(CatalogDraft draft) {
     int first = Column.commonStart(before, after);
     int last = Column.commonEnd(before, after, Math.min(before.size(), after.size()) - first);
 
-Map<Integer, ValueType> types =
+    Map<Integer, ValueType> types =
         after.subList(first, after.size() - last).stream()
             .filter(column -> !column.isHidden())
             .collect(Collectors.toMap(Column::id, ValueType::shownFor));

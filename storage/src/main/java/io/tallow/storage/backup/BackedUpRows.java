@@ -1,12 +1,12 @@
 package io.tallow.storage.backup;
-import io.tallow.storage.region.Services;
-import io.tallow.model.ObjectName;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.KeyRange;
+import io.tallow.model.ObjectName;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.storage.region.Services;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,9 @@ final class BackedUpRows implements RegionObjects {
         .thenComposeAsync(
             store -> {
               RegionStore.Snapshot pinned = store.pin();
-              return services.loop().adopt(services.engine().scan(plan, List.of(pinned)))
+              return services
+                  .loop()
+                  .adopt(services.engine().scan(plan, List.of(pinned)))
                   .whenComplete((_, _) -> {
                     pinned.close();
                     store.close();
@@ -51,7 +53,8 @@ final class BackedUpRows implements RegionObjects {
   public CompletableFuture<byte[]> read(ObjectName name, int offset, int length) {
     return CompletableFuture.completedFuture(name)
         .thenComposeAsync(this::whole, services.loop())
-        .thenApply(bytes -> Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
+        .thenApply(bytes ->
+            Arrays.copyOfRange(bytes, offset, length < 0 ? bytes.length : offset + length));
   }
 
   @Override

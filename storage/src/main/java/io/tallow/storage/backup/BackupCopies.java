@@ -31,9 +31,10 @@ public final class BackupCopies {
   /** What a region's latest backup has found or put in its folder, and need not read again. */
   private record Checked(String backupId, Set<String> files) {}
 
-  private record Search(String folder, List<RegionRequest.Source> regions, long minTime, long maxTime) {}
+  private record Search(
+      String folder, List<RegionRequest.Source> regions, long minTime, long maxTime) {}
 
-private final Services services;
+  private final Services services;
   private final CopyMemory memory;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
   private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
@@ -44,7 +45,7 @@ private final Services services;
 
   private final Map<Search, CompletableFuture<Boolean>> rowSearches = new HashMap<>();
 
-public BackupCopies(Services services) {
+  public BackupCopies(Services services) {
     this.services = services;
     memory =
         new CopyMemory(
@@ -87,28 +88,48 @@ public BackupCopies(Services services) {
   }
 
   public CompletableFuture<RegionRequest.Searched> search(RegionRequest.SearchBackup request) {
-var key = new Search(request.folder(), request.regions(), request.plan().minTime(), request.plan().maxTime());
-return join(rowSearches, key, () -> searchInTurn(request)).thenApply(RegionRequest.Searched::new);
-}
+    var key =
+        new Search(
+            request.folder(),
+            request.regions(),
+            request.plan().minTime(),
+            request.plan().maxTime());
+    return join(rowSearches, key, () -> searchInTurn(request))
+        .thenApply(RegionRequest.Searched::new);
+  }
 
-private CompletableFuture<Boolean> searchInTurn(RegionRequest.SearchBackup request) {
-CompletableFuture<Boolean> found = CompletableFuture.completedFuture(false);
-for (RegionRequest.Source region : request.regions()) {
-found = found.thenCompose(already -> already ? CompletableFuture.completedFuture(true)
-: new BackedUpRows(services, object -> read(request.folder(), BackupFolder.objectFile(region.regionId(), object))).hasAny(region.manifest(), request.plan()));
-}
-return found;
-}
+  private CompletableFuture<Boolean> searchInTurn(RegionRequest.SearchBackup request) {
+    CompletableFuture<Boolean> found = CompletableFuture.completedFuture(false);
+    for (RegionRequest.Source region : request.regions()) {
+      found =
+          found.thenCompose(already ->
+              already
+                  ? CompletableFuture.completedFuture(true)
+                  : new BackedUpRows(
+                          services,
+                          object ->
+                              read(
+                                  request.folder(),
+                                  BackupFolder.objectFile(region.regionId(), object)))
+                      .hasAny(region.manifest(), request.plan()));
+    }
+    return found;
+  }
 
-private CompletableFuture<byte[]> read(String folder, String file) {
-var contents = new CompletableFuture<byte[]>();
-return memory.fromFolder(folder, parcel -> new BackupFolder(services.loop(), folder).read(file, parcel), bytes -> {
-contents.complete(bytes);
-return CompletableFuture.completedFuture(Done.DONE);
-}).thenCompose(_ -> contents);
-}
+  private CompletableFuture<byte[]> read(String folder, String file) {
+    var contents = new CompletableFuture<byte[]>();
+    return memory
+        .fromFolder(
+            folder,
+            parcel -> new BackupFolder(services.loop(), folder).read(file, parcel),
+            bytes -> {
+              contents.complete(bytes);
+              return CompletableFuture.completedFuture(Done.DONE);
+            })
+        .thenCompose(_ -> contents);
+  }
 
-private static <K, R> CompletableFuture<R> join(
+  private static <K, R> CompletableFuture<R> join(
       Map<K, CompletableFuture<R>> running, K key, Supplier<CompletableFuture<R>> start) {
     CompletableFuture<R> work = running.get(key);
     if (work == null) {

@@ -35,9 +35,10 @@ public final class CopyMemory {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(1);
 
   /**
- * Each try gets longer, so that two slow folders cannot undo each other's work for ever. But no copy
- * waits for another longer than it would itself be waited for, so a quick folder never waits long.
- */
+   * Each try gets longer, so that two slow folders cannot undo each other's work for ever. But no
+   * copy waits for another longer than it would itself be waited for, so a quick folder never waits
+   * long.
+   */
   private static final int PATIENCE_GROWTH = 4;
 
   private final Loop loop;
@@ -52,8 +53,9 @@ public final class CopyMemory {
   /** One try. */
   private final class Copy {
     final String folder;
-    final Parcel parcel = new Parcel(); final CompletableFuture<Done> room = new CompletableFuture<>();
-Duration patience;
+    final Parcel parcel = new Parcel();
+    final CompletableFuture<Done> room = new CompletableFuture<>();
+    Duration patience;
     long charged;
     long moved;
     long movedAt;
@@ -88,12 +90,15 @@ Duration patience;
         movedAt = loop.nanoTime();
       }
       return loop.nanoTime() - movedAt >= allowance().toNanos();
-}
+    }
 
-Duration allowance() {
-return Stream.concat(Stream.of(this), waiting.stream().filter(other -> !other.folder.equals(folder)))
-.map(copy -> copy.patience).min(Comparator.naturalOrder()).orElseThrow();
-}
+    Duration allowance() {
+      return Stream.concat(
+              Stream.of(this), waiting.stream().filter(other -> !other.folder.equals(folder)))
+          .map(copy -> copy.patience)
+          .min(Comparator.naturalOrder())
+          .orElseThrow();
+    }
   }
 
   public CopyMemory(Loop loop, long capacity, LongConsumer displaceCaches) {
@@ -172,8 +177,9 @@ return Stream.concat(Stream.of(this), waiting.stream().filter(other -> !other.fo
     watching = false;
     for (Copy copy : inOthersWay().filter(Copy::hasStalled).toList()) {
       inFolders.remove(copy);
-      copy.patience = Collections.max(List.of(copy.patience, copy.allowance().multipliedBy(PATIENCE_GROWTH)));
-copy.parcel.recall();
+      copy.patience =
+          Collections.max(List.of(copy.patience, copy.allowance().multipliedBy(PATIENCE_GROWTH)));
+      copy.parcel.recall();
       copy.charge(0);
     }
     admit();

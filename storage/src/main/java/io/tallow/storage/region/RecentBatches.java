@@ -48,6 +48,7 @@ public final class RecentBatches {
 
   private final Long2LongMap highestSerials = new Long2LongOpenHashMap(0);
   private TryMark forgotten = NOTHING;
+  private TryMark forgottenOfEarlierEpochs = NOTHING;
   private long inheritedUntil = Long.MAX_VALUE;
 
   RecentBatches(long epoch) {
@@ -61,9 +62,10 @@ public final class RecentBatches {
   void load(byte[] section) {
     stored.clear();
     forgotten = NOTHING;
+    forgottenOfEarlierEpochs = NOTHING;
     ByteBuffer bytes = ByteBuffer.wrap(section);
     if (bytes.hasRemaining() && bytes.getLong() < epoch) {
-      forgotten = readMark(bytes);
+      noteForgotten(readMark(bytes));
       while (bytes.hasRemaining()) {
         add(stored, new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
       }
@@ -113,8 +115,10 @@ public final class RecentBatches {
    * Gives the answer that the batch's other tries dictate, or null if none of them was taken.
    *
    * @param unanswered null unless this try is a resend
+   * @param firstInEpoch if true, what this owner has stored and forgotten cannot be this batch
    */
-  public @Nullable Outcome outcomeOfOtherTries(ChangeId id, @Nullable TryMark unanswered) {
+  public @Nullable Outcome outcomeOfOtherTries(
+      ChangeId id, @Nullable TryMark unanswered, boolean firstInEpoch) {
     boolean mayBeKnown = id.serial() <= highestSerials.get(id.sender());
     if (mayBeKnown && holds(stored, id)) {
       return Outcome.DONE;
@@ -122,7 +126,7 @@ public final class RecentBatches {
       return Outcome.BUSY;
     } else if (unanswered == null) {
       return holds(overtaken, id) ? Outcome.UNKNOWN : null;
-    } else if (!unanswered.isAfter(forgotten)) {
+    } else if (!unanswered.isAfter(firstInEpoch ? forgottenOfEarlierEpochs : forgotten)) {
       return Outcome.UNKNOWN;
     }
     return holds(overtaken, id) ? Outcome.STALE_SCHEMA : null;
@@ -166,7 +170,14 @@ public final class RecentBatches {
         return;
       }
       stored.remove();
-      forgotten = oldest.isAfter(forgotten) ? oldest : forgotten;
+      noteForgotten(oldest);
+    }
+  }
+
+  private void noteForgotten(TryMark mark) {
+    forgotten = mark.isAfter(forgotten) ? mark : forgotten;
+    if (mark.epoch() < epoch && mark.isAfter(forgottenOfEarlierEpochs)) {
+      forgottenOfEarlierEpochs = mark;
     }
   }
 

@@ -252,7 +252,10 @@ public final class Writes {
       ChangeId id = batch.id();
       RecentBatches recent = region.recentBatches();
       recent.expire(now);
-      Outcome dictated = id == null ? null : recent.outcomeOfOtherTries(id, batch.unanswered());
+      Outcome dictated =
+          id == null
+              ? null
+              : recent.outcomeOfOtherTries(id, batch.unanswered(), batch.firstInEpoch());
       if (dictated != null) {
         return dictated;
       }

@@ -20,13 +20,13 @@ class RecentBatchesTest {
   @Test
   void aResendIsDoneOnlyOnceItsFirstTryIsDurable() {
     owner.began(ROWS);
-    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.BUSY);
-    assertThat(nextOwner().outcomeOfOtherTries(ID, FIRST_TRY)).isNull();
+    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.BUSY);
+    assertThat(nextOwner().outcomeOfOtherTries(ID, FIRST_TRY, false)).isNull();
 
     owner.logged(ROWS);
-    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.DONE);
-    assertThat(nextOwner().outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.DONE);
-    assertThat(nextOwner().outcomeOfOtherTries(OTHER, FIRST_TRY)).isNull();
+    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.DONE);
+    assertThat(nextOwner().outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.DONE);
+    assertThat(nextOwner().outcomeOfOtherTries(OTHER, FIRST_TRY, false)).isNull();
   }
 
   @Test
@@ -36,8 +36,8 @@ class RecentBatchesTest {
     owner.expire(5 * SECOND);
 
     for (RecentBatches batches : List.of(owner, nextOwner())) {
-      assertThat(batches.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.UNKNOWN);
-      assertThat(batches.outcomeOfOtherTries(OTHER, new TryMark(1, 4 * SECOND))).isNull();
+      assertThat(batches.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.UNKNOWN);
+      assertThat(batches.outcomeOfOtherTries(OTHER, new TryMark(1, 4 * SECOND), false)).isNull();
     }
   }
 
@@ -48,9 +48,25 @@ class RecentBatchesTest {
     next.opened(1000 * SECOND);
 
     next.expire(1004 * SECOND);
-    assertThat(next.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.DONE);
+    assertThat(next.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.DONE);
     next.expire(1011 * SECOND);
-    assertThat(next.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(next.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void anOwnersForgottenBatchesCastNoDoubtOnATryThatWentToTheOwnerBefore() {
+    owner.began(ROWS);
+    owner.logged(ROWS);
+    owner.expire(5 * SECOND);
+    RecentBatches next = nextOwner();
+    next.began(ROWS);
+    next.logged(ROWS);
+    next.expire(5 * SECOND);
+    var lateTry = new TryMark(1, 20 * SECOND);
+
+    assertThat(next.outcomeOfOtherTries(OTHER, lateTry, true)).isNull();
+    assertThat(next.outcomeOfOtherTries(OTHER, lateTry, false)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(next.outcomeOfOtherTries(ID, FIRST_TRY, true)).isEqualTo(Outcome.UNKNOWN);
   }
 
   @Test
@@ -58,9 +74,9 @@ class RecentBatchesTest {
     owner.overtake(ID, 3 * SECOND);
     owner.expire(3 * SECOND);
 
-    assertThat(owner.outcomeOfOtherTries(ID, null)).isEqualTo(Outcome.UNKNOWN);
-    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY)).isEqualTo(Outcome.STALE_SCHEMA);
-    assertThat(owner.outcomeOfOtherTries(OTHER, null)).isNull();
+    assertThat(owner.outcomeOfOtherTries(ID, null, false)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(owner.outcomeOfOtherTries(ID, FIRST_TRY, false)).isEqualTo(Outcome.STALE_SCHEMA);
+    assertThat(owner.outcomeOfOtherTries(OTHER, null, false)).isNull();
   }
 
   private RecentBatches nextOwner() {

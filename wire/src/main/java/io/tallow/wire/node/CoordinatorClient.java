@@ -28,18 +28,19 @@ public final class CoordinatorClient {
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
   /** No election takes this long. After it, thousands of nodes must not swamp those that start. */
-private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
+  private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
 
-private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
 
-private final Loop loop;
+  private final Loop loop;
   private final Network network;
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
 
-/** Since when every call has been refused, and no probe has come. */
-private @Nullable Long refusedSince;
+  /** Since when every call has been refused, and no probe has come. */
+  private @Nullable Long refusedSince;
+
   private volatile @Nullable Address lastHeard;
   private volatile int version = VersionRange.OF_THIS_BUILD.oldest();
 
@@ -82,8 +83,8 @@ private @Nullable Long refusedSince;
     }
     int index = coordinators.indexOf(leader);
     boolean wasResting = rest().isPositive();
-refusedSince = null;
-if (index != favourite || wasResting) {
+    refusedSince = null;
+    if (index != favourite || wasResting) {
       favourite = index;
       List.copyOf(unanswered).forEach(Call::send);
     }
@@ -100,12 +101,13 @@ if (index != favourite || wasResting) {
   }
 
   /** The pause after a round in which all coordinators have refused. A leader's probe ends it. */
-private Duration rest() {
-long overdue = refusedSince == null ? 0 : loop.nanoTime() - refusedSince - LONG_ABSENCE.toNanos();
-return Duration.ofNanos(Math.clamp(overdue / 4, 0, LONGEST_REST.toNanos()));
-}
+  private Duration rest() {
+    long overdue =
+        refusedSince == null ? 0 : loop.nanoTime() - refusedSince - LONG_ABSENCE.toNanos();
+    return Duration.ofNanos(Math.clamp(overdue / 4, 0, LONGEST_REST.toNanos()));
+  }
 
-private final class Call<R> {
+  private final class Call<R> {
     final CoordinatorRequest<R> request;
     final Duration limit;
     final long began = loop.nanoTime();
@@ -159,18 +161,18 @@ private final class Call<R> {
       }
       if (failure == null) {
         favourite = target;
-refusedSince = null;
+        refusedSince = null;
         reply.complete(Objects.requireNonNull(value));
       } else if (TallowException.unwrap(failure) instanceof TallowException error
           && error.code() != ErrorCode.NOT_LEADER) {
         refusedSince = null;
-reply.completeExceptionally(error);
+        reply.completeExceptionally(error);
       } else {
         refusals++;
-refusedSince = Objects.requireNonNullElse(refusedSince, loop.nanoTime());
+        refusedSince = Objects.requireNonNullElse(refusedSince, loop.nanoTime());
         // After one quick round, back off, so that an election does not start a stampede.
         Duration pause = BACKOFF.after(refusals / coordinators.size());
-sendLater(refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause, target + 1);
+        sendLater(refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause, target + 1);
       }
     }
 

@@ -34,6 +34,7 @@ final class StandInStorage extends StandIn {
   private static final Duration FLUSH_AGE = Duration.ofMinutes(3);
   private static final Duration TRIM_PERIOD = FLUSH_AGE.dividedBy(12);
   private static final int MOST_VERSION_CHECKS = 2;
+  private static final int MOST_REGIONS_FOR_UNHURRIED_FLUSHES = 450;
 
   /** For each region, on average, between two requests that a change affects. */
   private static final Duration REQUEST_GAP = Duration.ofMillis(100);
@@ -235,16 +236,29 @@ final class StandInStorage extends StandIn {
       openSegment(2);
     }
     ask(new CoordinatorRequest.TrimLog(lease, ++entries));
-    regions.forEach((id, held) -> {
-      if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
-        flush(id, held);
-      }
-    });
+    flushSome();
   }
 
-  private void flush(long id, Held held) {
+  /** Like a real node, it spreads its flushes, so that their requests do not share packets. */
+  private void flushSome() {
+    regions
+        .keySet()
+        .forEach(id -> {
+          if (loop.random().nextLong(FLUSH_AGE.dividedBy(TRIM_PERIOD)) == 0) {
+            loop.schedule(
+                Duration.ofNanos(loop.random().nextLong(TRIM_PERIOD.toNanos())), () -> flush(id));
+          }
+        });
+  }
+
+  private void flush(long id) {
+    Held held = regions.get(id);
+    if (held == null) {
+      return;
+    }
+    boolean unhurried = regions.size() <= MOST_REGIONS_FOR_UNHURRIED_FLUSHES;
     long epoch = held.spec().epoch();
-    ObjectName manifest = new ObjectName(epoch, entries);
+    ObjectName manifest = new ObjectName(epoch, ++entries);
     var commit =
         new CoordinatorRequest.CommitManifest(
             lease,
@@ -253,8 +267,9 @@ final class StandInStorage extends StandIn {
             held.spec().placement().version(),
             held.manifest(),
             manifest,
-            entries);
-    ask(new CoordinatorRequest.BeginRewrite(lease, id, true))
+            entries,
+            unhurried);
+    ask(new CoordinatorRequest.BeginRewrite(lease, id, true, unhurried))
         .thenCompose(_ -> insist(commit))
         .thenAccept(committed -> {
           if (committed.accepted()) {

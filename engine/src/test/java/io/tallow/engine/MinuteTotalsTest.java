@@ -8,6 +8,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -261,6 +263,26 @@ class MinuteTotalsTest {
     }
   }
 
+  @Test
+  void aggregatesThatShareTheirTotalsAreRightWhicheverReadTheStoredOnes() {
+    ScanPlan hour = askForAnHour();
+    List<ScanPlan> plans =
+        Stream.of(Aggregate.Function.SUM, Aggregate.Function.COUNT, Aggregate.Function.AVG)
+            .map(function ->
+                List.of(
+                    Turbines.aggregate(function, Turbines.POWER),
+                    Turbines.aggregate(function, Turbines.STATUS)))
+            .map(both -> hour.giving(new ScanPlan.Groups(List.of(), both, 1)))
+            .toList();
+    plans.forEach(this::check);
+    region.flush(schema, now);
+    for (ScanPlan first : plans) {
+      region.reopen(range);
+      assertThat(region.rowsRead(first)).isLessThan(1800);
+      plans.forEach(this::check);
+    }
+  }
+
   private ScanPlan askForAnHour() {
     for (; now < 60 * MINUTE; now += MINUTE / 60) {
       apply(List.<Object[]>of(row(now, 0)));
@@ -390,6 +412,12 @@ class MinuteTotalsTest {
     // Three lists of aggregates, whose stored minutes come and go beside each other.
     var all = (ScanPlan.Groups) (random.nextBoolean() ? plan : withoutFirstValues(plan)).output();
     int first = random.nextBoolean() ? 0 : random.nextInt(3);
+    List<Aggregate> aggregates =
+        new ArrayList<>(all.aggregates().subList(first, all.aggregates().size()));
+    Aggregate.Function sharing =
+        random.nextBoolean() ? Aggregate.Function.SUM : Aggregate.Function.COUNT;
+    aggregates.addFirst(
+        Turbines.aggregate(sharing, random.nextBoolean() ? Turbines.POWER : Turbines.STATUS));
     List<Expression> keys = new ArrayList<>(all.keys());
     if (random.nextBoolean()) {
       keys.add(Turbines.FARM);
@@ -406,9 +434,7 @@ class MinuteTotalsTest {
             Operation.NOT_EQUAL, ValueType.BOOLEAN, Turbines.FARM, Expression.Constant.of("f1"));
     return plan.ofSeries(
             filters.get(random.nextInt(filters.size())), random.nextInt(6) == 0 ? notFirst : null)
-        .giving(
-            new ScanPlan.Groups(
-                keys, all.aggregates().subList(first, all.aggregates().size()), 1 << 20));
+        .giving(new ScanPlan.Groups(keys, aggregates, 1 << 20));
   }
 
   private void write() {

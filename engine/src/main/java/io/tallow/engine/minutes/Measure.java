@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An aggregate that can be kept as rows arrive, since it reads only one number of each.
  *
  * @param field the code of the field that it reads, or {@link #TIME}
- * @param id the same for aggregates with the same states, and much quicker to compare
+ * @param id the same for equal aggregates, and much quicker to compare
  */
 public record Measure(Aggregate aggregate, int field, long id) {
   static final int TIME = -1;
@@ -25,7 +25,7 @@ public record Measure(Aggregate aggregate, int field, long id) {
         null);
   }
 
-  /** Returns null for any other aggregate. */
+  /** Returns the measure from which an aggregate can be read, if there is one. */
   public static @Nullable Measure of(Aggregate aggregate, int timeId) {
     ValueType type = aggregate.inputType();
     int columnId = aggregate.input() == null ? timeId : columnIdOf(aggregate.input());
@@ -37,8 +37,32 @@ public record Measure(Aggregate aggregate, int field, long id) {
     }
     FieldKind kind =
         type.storage() == ValueType.Storage.DOUBLES ? FieldKind.DOUBLE : FieldKind.INTEGER;
+    Aggregate kept = keptFor(aggregate);
     return new Measure(
-        aggregate, columnId == timeId ? TIME : kind.field(columnId), idOf(columnId, aggregate));
+        kept, columnId == timeId ? TIME : kind.field(columnId), idOf(columnId, kept));
+  }
+
+  /** Returns the aggregate whose cells begin with another's, so that several share their totals. */
+  private static Aggregate keptFor(Aggregate asked) {
+    boolean isNumber =
+        asked.input() != null
+            && (asked.inputType() == ValueType.DOUBLE || asked.inputType().isInteger());
+    return switch (asked.function()) {
+      case SUM, COUNT ->
+          isNumber ? new Aggregate(Aggregate.Function.AVG, asked.input(), null) : asked;
+      case VAR_SAMP -> new Aggregate(Aggregate.Function.VAR_POP, asked.input(), null);
+      default -> asked;
+    };
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Measure measure && id == measure.id;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
   }
 
   private static int columnIdOf(Expression expression) {
@@ -47,14 +71,8 @@ public record Measure(Aggregate aggregate, int field, long id) {
 
   @SuppressWarnings("EnumOrdinal") // It never leaves this process.
   private static long idOf(int columnId, Aggregate aggregate) {
-    Aggregate.Function function =
-        switch (aggregate.function()) {
-          case AVG -> Aggregate.Function.SUM;
-          case VAR_SAMP -> Aggregate.Function.VAR_POP;
-          default -> aggregate.function();
-        };
     return (long) columnId << Integer.SIZE
         | (long) aggregate.inputType().ordinal() << Short.SIZE
-        | function.ordinal();
+        | aggregate.function().ordinal();
   }
 }

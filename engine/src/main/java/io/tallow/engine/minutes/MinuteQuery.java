@@ -26,6 +26,11 @@ public record MinuteQuery(
         && table.tagIds().equals(other.tagIds());
   }
 
+  /** Returns its measures, each once. */
+  public List<Measure> distinctMeasures() {
+    return measures.stream().distinct().toList();
+  }
+
   long firstWholeMinute() {
     return Math.ceilDiv(minTime, Minutes.MINUTE);
   }

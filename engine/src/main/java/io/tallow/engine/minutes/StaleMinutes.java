@@ -226,8 +226,8 @@ public final class StaleMinutes {
   /**
    * Takes the totals of the {@link #keys} in some whole minutes.
    *
-   * @param found has a group for each series and minute. Its aggregates are the query's, and then
-   *     the seconds with rows.
+   * @param found has a group for each series and minute. Its aggregates are the query's distinct
+   *     ones, and then the seconds with rows.
    */
   public void refresh(TimeSet.Range times, ScanResult.Partial found) {
     synchronized (window) {
@@ -272,15 +272,16 @@ public final class StaleMinutes {
    */
   private final class Refreshed {
     private final FarmMinutes farm;
-    private final @Nullable Totals[] totals = new Totals[query.measures().size()];
+    private final List<Measure> measures = query.distinctMeasures();
+    private final @Nullable Totals[] totals = new Totals[measures.size()];
     private final long minutes;
 
     Refreshed(FarmMinutes farm, long computed) {
       this.farm = farm;
       minutes = computed & farm.unchangedSince(query.position());
       for (int i = 0; i < totals.length; i++) {
-        Totals own = farm.totalsOf(query.measures().get(i));
-        if (own != null && !Arrays.asList(totals).contains(own)) {
+        Totals own = farm.totalsOf(measures.get(i));
+        if (own != null) {
           totals[i] = own;
           own.current &= ~minutes;
           for (long left = minutes; left != 0; left &= left - 1) {
@@ -358,9 +359,10 @@ public final class StaleMinutes {
     if (groups.length > MOST_TIMES_PER_SERIES * farm.capacity) {
       return;
     }
+    List<Measure> measures = query.distinctMeasures();
     long[] times = Arrays.stream(groups).mapToLong(group -> found.bucketOfGroup()[group]).toArray();
-    for (int i = 0; i < query.measures().size(); i++) {
-      Totals totals = farm.totalsOf(query.measures().get(i));
+    for (int i = 0; i < measures.size(); i++) {
+      Totals totals = farm.totalsOf(measures.get(i));
       if (totals != null) {
         var states = new AggregateStates(totals.measure.aggregate(), groups.length);
         for (int time = 0; time < groups.length; time++) {

@@ -126,7 +126,7 @@ final class MinuteRefresh {
   }
 
   private List<Aggregate> aggregates() {
-    return query.measures().stream().map(Measure::aggregate).toList();
+    return query.distinctMeasures().stream().map(Measure::aggregate).toList();
   }
 
   private Expression.Column time() {

@@ -49,25 +49,28 @@ public final class AggregateStates {
         0);
   }
 
-  /** Replaces consecutive groups with another's. */
+  /** Replaces consecutive groups with another's, whose cells begin with this aggregate's. */
   public void copy(int firstGroup, AggregateStates other, int otherFirstGroup, int count) {
     int width = accumulator.width;
-    System.arraycopy(
-        other.accumulator.cells,
-        otherFirstGroup * width,
-        accumulator.cells,
-        firstGroup * width,
-        count * width);
+    int otherWidth = other.accumulator.width;
+    long[] own = accumulator.cells;
+    long[] theirs = other.accumulator.cells;
+    for (int cell = 0; cell < width; cell++) {
+      for (int i = 0; i < count; i++) {
+        own[(firstGroup + i) * width + cell] = theirs[(otherFirstGroup + i) * otherWidth + cell];
+      }
+    }
   }
 
   /** Replaces each of a range of groups with the one of another's that is listed at its number. */
   public void gather(int from, int to, AggregateStates other, int[] otherGroups) {
+    int otherWidth = other.accumulator.width;
     int width = accumulator.width;
     long[] own = accumulator.cells;
     long[] theirs = other.accumulator.cells;
     for (int cell = 0; cell < width; cell++) {
       for (int group = from; group < to; group++) {
-        own[group * width + cell] = theirs[otherGroups[group] * width + cell];
+        own[group * width + cell] = theirs[otherGroups[group] * otherWidth + cell];
       }
     }
   }

@@ -121,7 +121,7 @@ final class Roles {
     }
     begin(environment.loop(), node::start);
     return new RunningNode(
-        environment.loop(), () -> node.isReady() && consensus.isAdmitted(), node::metrics);
+        environment.loop(), () -> node.isReady() && consensus.isReady(), node::metrics);
   }
 
   private RunningNode arbiter(NodeIdentity self, Environment environment, Path folder)

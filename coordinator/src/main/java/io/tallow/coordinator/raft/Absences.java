@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.time.Duration;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
@@ -19,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class Absences {
   private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
 
+  /** With too few witnesses, the loss of one leaves a pact that nobody can void. */
+  private static final Duration REVIEW_OF_FEW_WITNESSES = Duration.ofSeconds(3);
+
   private final RaftConfig config;
   private final Loop loop;
   private final OldDiskGuard guard;
@@ -29,6 +33,9 @@ final class Absences {
   private long reviewedAt;
   private long outdatedPact;
   private boolean askingWitnesses;
+  private boolean bothVouch;
+  private boolean hasVouched;
+  private volatile boolean owesAPact;
 
   Absences(
       RaftConfig config,
@@ -48,6 +55,7 @@ final class Absences {
 
   /** A member is absent only if neither of the others reaches it. */
   void answered(String peer, Standing standing, boolean admitted, Set<String> present) {
+    notePacts(standing.pact());
     for (var member : lastSeen.entrySet()) {
       String name = member.getKey();
       Pact own = guard.pact();
@@ -68,11 +76,36 @@ final class Absences {
         // No new pact can be made with a partner that has restarted since the review began.
         if (own.id() == outdatedPact) {
           guard.leaveNobodyOut();
-        } else if (isLongAgo(reviewedAt)) {
+        } else if (isDueForReview(own)) {
           inTurn(() -> review(own));
         }
       }
     }
+  }
+
+  /**
+   * Whether this member has restarted on its partner's word, and cannot yet vouch in return. Read on
+   * any thread.
+   */
+  boolean owesAPact() {
+    return owesAPact;
+  }
+
+  private void notePacts(@Nullable Pact theirs) {
+    Pact own = guard.pact();
+    boolean vouches = own != null && own.vouches();
+    hasVouched |= vouches;
+    owesAPact = !hasVouched && theirs != null && !leavesOut(theirs, config.name());
+    boolean wasSo = bothVouch;
+    bothVouch = vouches && theirs != null && theirs.vouches();
+    if (theirs != null && bothVouch && !wasSo) {
+      LOG.warn("{} is absent; the other two may now restart, one at a time, without it", theirs.leftOut());
+    }
+  }
+
+  private boolean isDueForReview(Pact own) {
+    return isLongAgo(reviewedAt)
+        || (PactWitnesses.of(own).size() < PactWitnesses.MOST && loop.nanoTime() - reviewedAt > REVIEW_OF_FEW_WITNESSES.toNanos());
   }
 
   private void inTurn(Supplier<CompletableFuture<Void>> asking) {
@@ -85,8 +118,7 @@ final class Absences {
   private CompletableFuture<Void> leaveOut(String absent) {
     return chooseWitnesses()
         .thenAccept(chosen -> {
-          LOG.warn(
-              "{} is absent; the other two may now restart, one at a time, without it", absent);
+          
           guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
           reviewedAt = loop.nanoTime();
         });

@@ -77,7 +77,9 @@ final class PeerLink {
     return closed;
   }
 
-  boolean isPresent(String peer) {
+  boolean owesAPact() { PeerWatch watch = peers; return watch != null && watch.owesAPact(); }
+
+ boolean isPresent(String peer) {
     PeerWatch watch = peers;
     return watch != null && watch.isPresent(peer);
   }

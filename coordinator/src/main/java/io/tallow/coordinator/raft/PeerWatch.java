@@ -132,7 +132,9 @@ final class PeerWatch {
     return present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
   }
 
-  boolean isPresent(String peer) {
+  boolean owesAPact() { return absences.owesAPact() && !self.listsArbiter(); }
+
+ boolean isPresent(String peer) {
     return present.containsKey(peer);
   }
 

@@ -140,6 +140,11 @@ public final class RatisConsensus implements Consensus {
     return session != null && session.feed().isAdmitted();
   }
 
+  /** Returns whether it is admitted, and another member may restart in its turn. */
+  public boolean isReady() {
+    return isAdmitted() && !link.owesAPact();
+  }
+
   /** Completes, on any thread, once a closed member has let go of its folder. */
   public CompletableFuture<Void> stopped() {
     return stopped;

@@ -87,6 +87,16 @@ class AbsencesTest {
     assertThat(guard.pact().witnessNames()).containsExactly("a", "b", "c", "d");
   }
 
+  /** After a host's reboot, its coordinator makes a pact before its disk node answers. */
+  @Test
+  void aFourthWitnessIsTakenWithinSeconds() {
+    startDisk("d");
+    hearThePartnerFor(Duration.ofSeconds(6));
+    world.machine("a").kill();
+
+    assertThat(world.await(witnesses.makeVoid(guard.pact()))).isTrue();
+  }
+
   @Test
   void aPartnerThatRestartsDuringAReviewIsStillVouchedFor() {
     startDisk("d");

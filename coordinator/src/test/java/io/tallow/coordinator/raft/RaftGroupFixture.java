@@ -286,7 +286,9 @@ final class RaftGroupFixture implements AutoCloseable {
               config.leaveOutAfter());
     }
 
-    boolean vouches() {
+    boolean isReady() { return consensus.isReady(); }
+
+ boolean vouches() {
       var ask = new RaftRequest.AskStanding(null);
       return CompletableFuture.supplyAsync(
               () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)

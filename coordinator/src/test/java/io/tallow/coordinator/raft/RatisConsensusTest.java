@@ -329,6 +329,31 @@ class RatisConsensusTest {
     }
   }
 
+  @Test
+  void aRollingRestartNeedWaitOnlyUntilEachIsReadyWhileTheThirdIsLongAbsent() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS, Duration.ofMillis(500))) {
+      group.addWitnesses(3);
+      Node absent = group.followersOf(group.settle()).getFirst();
+      absent.stop();
+      var wake = new CompletableFuture<Void>();
+      group.witnesses.getFirst().stallUntil(wake);
+      List<Node> pair = group.followersOf(absent);
+      await(() -> pair.stream().allMatch(Node::vouches));
+
+      try {
+        for (Node node : pair) {
+          node.stop();
+          node.start();
+          await(node::isReady);
+        }
+      } finally {
+        wake.complete(null);
+      }
+
+      assertThat(group.commit("after", 1)).isNotEmpty();
+    }
+  }
+
   @ParameterizedTest(name = "it has restarted: {0}")
   @ValueSource(booleans = {false, true})
   void aMemberThatWasLeftOutGoesOnWithOneOfThePair(boolean restarted) throws Exception {

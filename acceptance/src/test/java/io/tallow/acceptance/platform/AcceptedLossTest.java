@@ -1,5 +1,6 @@
 package io.tallow.acceptance.platform;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.LocalCluster;
@@ -211,16 +212,41 @@ class AcceptedLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "such a split leaves no note", withExceptions = AssertionError.class)
   void aTableThatWasSplitBeforeVersionFourKeepsItsRows() throws Exception {
+    copyAndSplitBeforeVersionFour();
+
+    goOnFromTheCopy();
+
+    assertTheFortyRows();
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing on the disks names the children's table", withExceptions = AssertionError.class)
+  void soDoesOneThatAnEarlierReleaseSplitThen() throws Exception {
+    copyAndSplitBeforeVersionFour();
+    removeTheNotes();
+
+    goOnFromTheCopy();
+
+    assertTheFortyRows();
+  }
+
+  private void copyAndSplitBeforeVersionFour() throws Exception {
     foundBeforeVersionFour();
     long parent = fillOneRegion();
     copyTheFolder();
     split(parent);
     awaitDeletion(parent);
-    goOnFromTheCopy();
+  }
 
-    assertTheFortyRows();
+  /** Earlier releases wrote none before cluster version 4. */
+  private void removeTheNotes() throws IOException {
+    try (Stream<Path> folders = Files.list(objectsOf(0).getParent())) {
+      for (Path folder : folders.toList()) {
+        Files.deleteIfExists(folder.resolve("999999999999999999-0"));
+      }
+    }
+    cluster.run("restart", "disk-1");
   }
 
   @Test
@@ -232,8 +258,7 @@ class AcceptedLossTest {
     long parent = regionIds().getFirst();
     split(parent);
     // Long enough for the log to be trimmed.
-    Pause.sleep(Duration.ofSeconds(4));
-    awaitDeletion(parent);
+    Pause.sleep(Duration.ofSeconds(4)); awaitDeletion(parent); removeTheNotes();
     goOnFromTheCopy();
 
     assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
@@ -321,8 +346,8 @@ class AcceptedLossTest {
   void childrenWithoutNotesStayThoughTheirSplitRollsBack() throws Exception {
     foundBeforeVersionFour();
     copyTheFolderInTheMiddleOfASplit(fillOneRegion());
-    long child = regionOf("north");
-    // The split then waits for the owner, and rolls back only after the salvage.
+    long child = regionOf("north"); removeTheNotes();
+ // The split then waits for the owner, and rolls back only after the salvage.
     cluster.pause("storage-1");
     goOnFromTheCopy();
     cluster.resume("storage-1");
@@ -347,8 +372,7 @@ class AcceptedLossTest {
       parent = regionOf(database);
       split(parent);
     }
-    long child = regionOf("last");
-    awaitDeletion(parent);
+    long child = regionOf("last"); awaitDeletion(parent); removeTheNotes();
     goOnFromTheCopy();
 
     client.execute("first", "DROP TABLE t");

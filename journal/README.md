@@ -43,6 +43,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Incremental backups share one folder](backups-share-a-folder.md)
 - [A backup catches up with the catalog](backups-that-catch-up.md)
 - [Repair by urgency](repair-by-urgency.md)
+- [What the tests of a second failure catch](second-failures-under-test.md)
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
 
 ## Failover and health

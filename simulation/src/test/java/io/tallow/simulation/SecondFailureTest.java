@@ -3,6 +3,8 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
+import io.tallow.disk.DiskSettings;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.DiskRequest;
@@ -15,7 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -164,6 +170,86 @@ final class SecondFailureTest {
     cluster.machines().forEach(cluster::bootIfDown);
     simulation.world.runFor(Duration.ofSeconds(5));
     return simulation.finish();
+  }
+
+  @Test
+  void aDiskThatIsLostWhileOthersAreBalancedIsSoonRepaired() {
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-4"), SecondFailureTest::loseADiskWhileBalancing))
+        .isEmpty();
+  }
+
+  private static Stage loseADiskWhileBalancing(long seed) {
+    Stage stage = onSixHosts(seed);
+    Machine lost = shuffledDisks(stage).getFirst();
+    // Under more load, compaction would soon replace all that the new disk has to fetch.
+    stage.slowLoad(Duration.ofSeconds(20));
+    stage.cluster.diskSettings = DiskSettings.SMALL.repairingAt(5);
+    stage.cluster.addDisk("disk-7", "host-7");
+    stage.until("balancing", () -> stage.state().regions().countPlacedOn("disk-7") > 0);
+    String name = lost.address().host();
+    List<Region> endangered = stage.state().regions().placedOn(name);
+
+    stage.cluster.destroy(lost);
+    stage.world.runFor(Duration.ofSeconds(30 + 35));
+
+    assertThat(stage.report("disk-7").missingCopies()).as("balancing goes on").isPositive();
+    assertThat(stage.state().regions().countPlacedOn(name)).isZero();
+    assertThat(endangered)
+        .anyMatch(region ->
+            stage.now(region).contents().disks().stream()
+                .filter(disk -> !region.contents().disks().contains(disk))
+                .flatMap(disk -> stage.world.machine(disk).volume().paths().stream())
+                .anyMatch(path -> path.startsWith("objects/" + region.id() + "/")));
+    stage.awaitService();
+    return stage;
+  }
+
+  @Test
+  void aHostThatRebootsInFiveMinutesCopiesOnlyWhatItMissed() {
+    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-3"), SecondFailureTest::reboot))
+        .isEmpty();
+  }
+
+  private static Stage reboot(long seed) {
+    Stage stage = onSixHosts(seed);
+    stage.slowLoad(Duration.ofSeconds(20));
+    stage.world.runFor(Duration.ofSeconds(20));
+    Machine disk = shuffledDisks(stage).getFirst();
+    Map<Machine, Set<String>> before = objects(stage);
+    Set<String> copied = new TreeSet<>();
+
+    stage.cluster.sameHost(disk).forEach(Machine::losePower);
+    for (int second = 0; second < 340; second++) {
+      if (second == 300) {
+        stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+      }
+      stage.world.runFor(Duration.ofSeconds(1));
+      objects(stage)
+          .forEach((other, now) ->
+              now.stream()
+                  .filter(
+                      path -> before.get(disk).contains(path) && !before.get(other).contains(path))
+                  .forEach(copied::add));
+    }
+
+    assertThat(before.get(disk)).isNotEmpty();
+    assertThat(copied).isEmpty();
+    assertThat(stage.report(disk.address().host()).state()).isEqualTo("up");
+    stage.settle();
+    return stage;
+  }
+
+  private static Map<Machine, Set<String>> objects(Stage stage) {
+    return stage.cluster.machines(Role.DISK).stream()
+        .collect(
+            Collectors.toMap(
+                disk -> disk,
+                disk ->
+                    disk.volume().paths().stream()
+                        .filter(path -> path.startsWith("objects/"))
+                        .collect(Collectors.toSet())));
   }
 
   private static void addTwoHosts(SimulatedCluster cluster) {

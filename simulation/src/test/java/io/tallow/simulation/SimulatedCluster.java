@@ -74,6 +74,8 @@ final class SimulatedCluster {
   /** For coordinators that start from now on. */
   int copies = 3;
 
+  DiskSettings diskSettings = DiskSettings.SMALL;
+
   /** Whether coordinators that start from now on find that their machines have rebooted. */
   boolean inNewPlaces;
 
@@ -345,7 +347,7 @@ final class SimulatedCluster {
       }
       case ARBITER -> throw new IllegalArgumentException("the ideal log has no arbiter");
       case DISK ->
-          new DiskNode(environment, identity, client, DiskSettings.SMALL)
+          new DiskNode(environment, identity, client, diskSettings)
               .start()
               .exceptionally(failure -> exitAndRestart(machine, failure));
       case STORAGE -> {

@@ -63,6 +63,7 @@ final class EarlyFlushTest {
     write(2, 25);
     write(3, 20);
     assertThat(flushedWithinSeconds(22)).containsExactly(2L);
+    assertThat(flushedWithinSeconds(8)).containsExactly(2L);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tallow.acceptance.platform;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.LocalCluster;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -221,7 +221,9 @@ class AcceptedLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing on the disks names the children's table", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "nothing on the disks names the children's table",
+      withExceptions = AssertionError.class)
   void soDoesOneThatAnEarlierReleaseSplitThen() throws Exception {
     copyAndSplitBeforeVersionFour();
     removeTheNotes();
@@ -258,7 +260,9 @@ class AcceptedLossTest {
     long parent = regionIds().getFirst();
     split(parent);
     // Long enough for the log to be trimmed.
-    Pause.sleep(Duration.ofSeconds(4)); awaitDeletion(parent); removeTheNotes();
+    Pause.sleep(Duration.ofSeconds(4));
+    awaitDeletion(parent);
+    removeTheNotes();
     goOnFromTheCopy();
 
     assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
@@ -346,8 +350,9 @@ class AcceptedLossTest {
   void childrenWithoutNotesStayThoughTheirSplitRollsBack() throws Exception {
     foundBeforeVersionFour();
     copyTheFolderInTheMiddleOfASplit(fillOneRegion());
-    long child = regionOf("north"); removeTheNotes();
- // The split then waits for the owner, and rolls back only after the salvage.
+    long child = regionOf("north");
+    removeTheNotes();
+    // The split then waits for the owner, and rolls back only after the salvage.
     cluster.pause("storage-1");
     goOnFromTheCopy();
     cluster.resume("storage-1");
@@ -372,7 +377,9 @@ class AcceptedLossTest {
       parent = regionOf(database);
       split(parent);
     }
-    long child = regionOf("last"); awaitDeletion(parent); removeTheNotes();
+    long child = regionOf("last");
+    awaitDeletion(parent);
+    removeTheNotes();
     goOnFromTheCopy();
 
     client.execute("first", "DROP TABLE t");

@@ -125,7 +125,7 @@ public final class NodeProcess {
     return Files.exists(copy());
   }
 
-  synchronized void killAndEmptyDisk() throws IOException {
+  public synchronized void killAndEmptyDisk() throws IOException {
     kill();
     Folders.delete(folder);
     note("disk emptied");

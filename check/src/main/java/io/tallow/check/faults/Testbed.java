@@ -120,6 +120,23 @@ public final class Testbed implements AutoCloseable {
     return copies;
   }
 
+  /**
+   * Starts destroyed voters on empty folders at new addresses. Each knows only its own new address,
+   * and no other node is told.
+   */
+  public void replaceElsewhere(List<Node> voters) throws IOException {
+    List<Node> formerGroup = nodes(Role.COORDINATOR);
+    for (Node former : voters) {
+      process(former).killAndEmptyDisk();
+      var moved = new Node(former.name(), former.role(), former.host(), nextSlot++);
+      nodes.set(nodes.indexOf(former), moved);
+      launch(
+          moved,
+          moved.name(),
+          formerGroup.stream().map(each -> each.equals(former) ? moved : each).toList());
+    }
+  }
+
   /** From its next start, a node has the address that another had at first. Cuts ignore that. */
   public void giveAddress(Node node, Node formerHolder) throws IOException {
     var moved = new Node(node.name(), node.role(), node.host(), formerHolder.slot());

@@ -22,7 +22,7 @@ final class Archive {
   private static final int ROW_BYTES = 1024;
 
   /** One file of a disk node. It is another copy once it has been written again. */
-  record Copy(Node disk, String region, String name, long modified) {
+  record Copy(Node disk, String region, String name, long modified, long bytes) {
     String object() {
       return region + "/" + name;
     }
@@ -62,7 +62,7 @@ final class Archive {
       for (String region : regions) {
         File folder = run.testbed().process(disk).folder().resolve("objects", region).toFile();
         for (File file : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
-          copies.add(new Copy(disk, region, file.getName(), file.lastModified()));
+          copies.add(new Copy(disk, region, file.getName(), file.lastModified(), file.length()));
         }
       }
     }

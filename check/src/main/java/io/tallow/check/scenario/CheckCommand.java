@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       DamagedDisks.class,
       DiskTurnover.class,
       CoordinatorsDown.class,
+      AbandonedMoves.class,
       Blackout.class,
       SecondFailure.class,
       Repair.class,

@@ -33,6 +33,8 @@ final class Repair extends Scenario {
   /** Long enough for balancing to begin, and for every disk node to compare its folders. */
   private static final int SETTLING_SECONDS = 25;
 
+  private static final int LARGEST_MANIFEST_BYTES = 4096;
+
   @Option(names = "--reboot-seconds", description = "How long the host is down. Default: 300.")
   private int rebootSeconds = 300;
 
@@ -69,17 +71,21 @@ final class Repair extends Scenario {
     Node added = testbed.add(Role.DISK, spare);
     Pause.until("balancing", Run.RECOVERY_LIMIT, () -> !archive.objectsOn(added).isEmpty());
 
-    // Objects that were moving anyway would show nothing.
-    Set<String> moving = archive.objectsMeantFor(added);
-    endangered.removeAll(moving);
     Active loss = run.faults().declare("destroy", List.of(lost));
     testbed.destroy(lost);
+    // Objects that were moving anyway would show nothing, and no move begins once the loss is
+    // known.
+    run.waitSeconds(1);
+    Set<String> moving = archive.objectsMeantFor(added);
+    endangered.removeAll(moving);
+    run.waitSeconds(DUE_AFTER_SECONDS - 3);
     long left = archive.countCopies(endangered);
     Pause.until(
         "a repair to begin",
-        Duration.ofSeconds(DUE_AFTER_SECONDS + BEGINS_WITHIN_SECONDS),
+        Duration.ofSeconds(2 + BEGINS_WITHIN_SECONDS),
         () -> archive.countCopies(endangered) > left);
     double wait = RunClock.seconds(RunClock.now() - loss.start()) - DUE_AFTER_SECONDS;
+    run.expect(wait <= BEGINS_WITHIN_SECONDS, "the repair began too late");
     run.expect(
         !archive.objectsOn(added).containsAll(moving), "balancing ended before the repair began");
 
@@ -105,8 +111,9 @@ final class Repair extends Scenario {
     run.waitSeconds(SETTLING_SECONDS);
 
     made.addAll(archive.copies());
+    made.removeAll(before);
     // A failover gives regions new manifests, which the host did miss.
-    made.removeIf(copy -> before.contains(copy) || !old.contains(copy.object()));
+    made.removeIf(copy -> !old.contains(copy.object()) && copy.bytes() <= LARGEST_MANIFEST_BYTES);
     run.expect(made.isEmpty(), made.size() + " objects that the host never missed were copied");
     return (_, _) ->
         "%d of %d old copies were made again, and all was up %.1f s after the boot"

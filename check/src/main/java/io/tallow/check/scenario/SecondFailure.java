@@ -60,22 +60,26 @@ final class SecondFailure extends Scenario {
     List<String> pair = List.of(withVoters.get(0), others.get(0));
     if (isShort) {
       blackout(run, withVoters.get(0), OLD_DISK, withVoters.get(1));
-      destroy(run, pair, true);
+      destroy(run, pair);
       return Assessment.NONE;
     }
 
     long plain = run.faults().begin(KILL, run.testbed().nodes()).end().end();
     long withOld = blackout(run, withVoters.get(0), OLD_DISK, withVoters.get(1));
     long withEmpty = blackout(run, withVoters.get(2), EMPTY_DISK, withVoters.get(3));
-    long destroyed = destroy(run, pair, true);
-    destroy(run, withVoters.subList(1, 3), false);
+    long destroyed = destroy(run, pair);
+    long destroyedWithoutVoters = destroy(run, others);
+    destroyTwoVoters(run, voters.subList(1, 3), false);
     double leaderless =
         Math.max(restartVoters(run, voters, 1), restartVoters(run, voters.reversed(), 0));
 
+    destroyTwoVoters(run, List.of(voters.getFirst(), voters.getLast()), true);
     return (verdict, unmet) -> {
       double usual = secondsToServe(verdict, plain);
       double worst = Math.max(secondsToServe(verdict, withOld), secondsToServe(verdict, withEmpty));
-      double blind = secondsToServe(verdict, destroyed);
+      double blind =
+          Math.max(
+              secondsToServe(verdict, destroyed), secondsToServe(verdict, destroyedWithoutVoters));
       if (worst > usual + MOST_EXTRA_SECONDS) {
         unmet.accept("a second failure added over " + MOST_EXTRA_SECONDS + " s to a blackout");
       }
@@ -119,19 +123,33 @@ final class SecondFailure extends Scenario {
     return restart;
   }
 
-  /** Two voters must be started again on empty folders before anything can fail over. */
-  private static long destroy(Run run, List<String> hosts, boolean servesWithout)
-      throws IOException {
+  private static long destroy(Run run, List<String> hosts) throws IOException {
     awaitWhole(run);
     List<Node> victims =
         hosts.stream().flatMap(host -> run.testbed().onHost(host).stream()).toList();
     Active destroyed = run.faults().begin(EMPTY_DISK, victims);
     long dead = RunClock.now();
-    if (servesWithout) {
-      run.awaitService();
-    }
+    run.awaitService();
     run.say(destroyed.end().describe());
     return dead;
+  }
+
+  /**
+   * Follows the runbook: both start again on empty folders, at their own addresses or at others.
+   */
+  private static void destroyTwoVoters(Run run, List<Node> two, boolean elsewhere)
+      throws IOException {
+    awaitWhole(run);
+    Testbed testbed = run.testbed();
+    List<Node> victims =
+        two.stream().flatMap(voter -> testbed.onHost(voter.host()).stream()).toList();
+    Active destroyed = run.faults().declare("destroy", victims);
+    Parallel.forEach(victims, node -> testbed.process(node).killAndEmptyDisk());
+    if (elsewhere) {
+      testbed.replaceElsewhere(two);
+    }
+    Parallel.forEach(testbed.nodes(), node -> testbed.process(node).start());
+    run.say(destroyed.end().describe());
   }
 
   /** Returns the seconds from when the three listen until a leader answers. */

@@ -42,7 +42,10 @@ public final class Liveness {
   /** After a blackout, nodes are waited for until none has returned for so long. */
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
-  /** The same, when only a few are missing and nothing on their hosts has started. A wrong guess costs only a failover. */
+  /**
+   * The same, when only a few are missing and nothing on their hosts has started. A wrong guess
+   * costs only a failover.
+   */
   private static final long ABSENT_HOST_QUIET = Health.SECOND;
 
   final Health health;

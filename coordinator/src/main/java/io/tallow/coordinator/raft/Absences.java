@@ -1,11 +1,11 @@
 package io.tallow.coordinator.raft;
 
-import java.time.Duration;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,8 +84,8 @@ final class Absences {
   }
 
   /**
-   * Whether this member has restarted on its partner's word, and cannot yet vouch in return. Read on
-   * any thread.
+   * Whether this member has restarted on its partner's word, and cannot yet vouch in return. Read
+   * on any thread.
    */
   boolean owesAPact() {
     return owesAPact;
@@ -99,13 +99,16 @@ final class Absences {
     boolean wasSo = bothVouch;
     bothVouch = vouches && theirs != null && theirs.vouches();
     if (theirs != null && bothVouch && !wasSo) {
-      LOG.warn("{} is absent; the other two may now restart, one at a time, without it", theirs.leftOut());
+      LOG.warn(
+          "{} is absent; the other two may now restart, one at a time, without it",
+          theirs.leftOut());
     }
   }
 
   private boolean isDueForReview(Pact own) {
     return isLongAgo(reviewedAt)
-        || (PactWitnesses.of(own).size() < PactWitnesses.MOST && loop.nanoTime() - reviewedAt > REVIEW_OF_FEW_WITNESSES.toNanos());
+        || (PactWitnesses.of(own).size() < PactWitnesses.MOST
+            && loop.nanoTime() - reviewedAt > REVIEW_OF_FEW_WITNESSES.toNanos());
   }
 
   private void inTurn(Supplier<CompletableFuture<Void>> asking) {
@@ -118,7 +121,6 @@ final class Absences {
   private CompletableFuture<Void> leaveOut(String absent) {
     return chooseWitnesses()
         .thenAccept(chosen -> {
-          
           guard.leaveOut(absent, loop.random().nextLong() | 1, chosen.isEmpty() ? null : chosen);
           reviewedAt = loop.nanoTime();
         });

@@ -77,9 +77,12 @@ final class PeerLink {
     return closed;
   }
 
-  boolean owesAPact() { PeerWatch watch = peers; return watch != null && watch.owesAPact(); }
+  boolean owesAPact() {
+    PeerWatch watch = peers;
+    return watch != null && watch.owesAPact();
+  }
 
- boolean isPresent(String peer) {
+  boolean isPresent(String peer) {
     PeerWatch watch = peers;
     return watch != null && watch.isPresent(peer);
   }

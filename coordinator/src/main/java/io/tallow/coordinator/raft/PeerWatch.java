@@ -132,9 +132,11 @@ final class PeerWatch {
     return present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
   }
 
-  boolean owesAPact() { return absences.owesAPact() && !self.listsArbiter(); }
+  boolean owesAPact() {
+    return absences.owesAPact() && !self.listsArbiter();
+  }
 
- boolean isPresent(String peer) {
+  boolean isPresent(String peer) {
     return present.containsKey(peer);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -69,6 +70,41 @@ class RaftFaultsTest {
       await(() ->
           !group.failures().isEmpty()
               || group.nodes.stream().allMatch(node -> node.words.contains("last0")));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void threeOfFourVotersRestartInAnyOrderAndThenDecideWithoutTheFourth(long seed) throws Exception {
+    random = new SplittableRandom(seed);
+    try (var members = new RaftGroupFixture(folder, 3, 40)) {
+      group = members;
+      group.addArbiter();
+      group.settle();
+      group.requireOneSequence();
+      Node absent = group.nodes.get(random.nextInt(4));
+      absent.stop();
+      List<String> words = group.commit("word", 5);
+      List<Node> three = group.followersOf(absent);
+
+      List<Node> down = new ArrayList<>();
+      for (int step = 0; step < FAULTS; step++) {
+        Node node = three.get(random.nextInt(3));
+        if (down.remove(node)) {
+          node.start();
+        } else {
+          node.stop();
+          down.add(node);
+        }
+        proposeFor(random.nextInt(1 << random.nextInt(11)), () -> false);
+      }
+      for (Node node : down) {
+        node.start();
+      }
+
+      group.commit("last", 1);
+      await(() -> three.stream().allMatch(node -> node.words.contains("last0")));
+      assertThat(three).allSatisfy(node -> assertThat(node.words).containsAll(words));
     }
   }
 

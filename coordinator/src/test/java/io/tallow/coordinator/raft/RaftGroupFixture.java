@@ -286,9 +286,11 @@ final class RaftGroupFixture implements AutoCloseable {
               config.leaveOutAfter());
     }
 
-    boolean isReady() { return consensus.isReady(); }
+    boolean isReady() {
+      return consensus.isReady();
+    }
 
- boolean vouches() {
+    boolean vouches() {
       var ask = new RaftRequest.AskStanding(null);
       return CompletableFuture.supplyAsync(
               () -> network.call(peer.address(), ask, Duration.ofSeconds(5)), peerLoop)

@@ -95,7 +95,7 @@ public final class Admin {
     return "regions/move?region=" + region + "&node=" + node;
   }
 
-  static String split(long region) {
+  public static String split(long region) {
     return "regions/split?region=" + region;
   }
 

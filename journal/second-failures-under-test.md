@@ -1,0 +1,25 @@
+# What the tests of a second failure catch
+
+Each fault below was planted in one class, and the named test then failed.
+
+| Case | Planted fault | Caught by |
+|---|---|---|
+| A blackout with one host down and one old disk | A seal trusts two restarted replicas of four | `SecondFailureTest`, as a lost write |
+| The same | A seal needs all four | `SecondFailureTest`, as a failover that never ends |
+| Two hosts destroyed | A flush commits with two copies | `SecondFailureTest` |
+| One voter absent while the others restart | A starting voter needs all three peers | `RaftFaultsTest`. The simulator's ideal log has no such guard. |
+| A disk lost while others are balanced | Repairs do not join the running batch | `SecondFailureTest`, in two seeds of four |
+| A host reboots in five minutes | Its copies are placed elsewhere after 30 s | `SecondFailureTest` |
+| An abandoned split | The parent's log is left out; an heir reads it under the child's id | `AbandonedSplitTest` |
+
+One was not caught: children that replay all of their parent's rows give right answers, because scans skip other keys anyway. The filter only saves memory.
+
+## The wait for an absent host
+
+`tallow check second-failure` failed once on shared cores, with a load average of about 60: all served 9.8 s after a plain blackout, and 15.6 s with a second failure, where 5 s more are allowed.
+In both blackouts the election took about 1.7 s longer, since it needs the slowest of three voters. The absent host's regions then waited 2.6 s more, in case their node was only late.
+That wait was 3 s after the last node's return. Real hosts boot tens of seconds apart, so it seldom helped, and it is now 1 s.
+
+## A check that could pass for nothing
+
+One run of `tallow check repair` reported a repair 20 s before it was due. It had counted a copy that was made for another reason. The count now begins just before the repair is due.

@@ -9,6 +9,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowRules;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Target;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class ChangedTables {
       withdrawn.add(id);
       return List.of();
     }
-    if (table != null && table.schema().version() == batch.version() && hasItsRegion(batch)) {
+    if (table != null && wasRefusedForItsRows(batch, table.schema())) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE,
           "rows of table '" + planned.name() + "' were deleted while the write corrected them");
@@ -84,6 +85,14 @@ final class ChangedTables {
       throw undecided(planned);
     }
     return addressedTo(table, batch);
+  }
+
+  /** Sending it again would not help, and the table's other batches are stored (S23). */
+  private boolean wasRefusedForItsRows(RegionBatch batch, TableSchema current) {
+    boolean reliesOnRows =
+        (batch.use() != null && batch.use().inMicroseconds())
+            || RowRules.of(current).filter(RowRules::tellsNewRowsApart).isPresent();
+    return reliesOnRows && current.version() == batch.version() && hasItsRegion(batch);
   }
 
   /** UNDROP may have given the region to another table. */

@@ -11,7 +11,7 @@ import io.tallow.gateway.connection.ConnectionMemory;
 import io.tallow.gateway.connection.ReadSizes;
 import io.tallow.gateway.connection.TlsRecords;
 import io.tallow.model.TallowException;
-import io.tallow.wire.netty.PlainSockets;
+import io.tallow.wire.netty.DirectSocket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client's connection. It serves one request at a time, and stops reading while it does. */
-final class HttpConnection extends ChannelInboundHandlerAdapter implements PlainSockets.Reader {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements DirectSocket.Reader {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
   private static final Duration BODY_LIMIT = Duration.ofSeconds(60);
@@ -83,7 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Plain
     this.server = server;
     this.channel = channel;
     this.memory = memory;
-    sender = new ResponseSender(this, channel, PlainSockets.attach(channel, this), memory);
+    sender = new ResponseSender(this, channel, DirectSocket.attach(channel, this), memory);
     channel.config().setRecvByteBufAllocator(new ReadSizes(this::paidFor));
     closeAfter(IDLE_LIMIT);
     // Sooner than channelInactive, which Netty puts behind the tasks that are already queued.

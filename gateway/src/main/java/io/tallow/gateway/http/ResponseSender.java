@@ -2,14 +2,13 @@ package io.tallow.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallow.gateway.connection.ConnectionMemory;
-import io.tallow.wire.netty.PlainSockets;
-import io.tallow.wire.netty.PlainSockets.PlainSocket;
+
+import io.tallow.wire.netty.DirectSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class ResponseSender {
 
   private final HttpConnection connection;
   private final Channel channel;
-  private final @Nullable PlainSocket socket;
+  private final @Nullable DirectSocket socket;
   private final ConnectionMemory.Account memory;
   private @Nullable CompletableFuture<?> endOfOtherCharge;
   private long unsentBytes;
@@ -40,7 +39,7 @@ final class ResponseSender {
   ResponseSender(
       HttpConnection connection,
       Channel channel,
-      @Nullable PlainSocket socket,
+      @Nullable DirectSocket socket,
       ConnectionMemory.Account memory) {
     this.connection = connection;
     this.channel = channel;
@@ -141,27 +140,24 @@ final class ResponseSender {
     byte[] before = start.getBytes(ISO_8859_1);
     byte[] after = isChunk ? LINE_END : NOTHING;
     channelMayHoldBytes = socket != null && channelMayHoldBytes && socket.channelHoldsBytes();
-    if (socket == null
-        || channelMayHoldBytes
-        || content.remaining() > PlainSockets.BYTES - before.length - after.length) {
-      writeToChannel(
-          Unpooled.wrappedBuffer(ByteBuffer.wrap(before), content, ByteBuffer.wrap(after)), then);
-      return;
-    }
-    ByteBuffer left = socket.send(before, content, after);
-    if (left.hasRemaining()) {
-      writeToChannel(Unpooled.copiedBuffer(left), then);
-    } else {
+    long bytes = (long) before.length + content.remaining() + after.length;
+    ChannelFuture sending =
+        socket == null || channelMayHoldBytes || bytes > DirectSocket.BYTES
+            ? channel.writeAndFlush(
+                Unpooled.wrappedBuffer(ByteBuffer.wrap(before), content, ByteBuffer.wrap(after)))
+            : socket.send(before, content, after);
+    if (sending == null) {
       charge();
       then.run();
+    } else {
+      await(sending, bytes, then);
     }
   }
 
-  private void writeToChannel(ByteBuf bytes, Runnable then) {
+  private void await(ChannelFuture sending, long bytes, Runnable then) {
     connection.closeAfter(READ_LIMIT);
-    unsentBytes = bytes.readableBytes();
-    ChannelFuture sending = channel.writeAndFlush(bytes);
-    if (!sending.isDone()) {
+    unsentBytes = bytes;
+if (!sending.isDone()) {
       charge();
     }
     sending.addListener(written -> {

@@ -95,11 +95,11 @@ public final class Credentials {
 
   void secureInbound(Channel channel) {
     channel.attr(NODES).set(nodes);
-    channel.pipeline().addLast(inbound.newHandler(channel.alloc()));
+    channel.pipeline().addLast(new TlsRecordBounds(), inbound.newHandler(channel.alloc()));
   }
 
   void secureOutbound(Channel channel) {
-    channel.pipeline().addLast(outbound.newHandler(channel.alloc()));
+    channel.pipeline().addLast(new TlsRecordBounds(), outbound.newHandler(channel.alloc()));
   }
 
   private static File readable(Path folder, String name) throws IOException {

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.TooLongFrameException;
 import io.tallow.wire.layout.Sink;
 import io.tallow.wire.layout.Source;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * One end of a connection between nodes. It cuts what arrives into {@link Frames}, and sends the
  * frames of one turn of the loop together.
  */
-abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets.Reader {
+abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket.Reader {
 
   private final Runnable flush = this::flush;
   private @Nullable ChannelHandlerContext context;
-  private PlainSockets.@Nullable PlainSocket socket;
+  private @Nullable DirectSocket socket;
   private boolean flushDue;
 
   /** Frames for the socket. There are none while the channel holds any, which keeps the order. */
@@ -55,7 +54,7 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
 
   /** Call it once the peer is accepted. The connection's handlers and its loop are then final. */
   final void useSocket() {
-    socket = PlainSockets.attach(requireNonNull(context).channel(), this);
+    socket = DirectSocket.attach(requireNonNull(context).channel(), this);
     channelMayHoldBytes = true;
   }
 
@@ -82,10 +81,10 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
 
   /** Whether a frame would go straight to the socket, and so not wait in the channel's memory. */
   final boolean bypassesChannel(Sink frame) {
-    if (socket == null || frame.totalBytes() > PlainSockets.BYTES) {
+    if (socket == null || frame.totalBytes() > DirectSocket.BYTES) {
       return false;
     }
-    if (gatheredBytes + frame.totalBytes() > PlainSockets.BYTES) {
+    if (gatheredBytes + frame.totalBytes() > DirectSocket.BYTES) {
       sendGathered();
     }
     channelMayHoldBytes = channelMayHoldBytes && socket.channelHoldsBytes();
@@ -106,16 +105,10 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
   private void addToChannel(ByteBuf frame, ChannelPromise sent) {
     Costs.MESSAGES.increment();
     sendGathered();
-    write(frame, sent);
-  }
-
-  private void write(ByteBuf bytes, ChannelPromise sent) {
     ChannelHandlerContext to = requireNonNull(context);
     if (to.channel().isActive()) {
       channelMayHoldBytes = true;
-      to.write(bytes, sent);
-    } else {
-      bytes.release();
+      to.write(frame, sent); } else { frame.release();
       sent.trySuccess();
     }
   }
@@ -150,18 +143,14 @@ abstract class Link extends ChannelInboundHandlerAdapter implements PlainSockets
     if (gatheredBytes == 0) {
       return;
     }
-    ByteBuffer rest = requireNonNull(socket).send(gathered);
+    channelMayHoldBytes |= requireNonNull(socket).send(gathered) != null;
     gathered.clear();
     gatheredBytes = 0;
-    if (rest.hasRemaining()) {
-      ChannelHandlerContext to = requireNonNull(context);
-      write(to.alloc().ioBuffer(rest.remaining()).writeBytes(rest), to.voidPromise());
-    }
   }
 
   @Override
   public final int wantedBytes() {
-    return partial == null ? PlainSockets.BYTES : 0;
+    return partial == null ? DirectSocket.BYTES : 0;
   }
 
   @Override

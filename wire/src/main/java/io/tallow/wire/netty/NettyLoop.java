@@ -1,6 +1,7 @@
 package io.tallow.wire.netty;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.tallow.wire.runtime.Destination;
+import java.util.ArrayDeque;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
@@ -18,7 +19,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
 
+  final Timers timers = new Timers();
+  private final ArrayDeque<Runnable> afterPoll = new ArrayDeque<>();
   private final boolean mayBlock;
   private final List<NettyLoop> dependents = new CopyOnWriteArrayList<>();
 
@@ -43,7 +45,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private NettyLoop(String name, boolean mayBlock) {
     this.mayBlock = mayBlock;
     var threads = new DefaultThreadFactory(name, true);
-    IoHandlerFactory pollers = thread -> new PlainSockets(Sockets.ioHandlers().newHandler(thread));
+    IoHandlerFactory pollers = thread -> new Poller(Sockets.ioHandlers().newHandler(thread), thread, timers, afterPoll);
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, pollers).next();
     buffers = new LoopBuffers(eventLoop);
   }
@@ -65,9 +67,38 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public Timer schedule(Duration delay, Runnable task) {
     Costs.TIMERS.increment();
-    Future<?> scheduled =
-        eventLoop.schedule(() -> runLogged(task), NANOSECONDS.convert(delay), NANOSECONDS);
-    return () -> scheduled.cancel(false);
+    var timer = new Scheduled(task);
+    long deadline = Destination.deadline(nanoTime(), delay.isNegative() ? Duration.ZERO : delay);
+    if (eventLoop.inEventLoop()) {
+      timers.add(timer, deadline);
+    } else {
+      // A node is put together on the thread that starts it.
+      execute(() -> timers.add(timer, deadline));
+    }
+    return timer;
+  }
+
+  private final class Scheduled extends Timers.Entry implements Timer {
+    private @Nullable Runnable task;
+
+    Scheduled(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        runLogged(task);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+      if (eventLoop.inEventLoop()) {
+        timers.remove(this);
+      }
+    }
   }
 
   /** The processes of a host share one monotonic clock. */
@@ -78,10 +109,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return schedule(Duration.ofNanos(latest - Math.floorMod(nanoTime() + latest, tick)), task);
   }
 
-  /** Netty looks for due timers once in a turn: after its poll, and before any task. */
   @Override
   public void afterPoll(Runnable task) {
-    execute(() -> eventLoop.schedule(() -> runLogged(task), 0, NANOSECONDS));
+    afterPoll.add(new Scheduled(task));
   }
 
   @Override
@@ -159,7 +189,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** Netty would keep the failure of a scheduled task in a future that nobody reads. */
+  
   static void runLogged(Runnable task) {
     try {
       task.run();

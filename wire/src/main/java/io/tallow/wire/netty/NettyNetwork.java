@@ -40,7 +40,7 @@ public final class NettyNetwork implements Network {
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
   private final UnsentReplies unsentReplies;
-  private final CallTimeouts timeouts;
+  
   private final Address address;
   private final ConnectionSharing sharing = new ConnectionSharing();
 
@@ -69,7 +69,7 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
     this.address = address;
-    this.timeouts = new CallTimeouts(loop);
+    
   }
 
   UnsentReplies unsentReplies() {
@@ -212,7 +212,7 @@ public final class NettyNetwork implements Network {
       }
       connection =
           new Outbound(
-              transport, loop, timeouts, lane.to(), lane.traffic(), () -> connections.remove(lane));
+              transport, loop, lane.to(), lane.traffic(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }
@@ -237,7 +237,7 @@ public final class NettyNetwork implements Network {
 
   /** Asks a node of any cluster, and of any release, what it says of itself. */
   public CompletableFuture<Hello> greet(Address of) {
-    var connection = new Outbound(transport, loop, timeouts, of, Traffic.USUAL, () -> {});
+    var connection = new Outbound(transport, loop, of, Traffic.USUAL, () -> {});
     return connection.open().whenComplete((_, _) -> connection.disconnect());
   }
 

@@ -12,7 +12,6 @@ import io.tallow.wire.CallFailure;
 import io.tallow.wire.CallFailure.Kind;
 import io.tallow.wire.Request;
 import io.tallow.wire.layout.Sink;
-import io.tallow.wire.runtime.Chain;
 import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import java.net.ConnectException;
@@ -30,7 +29,7 @@ final class Outbound extends Link {
 
   private final Transport transport;
   private final NettyLoop loop;
-  private final CallTimeouts timeouts;
+  
   private final Address peer;
   private final Traffic traffic;
   private final Runnable onClose;
@@ -46,26 +45,26 @@ final class Outbound extends Link {
   private @Nullable Channel greeted;
   private boolean closed;
 
-  /** One call that awaits its reply. */
-  private final class Call<R> implements Destination.Sent, CallTimeouts.Call {
+  /** One call that awaits its reply, and the timer of its deadline. */
+ private final class Call<R> extends Timers.Entry implements Destination.Sent {
     private final long id;
     private final Class<?> requestType;
     private final boolean cancellable;
-    private final long deadline;
+    
     private final Destination.Receiver<R> receiver;
-    private final Chain.Link<?> watch;
+    private boolean ended;
 
     Call(long id, Request<R> request, long deadline, Destination.Receiver<R> receiver) {
       this.id = id;
-      this.deadline = deadline;
+      
       this.receiver = receiver;
       requestType = request.getClass();
       cancellable = request.cancellable();
-      watch = timeouts.watch(this);
+      loop.timers.add(this, deadline);
     }
 
     void answer(Frame frame) {
-      watch.remove();
+      end();
       R reply;
       try {
         reply = Frames.readReply(frame, requestType);
@@ -77,19 +76,27 @@ final class Outbound extends Link {
     }
 
     void fail(CallFailure failure) {
-      if (watch.remove()) {
+      if (end()) {
         receiver.failed(failure);
       }
     }
 
-    @Override
-    public long deadline() {
-      return deadline;
+    /** Gives false if the call has ended already. */
+    private boolean end() {
+      boolean wasOpen = !ended;
+      ended = true;
+      loop.timers.remove(this);
+      return wasOpen;
     }
 
+    /** The loop may have been held up since it last read its sockets, with the reply waiting. */
     @Override
-    public void expire() {
-      Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
+    public void run() {
+      loop.afterPoll(this::expire);
+    }
+
+    private void expire() {
+Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
       if (withdraw()) {
         receiver.failed(new CallFailure(kind, peer));
       }
@@ -100,9 +107,8 @@ final class Outbound extends Link {
       withdraw();
     }
 
-    /** Gives false if the call has ended already. */
     private boolean withdraw() {
-      if (!watch.remove()) {
+      if (!end()) {
         return false;
       }
       calls.remove(id);
@@ -119,12 +125,12 @@ final class Outbound extends Link {
   Outbound(
       Transport transport,
       NettyLoop loop,
-      CallTimeouts timeouts,
+      
       Address peer,
       Traffic traffic,
       Runnable onClose) {
 
-    this.timeouts = timeouts;
+    
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;

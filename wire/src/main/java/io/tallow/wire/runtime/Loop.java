@@ -26,7 +26,7 @@ public interface Loop extends Executor {
     return schedule(delay, task);
   }
 
-  /** Runs a task once the loop has read what its sockets hold now, hang-ups included. */
+  /** Runs a task once the loop has read what its sockets hold now, hang-ups included, and has run the timers that are due. */
   default void afterPoll(Runnable task) {
     execute(task);
   }

@@ -1,5 +1,6 @@
 package io.tallow.wire.layout;
 
+import java.util.Arrays;
 import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
@@ -21,6 +22,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,7 +47,10 @@ import java.util.List;
  * </pre>
  */
 final class RecordCodec {
-  private static final ClassDesc BASE = named(RecordLayout.class);
+  /** Follows the name of the record in that of its codec. */
+ static final String SUFFIX = "$Codec";
+
+ private static final ClassDesc BASE = named(RecordLayout.class);
   private static final ClassDesc LAYOUT = named(Layout.class);
   private static final ClassDesc SINK = named(Sink.class);
   private static final ClassDesc SOURCE = named(Source.class);
@@ -55,7 +60,7 @@ final class RecordCodec {
   /** The slot of the sink or the source. */
   private static final int STREAM = 1;
 
-  private record Component(String name, Class<?> type, int tag, Layout layout) {
+  private record Component(String name, Class<?> type, Type declared, int tag) {
     /** Other components go through their layouts. */
     boolean isWhole() {
       return type.isPrimitive() && type != double.class;
@@ -66,13 +71,13 @@ final class RecordCodec {
   private final ClassDesc generated;
   private final List<Component> components = new ArrayList<>();
 
-  private RecordCodec(Class<?> type) {
+  RecordCodec(Class<?> type) {
     this.type = type;
-    generated = ClassDesc.of(type.getName() + "$Codec");
+    generated = ClassDesc.of(type.getName() + SUFFIX);
     for (RecordComponent each : type.getRecordComponents()) {
       int tag = RecordLayout.tagOf(Tagged.of(each));
       components.add(
-          new Component(each.getName(), each.getType(), tag, Layout.of(each.getGenericType())));
+          new Component(each.getName(), each.getType(), each.getGenericType(), tag));
     }
     if (components.stream().map(Component::tag).distinct().count() < components.size()) {
       throw new IllegalArgumentException("two components of " + type + " have the same tag");
@@ -80,21 +85,27 @@ final class RecordCodec {
   }
 
   static Layout layoutOf(Class<?> type) {
-    var codec = new RecordCodec(type);
-    Layout[] layouts = codec.components.stream().map(Component::layout).toArray(Layout[]::new);
+    RecordComponent[] components = type.getRecordComponents();
+    Layout[] layouts = new Layout[components.length];
+    Arrays.setAll(layouts, i -> Layout.of(components[i].getGenericType()));
     try {
-      return (Layout)
-          MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-              .defineHiddenClass(codec.generate(), true, ClassOption.NESTMATE)
-              .lookupClass()
-              .getConstructor(Layout[].class)
-              .newInstance((Object) layouts);
+      return (Layout) classOf(type).getConstructor(Layout[].class).newInstance((Object) layouts);
     } catch (ReflectiveOperationException hidden) {
       throw new IllegalArgumentException("a message cannot hold a " + type, hidden);
     }
   }
 
-  private byte[] generate() {
+  /** The build has generated the codecs of all public messages; see {@link BuiltCodecs}. */
+  private static Class<?> classOf(Class<?> type) throws IllegalAccessException {
+    Class<?> built = Class.forName(type.getModule(), type.getName() + SUFFIX);
+    return built != null
+        ? built
+        : MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+            .defineHiddenClass(new RecordCodec(type).generate(), true, ClassOption.NESTMATE)
+            .lookupClass();
+  }
+
+  byte[] generate() {
     return ClassFile.of()
         .build(
             generated,

@@ -2,9 +2,11 @@ package io.tallow.disk;
 
 import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The writing end of one lease's log. Its futures wait until they succeed or the log ends. */
 public interface LogWriter {
@@ -20,6 +22,12 @@ public interface LogWriter {
 
   /** Succeeds once a round that began after this call finds the segment still open (S13). */
   CompletableFuture<Done> confirmOpen();
+
+  /**
+   * Says whom another node could ask in such a round. Gives null unless one segment is sure to be
+   * the open one.
+   */
+  @Nullable OpenLog openLog();
 
   /** Returns the bytes that are appended and not yet acknowledged. The caller bounds them. */
   long pendingBytes();

@@ -1,7 +1,9 @@
 package io.tallow.simulation;
 
 import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Request;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.runtime.Network;
@@ -31,7 +33,16 @@ record DistortingNetwork(
 
   @Override
   public void serve(Handler handler) {
-    real.serve(request -> handler.handle(request).thenApply(this::distort));
+    real.serve(request -> handler.handle(holdable(request)).thenApply(this::distort));
+  }
+
+  /** A test holds a node's scans by holding its confirmations, so the node must make those. */
+  private Request<?> holdable(Request<?> request) {
+    return request instanceof StorageRequest.Scan scan
+            && isHeld.test(new DiskRequest.ConfirmOpen(0, 0))
+        ? new StorageRequest.Scan(
+            scan.targets(), scan.plan(), scan.caller(), scan.vouched(), scan.use(), false)
+        : request;
   }
 
   private Object distort(Object reply) {

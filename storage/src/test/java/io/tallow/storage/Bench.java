@@ -27,6 +27,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
 import io.tallow.wire.LogSpan;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.Placement;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
@@ -246,6 +247,11 @@ final class Bench implements SharedLog, LogWriter, ObjectStore {
   public CompletableFuture<Long> append(List<LogRecord> records) {
     long entry = entries++;
     return disksAnswer.thenApply(_ -> entry);
+  }
+
+  @Override
+  public OpenLog openLog() {
+    return null;
   }
 
   @Override

@@ -11,6 +11,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
   default boolean bulk() {
     return !(this instanceof AppendEntries
         || this instanceof ConfirmOpen
+        || this instanceof ConfirmLogs
         || this instanceof MeasurePressure
         || this instanceof FenceLog
         || this instanceof WitnessPact);
@@ -60,6 +61,13 @@ public sealed interface DiskRequest<R> extends Request<R> {
       return true;
     }
   }
+
+  /** Asks the same of several leases, for a gateway that has their answers to one scan. */
+  @Since(5)
+  record ConfirmLogs(long[] leases, long bootId) implements DiskRequest<OpenLeases> {}
+
+  /** Those of the leases whose appends the replica would still take. */
+  record OpenLeases(long[] leases) {}
 
   /** A replica's answer to a writer. */
   enum AppendStatus {

@@ -201,16 +201,19 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param vouched another region has answered this scan, so its version was current after it began
    *     (S6)
    * @param use that of the whole statement, or null if any change may affect it
+   * @param gatewayConfirms the node may leave it to the gateway to confirm that it is the owner
+   *     (S13)
    */
   record Scan(
       List<Target> targets,
       ScanPlan plan,
       Caller caller,
       boolean vouched,
-      @Since(value = 3, hint = true) @Nullable ColumnUse use)
+      @Since(value = 3, hint = true) @Nullable ColumnUse use,
+      @Since(5) boolean gatewayConfirms)
       implements StorageRequest<Scanned> {
     public Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched) {
-      this(targets, plan, caller, vouched, null);
+      this(targets, plan, caller, vouched, null, false);
     }
 
     @Override
@@ -225,8 +228,18 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  /** {@code result} is there only when every region answered DONE. */
-  record Scanned(Outcome outcome, @Nullable ScanResult result) {}
+  /**
+   * A node's answer to a scan.
+   *
+   * @param result there only when every region answered DONE
+   * @param unconfirmed if there, the result may be stale until this log's replicas confirm it (S13)
+   */
+  record Scanned(
+      Outcome outcome, @Nullable ScanResult result, @Since(5) @Nullable OpenLog unconfirmed) {
+    public Scanned(Outcome outcome, @Nullable ScanResult result) {
+      this(outcome, result, null);
+    }
+  }
 
   /** Flushes the regions, compacts them fully if asked, and answers once that is committed. */
   record Flush(List<Target> targets, boolean compact, boolean mayBeHeld)

@@ -7,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Done;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a lease's log. It waits for its segment's quorum, and never for more (S10). */
 final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRoller.Writer {
@@ -172,6 +174,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     segments.streams().forEach(ReplicaStream::sendRound);
     awaitOldest();
     return round.result();
+  }
+
+  @Override
+  public @Nullable OpenLog openLog() {
+    return ended.isDone() ? null : segments.openLog();
   }
 
   int syncsNeeded() {

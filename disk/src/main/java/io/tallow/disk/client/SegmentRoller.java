@@ -3,6 +3,7 @@ package io.tallow.disk.client;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.CoordinatorRequest.RollSegment;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.Segment;
 import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
@@ -105,6 +106,17 @@ final class SegmentRoller {
 
   OwnSegments history() {
     return history;
+  }
+
+  @Nullable OpenLog openLog() {
+    if (proposed != null || committed.streams().isEmpty()) {
+      return null;
+    }
+    List<OpenLog.Replica> replicas = new ArrayList<>();
+    for (NodeIdentity disk : committed.segment().replicas()) {
+      replicas.add(new OpenLog.Replica(disk.address(), disk.bootId()));
+    }
+    return new OpenLog(lease, replicas);
   }
 
   int syncsNeeded() {

@@ -1,12 +1,14 @@
 package io.tallow.disk.log;
 
 import io.tallow.disk.io.DiskCondition.Need;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.DiskRequest.AppendEntries;
 import io.tallow.wire.DiskRequest.AppendStatus;
 import io.tallow.wire.DiskRequest.ConfirmOpen;
 import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.Tail;
 import io.tallow.wire.Done;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +54,24 @@ public final class WriterGate {
     return judge(request.lease(), request.bootId());
   }
 
+  public DiskRequest.OpenLeases confirm(DiskRequest.ConfirmLogs request) {
+    long[] open = new long[request.leases().length];
+    int count = 0;
+    for (long lease : request.leases()) {
+      if (!isFinal(judge(lease, request.bootId()))) {
+        open[count++] = lease;
+      }
+    }
+    return new DiskRequest.OpenLeases(Arrays.copyOf(open, count));
+  }
+
+  private static boolean isFinal(AppendStatus verdict) {
+    return verdict == AppendStatus.FENCED || verdict == AppendStatus.RESTARTED;
+  }
+
   public CompletableFuture<AppendStatus> append(AppendEntries request) {
     AppendStatus verdict = judge(request.lease(), request.bootId());
-    if (verdict == AppendStatus.FENCED || verdict == AppendStatus.RESTARTED) {
+    if (isFinal(verdict)) {
       return CompletableFuture.completedFuture(verdict);
     }
     if (request.entries().isEmpty()) {

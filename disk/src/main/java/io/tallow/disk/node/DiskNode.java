@@ -246,6 +246,8 @@ public final class DiskNode {
         case ConfirmOpen confirm -> CompletableFuture.completedFuture(gate.confirm(confirm));
         case DiskRequest.MeasurePressure(long lease) ->
             CompletableFuture.completedFuture(logs.pressureOn(lease));
+        case DiskRequest.ConfirmLogs confirm ->
+            CompletableFuture.completedFuture(gate.confirm(confirm));
         case FenceLog fence -> gate.fence(fence);
         case ReadRecords read -> logs.read(read);
         case DiskRequest.ReadRecordsTogether(var reads) ->

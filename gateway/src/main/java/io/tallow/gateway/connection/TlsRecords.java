@@ -1,7 +1,7 @@
 package io.tallow.gateway.connection;
 
-import io.tallow.wire.netty.TlsRecordBounds;
 import io.netty.channel.ChannelHandlerContext;
+import io.tallow.wire.netty.TlsRecordBounds;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * counts.
  */
 public final class TlsRecords extends TlsRecordBounds {
-private static final int STALLED_AFTER_SECONDS = 1;
+  private static final int STALLED_AFTER_SECONDS = 1;
 
   private final ConnectionMemory.Account account;
   private boolean watching;
@@ -27,7 +27,7 @@ private static final int STALLED_AFTER_SECONDS = 1;
     watch(context);
   }
 
-private void watch(ChannelHandlerContext context) {
+  private void watch(ChannelHandlerContext context) {
     if (watching || unfinishedLength() == 0 || !context.channel().isOpen()) {
       return;
     }

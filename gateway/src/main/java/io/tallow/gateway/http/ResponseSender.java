@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallow.gateway.connection.ConnectionMemory;
-
 import io.tallow.wire.netty.DirectSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -157,7 +156,7 @@ final class ResponseSender {
   private void await(ChannelFuture sending, long bytes, Runnable then) {
     connection.closeAfter(READ_LIMIT);
     unsentBytes = bytes;
-if (!sending.isDone()) {
+    if (!sending.isDone()) {
       charge();
     }
     sending.addListener(written -> {

@@ -120,7 +120,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     } else {
       shared.statements.poisonGuard().answered(node);
     }
-    if (reply instanceof StorageRequest.Scanned(_, ScanResult part) && part != null) {
+    if (reply instanceof StorageRequest.Scanned(_, ScanResult part, _) && part != null) {
       charge(part);
     }
   }

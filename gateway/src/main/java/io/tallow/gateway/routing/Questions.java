@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scanned;
@@ -20,8 +21,10 @@ final class Questions {
   record Scan(ScanPlan plan, @Nullable ColumnUse use, ReadContext context)
       implements ReadDelivery.Question<Scanned, ScanResult> {
     @Override
-    public StorageRequest<Scanned> about(List<Target> targets, boolean vouched) {
-      return new StorageRequest.Scan(targets, plan, context.caller(), vouched, use);
+    public StorageRequest<Scanned> about(
+        List<Target> targets, boolean vouched, boolean gatewayConfirms) {
+      return new StorageRequest.Scan(
+          targets, plan, context.caller(), vouched, use, gatewayConfirms);
     }
 
     @Override
@@ -33,13 +36,19 @@ final class Questions {
     public ScanResult answerIn(Scanned reply) {
       return requireNonNull(reply.result());
     }
+
+    @Override
+    public @Nullable OpenLog unconfirmedIn(Scanned reply) {
+      return reply.unconfirmed();
+    }
   }
 
   /** A request whose reply says only whether it was done. */
   record Command(Function<List<Target>, StorageRequest<Outcome>> request)
       implements ReadDelivery.Question<Outcome, Outcome> {
     @Override
-    public StorageRequest<Outcome> about(List<Target> targets, boolean vouched) {
+    public StorageRequest<Outcome> about(
+        List<Target> targets, boolean vouched, boolean gatewayConfirms) {
       return request.apply(targets);
     }
 

@@ -7,6 +7,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A region's part is sent again after a refusal, or once its call is abandoned, until the time
  * is up. However the delivery ends, the nodes that still work on it are told to stop. The result is
  * empty if the table or its regions have changed.
+ *
+ * <p>When a scan goes to many nodes, they leave it to this gateway to confirm that they are still
+ * the owners. Such an answer counts only after its {@link OwnersCheck}. If that fails, the regions
+ * are asked again, and on any later try the nodes confirm for themselves.
  */
 final class ReadDelivery<R, T> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
@@ -39,14 +44,23 @@ final class ReadDelivery<R, T> {
   private static final Backoff BACKOFF =
       Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
 
+  /** Fewer nodes would make no more calls than their logs have disks. */
+  private static final int FEWEST_NODES_CHECKED_HERE = 4;
+
   /** Makes the request to one node, and reads its reply. */
   interface Question<R, T> {
-    StorageRequest<R> about(List<Target> targets, boolean othersHaveAnswered);
+    StorageRequest<R> about(
+        List<Target> targets, boolean othersHaveAnswered, boolean gatewayConfirms);
 
     Outcome outcomeOf(R reply);
 
     /** Asked only if the outcome is DONE. */
     T answerIn(R reply);
+
+    /** The log that must be confirmed before the answer counts, if any. */
+    default @Nullable OpenLog unconfirmedIn(R reply) {
+      return null;
+    }
   }
 
   /** One region's share of the request. */
@@ -89,6 +103,12 @@ final class ReadDelivery<R, T> {
   private final Runnable check = this::check;
   private Loop.@Nullable Timer nextCheck;
   private int unsettled;
+
+  /** Answers whose check has not begun. */
+  private final List<OwnersCheck.Answer> unchecked = new ArrayList<>(0);
+
+  private int unconfirmed;
+  private boolean hasCalled;
   private boolean stale;
   private boolean ended;
 
@@ -145,7 +165,13 @@ final class ReadDelivery<R, T> {
         assign(part, calls);
       }
     }
+    boolean confirmsHere =
+        !hasCalled
+            && calls.size() >= FEWEST_NODES_CHECKED_HERE
+            && links.coordinator().isVersionOn(5);
+    hasCalled |= !calls.isEmpty();
     for (int i = 0; i < calls.size() && !ended; i++) {
+      calls.get(i).gatewayConfirms = confirmsHere;
       calls.get(i).takeCredit();
     }
     finishIfSettled();
@@ -190,7 +216,12 @@ final class ReadDelivery<R, T> {
   }
 
   private void finishIfSettled() {
-    if (unsettled == 0 && end()) {
+    // A region that has refused may need a confirmed answer to vouch for the version (S6).
+    if (!unchecked.isEmpty() && !ended && (unsettled == 0 || pauses > 0)) {
+      OwnersCheck.run(links.network(), unchecked);
+      unchecked.clear();
+    }
+    if (unsettled == 0 && unconfirmed == 0 && end()) {
       result.complete(stale ? Optional.empty() : Optional.of(answers));
     }
   }
@@ -251,6 +282,7 @@ final class ReadDelivery<R, T> {
         return;
       }
     }
+    fail(new TallowException(ErrorCode.UNAVAILABLE, "the disk nodes have not answered"));
   }
 
   /** Makes the next pause a long one, since asking an overloaded node again adds to its load. */
@@ -265,6 +297,40 @@ final class ReadDelivery<R, T> {
     advance();
   }
 
+  /** A node's answer that counts once the disks have confirmed its log (S13). */
+  private final class Unconfirmed implements OwnersCheck.Answer {
+    private final List<Part> answered;
+    private final T answer;
+    private final OpenLog log;
+
+    Unconfirmed(List<Part> answered, T answer, OpenLog log) {
+      this.answered = answered;
+      this.answer = answer;
+      this.log = log;
+    }
+
+    @Override
+    public OpenLog log() {
+      return log;
+    }
+
+    @Override
+    public void checked(boolean isConfirmed) {
+      unconfirmed--;
+      if (isConfirmed) {
+        answers.add(answer);
+        finishIfSettled();
+        return;
+      }
+      for (Part part : answered) {
+        part.settled = false;
+        part.call = null;
+        unsettled++;
+      }
+      advance();
+    }
+  }
+
   /** One try at one node. It takes that node's reply. */
   private final class Call implements BiConsumer<@Nullable R, @Nullable Throwable> {
     final NodeIdentity node;
@@ -275,6 +341,7 @@ final class ReadDelivery<R, T> {
     @Nullable CompletableFuture<?> awaited;
 
     Window.@Nullable Place credit;
+    boolean gatewayConfirms;
     boolean sent;
     long sentAt;
 
@@ -283,7 +350,7 @@ final class ReadDelivery<R, T> {
     }
 
     StorageRequest<R> request() {
-      return question.about(targets, !answers.isEmpty());
+      return question.about(targets, !answers.isEmpty(), gatewayConfirms);
     }
 
     void takeCredit() {
@@ -353,7 +420,13 @@ final class ReadDelivery<R, T> {
     void take(R reply) {
       switch (question.outcomeOf(reply)) {
         case DONE -> {
-          answers.add(question.answerIn(reply));
+          OpenLog log = question.unconfirmedIn(reply);
+          if (log == null) {
+            answers.add(question.answerIn(reply));
+          } else {
+            unchecked.add(new Unconfirmed(parts, question.answerIn(reply), log));
+            unconfirmed++;
+          }
           for (int i = 0; i < parts.size(); i++) {
             settle(parts.get(i));
           }
@@ -399,6 +472,7 @@ final class ReadDelivery<R, T> {
         pausing = true;
         loop.schedule(nextPause, ReadDelivery.this::endPause);
         nextPause = BACKOFF.after(++pauses + 1);
+        finishIfSettled();
       }
     }
 

@@ -79,10 +79,11 @@ public final class Router {
         new Links(
             mirror,
             network,
+            coordinator,
             new Credit(loop),
             new OwnerClocks(),
             new Successors(loop, network, coordinator, mirror));
-    writes = new WriteDeliveries(links, coordinator, self.bootId());
+    writes = new WriteDeliveries(links, self.bootId());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);
     namedGateways = new NamedGateways(loop, self.address(), this::greet);

@@ -1,21 +1,20 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.wire.ChangeId;
-import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Chain;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that one gateway has on their way to storage nodes, and the ids of their batches. */
 final class WriteDeliveries {
   private final Links links;
-  private final CoordinatorClient coordinator;
+
   private final long sender;
   private final Chain<WriteDelivery<?>> underWay = new Chain<>();
   private long serial;
 
-  WriteDeliveries(Links links, CoordinatorClient coordinator, long bootId) {
+  WriteDeliveries(Links links, long bootId) {
     this.links = links;
-    this.coordinator = coordinator;
+
     this.sender = bootId;
     links.mirror().onChange(() -> underWay.toList().forEach(WriteDelivery::reconsider));
   }
@@ -30,6 +29,6 @@ final class WriteDeliveries {
   }
 
   @Nullable ChangeId nextId() {
-    return coordinator.isVersionOn(5) ? new ChangeId(sender, serial++) : null;
+    return links.coordinator().isVersionOn(5) ? new ChangeId(sender, serial++) : null;
   }
 }

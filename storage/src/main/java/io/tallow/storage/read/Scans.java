@@ -18,6 +18,7 @@ import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.wire.Caller;
 import io.tallow.wire.Done;
+import io.tallow.wire.OpenLog;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;
@@ -102,6 +103,9 @@ public final class Scans {
     /** Succeeds once the disks have confirmed that this node still owns its regions (S13). */
     @Nullable CompletableFuture<Done> stillOwner;
 
+    /** Set in place of that if the gateway will ask the disks. */
+    @Nullable OpenLog unconfirmed;
+
     @Nullable CompletableFuture<ScanResult> rows;
     @Nullable Scanned found;
 
@@ -159,7 +163,7 @@ public final class Scans {
     }
 
     void endPatience() {
-      if (checked != Outcome.DONE || requireNonNull(stillOwner).state() != State.SUCCESS) {
+      if (checked != Outcome.DONE || (stillOwner != null && stillOwner.state() != State.SUCCESS)) {
         answer(refusal(checked == Outcome.BUSY ? checked : Outcome.NOT_SERVING));
       } else if (!hasBegun) {
         // The workers are behind, and begin newer scans first.
@@ -187,7 +191,8 @@ public final class Scans {
         snapshots.add(region.store().pin());
       }
       pinnedAt = services.clock().wallNanos();
-      stillOwner = log.confirmOpen();
+      unconfirmed = request.gatewayConfirms() ? log.openLog() : null;
+      stillOwner = unconfirmed == null ? log.confirmOpen() : null;
       CompletableFuture<Outcome> version = checkVersion(targets.getFirst());
       for (int i = 1; i < targets.size(); i++) {
         version =
@@ -249,7 +254,7 @@ public final class Scans {
 
     void reply() {
       if (requireNonNull(rows).state() == State.SUCCESS) {
-        answerIfOwner(new Scanned(Outcome.DONE, rows.resultNow()));
+        answerIfOwner(new Scanned(Outcome.DONE, rows.resultNow(), unconfirmed));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));
@@ -261,10 +266,14 @@ public final class Scans {
     void answerIfOwner(Scanned scanned) {
       stopWork();
       job.check();
+      if (scanned.unconfirmed() != null) {
+        answer(scanned);
+        return;
+      }
       found = scanned;
-      requireNonNull(stillOwner)
-          .whenComplete((_, fenced) ->
-              answer(fenced == null && found != null ? found : refusal(Outcome.NOT_SERVING)));
+      stillOwner = stillOwner == null ? log.confirmOpen() : stillOwner;
+      stillOwner.whenComplete((_, fenced) ->
+          answer(fenced == null && found != null ? found : refusal(Outcome.NOT_SERVING)));
     }
 
     void stopWork() {

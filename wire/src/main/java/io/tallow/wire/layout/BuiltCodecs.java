@@ -1,7 +1,11 @@
 package io.tallow.wire.layout;
 
 import io.tallow.model.version.Tagged;
+import io.tallow.wire.Request;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -11,10 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import io.tallow.wire.Request;
-import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 
 /**
  * A step of the build, which writes the {@link RecordCodec} of every record in a request or a reply
@@ -70,7 +70,8 @@ public final class BuiltCodecs {
     } else if (type instanceof Class<?> plain && reached.add(plain)) {
       Tagged.casesOf(plain).forEach(each -> reach(each, reached));
       if (plain.isRecord()) {
-        Stream.of(plain.getRecordComponents()).forEach(each -> reach(each.getGenericType(), reached));
+        Stream.of(plain.getRecordComponents())
+            .forEach(each -> reach(each.getGenericType(), reached));
       }
     }
   }

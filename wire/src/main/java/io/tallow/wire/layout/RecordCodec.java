@@ -1,6 +1,5 @@
 package io.tallow.wire.layout;
 
-import java.util.Arrays;
 import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
@@ -24,6 +23,7 @@ import java.lang.invoke.MethodHandles.Lookup.ClassOption;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -48,9 +48,9 @@ import java.util.List;
  */
 final class RecordCodec {
   /** Follows the name of the record in that of its codec. */
- static final String SUFFIX = "$Codec";
+  static final String SUFFIX = "$Codec";
 
- private static final ClassDesc BASE = named(RecordLayout.class);
+  private static final ClassDesc BASE = named(RecordLayout.class);
   private static final ClassDesc LAYOUT = named(Layout.class);
   private static final ClassDesc SINK = named(Sink.class);
   private static final ClassDesc SOURCE = named(Source.class);
@@ -76,8 +76,7 @@ final class RecordCodec {
     generated = ClassDesc.of(type.getName() + SUFFIX);
     for (RecordComponent each : type.getRecordComponents()) {
       int tag = RecordLayout.tagOf(Tagged.of(each));
-      components.add(
-          new Component(each.getName(), each.getType(), each.getGenericType(), tag));
+      components.add(new Component(each.getName(), each.getType(), each.getGenericType(), tag));
     }
     if (components.stream().map(Component::tag).distinct().count() < components.size()) {
       throw new IllegalArgumentException("two components of " + type + " have the same tag");

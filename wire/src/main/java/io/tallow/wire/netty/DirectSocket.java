@@ -1,18 +1,12 @@
 package io.tallow.wire.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.ssl.SslHandler;
-import io.tallow.wire.layout.Sink;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -22,6 +16,12 @@ import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.tallow.wire.layout.Sink;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a connection read and write its socket without its channel's pipeline.
@@ -201,7 +201,8 @@ public final class DirectSocket implements EpollIoHandle {
   private int finishRecord(int length) throws IOException {
     ByteBuffer wire = buffers.wire.clear();
     int start = DirectTls.endOfWholeRecords(wire, length);
-    int end = Math.min(DirectTls.endOfRecord(wire, start, length), length + DirectTls.LONGEST_RECORD);
+    int end =
+        Math.min(DirectTls.endOfRecord(wire, start, length), length + DirectTls.LONGEST_RECORD);
     return start == length
         ? length
         : length + Math.max(0, socket.recvAddress(buffers.wireAddress, length, end));

@@ -1,13 +1,13 @@
 package io.tallow.wire.netty;
 
-import io.netty.handler.ssl.SslHandler;
-import java.nio.ByteBuffer;
-import javax.net.ssl.SSLException;
 import static io.tallow.wire.netty.TlsRecordBounds.HEADER_BYTES;
 
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
 
 /**
  * Encrypts and decrypts whole records for a {@link DirectSocket}, with the engine of its channel's

@@ -108,7 +108,9 @@ abstract class Link extends ChannelInboundHandlerAdapter implements DirectSocket
     ChannelHandlerContext to = requireNonNull(context);
     if (to.channel().isActive()) {
       channelMayHoldBytes = true;
-      to.write(frame, sent); } else { frame.release();
+      to.write(frame, sent);
+    } else {
+      frame.release();
       sent.trySuccess();
     }
   }

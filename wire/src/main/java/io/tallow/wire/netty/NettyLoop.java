@@ -1,7 +1,5 @@
 package io.tallow.wire.netty;
 
-import io.tallow.wire.runtime.Destination;
-import java.util.ArrayDeque;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
@@ -9,10 +7,12 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallow.wire.runtime.CoreTimes;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -45,7 +45,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private NettyLoop(String name, boolean mayBlock) {
     this.mayBlock = mayBlock;
     var threads = new DefaultThreadFactory(name, true);
-    IoHandlerFactory pollers = thread -> new Poller(Sockets.ioHandlers().newHandler(thread), thread, timers, afterPoll);
+    IoHandlerFactory pollers =
+        thread -> new Poller(Sockets.ioHandlers().newHandler(thread), thread, timers, afterPoll);
     eventLoop = new MultiThreadIoEventLoopGroup(1, threads, pollers).next();
     buffers = new LoopBuffers(eventLoop);
   }
@@ -189,7 +190,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  
   static void runLogged(Runnable task) {
     try {
       task.run();

@@ -40,7 +40,7 @@ public final class NettyNetwork implements Network {
   private final NettyLoop loop;
   private final SharedReplies sharedReplies;
   private final UnsentReplies unsentReplies;
-  
+
   private final Address address;
   private final ConnectionSharing sharing = new ConnectionSharing();
 
@@ -69,7 +69,6 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
     this.sharedReplies = new SharedReplies(loop);
     this.address = address;
-    
   }
 
   UnsentReplies unsentReplies() {
@@ -140,35 +139,10 @@ public final class NettyNetwork implements Network {
       return reply;
     }
     long now = loop.nanoTime();
-    Reply<R> reply = new Reply<>();
-    Destination.Sent sent =
-        connection(new Lane(to, Traffic.of(request)))
-            .call(request, now, Destination.deadline(now, timeout), reply);
-    reply.cancellable = request.cancellable() ? sent : null;
-    return reply;
-  }
-
-  private static final class Reply<R> extends CompletableFuture<R>
-      implements Destination.Receiver<R> {
-    Destination.@Nullable Sent cancellable;
-
-    @Override
-    public void answered(R reply) {
-      complete(reply);
-    }
-
-    @Override
-    public void failed(Throwable failure) {
-      completeExceptionally(failure);
-    }
-
-    @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      if (cancellable != null) {
-        cancellable.cancel();
-      }
-      return super.cancel(mayInterruptIfRunning);
-    }
+    var reply = new Destination.Reply<R>();
+    Outbound connection = connection(new Lane(to, Traffic.of(request)));
+    return reply.of(
+        request, connection.call(request, now, Destination.deadline(now, timeout), reply));
   }
 
   @Override
@@ -211,8 +185,7 @@ public final class NettyNetwork implements Network {
         closeIdle(CONNECTIONS_ALWAYS_KEPT, IDLE_LIMIT);
       }
       connection =
-          new Outbound(
-              transport, loop, lane.to(), lane.traffic(), () -> connections.remove(lane));
+          new Outbound(transport, loop, lane.to(), lane.traffic(), () -> connections.remove(lane));
       connections.put(lane, connection);
       connection.open();
     }

@@ -29,7 +29,7 @@ final class Outbound extends Link {
 
   private final Transport transport;
   private final NettyLoop loop;
-  
+
   private final Address peer;
   private final Traffic traffic;
   private final Runnable onClose;
@@ -46,17 +46,17 @@ final class Outbound extends Link {
   private boolean closed;
 
   /** One call that awaits its reply, and the timer of its deadline. */
- private final class Call<R> extends Timers.Entry implements Destination.Sent {
+  private final class Call<R> extends Timers.Entry implements Destination.Sent {
     private final long id;
     private final Class<?> requestType;
     private final boolean cancellable;
-    
+
     private final Destination.Receiver<R> receiver;
     private boolean ended;
 
     Call(long id, Request<R> request, long deadline, Destination.Receiver<R> receiver) {
       this.id = id;
-      
+
       this.receiver = receiver;
       requestType = request.getClass();
       cancellable = request.cancellable();
@@ -96,7 +96,7 @@ final class Outbound extends Link {
     }
 
     private void expire() {
-Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
+      Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
       if (withdraw()) {
         receiver.failed(new CallFailure(kind, peer));
       }
@@ -122,15 +122,8 @@ Kind kind = unsent.containsKey(id) ? Kind.UNSENT : Kind.TIMED_OUT;
     }
   }
 
-  Outbound(
-      Transport transport,
-      NettyLoop loop,
-      
-      Address peer,
-      Traffic traffic,
-      Runnable onClose) {
+  Outbound(Transport transport, NettyLoop loop, Address peer, Traffic traffic, Runnable onClose) {
 
-    
     this.transport = transport;
     this.loop = loop;
     this.peer = peer;

@@ -1,8 +1,5 @@
 package io.tallow.wire.netty;
 
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.IoHandle;
@@ -12,7 +9,10 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a loop's turn in which it waits for its sockets. It wraps Netty's own poller, to put
@@ -65,11 +65,11 @@ final class Poller implements IoHandler, IoHandlerContext {
     loop = context;
     int waiting = afterPoll.size();
     int events = library.run(this);
- timers.passDueTo(tasks, System.nanoTime());
+    timers.passDueTo(tasks, System.nanoTime());
     for (; waiting > 0; waiting--) {
       tasks.execute(afterPoll.remove());
     }
-    
+
     return events;
   }
 

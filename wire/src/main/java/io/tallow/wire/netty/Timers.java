@@ -2,8 +2,8 @@ package io.tallow.wire.netty;
 
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's timers, in a binary heap. Each request sets a few, and cancels nearly all within

@@ -4,6 +4,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskRequest;
+import io.tallow.wire.Done;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * since a slow request proves nothing. If it stays silent but answers through another node, all
  * calls go that way until a direct ping is answered again.
  */
-final class Peer {
+final class Peer implements Destination {
   private static final PeerRequest.Ping PING = new PeerRequest.Ping();
   private static final Duration PING_LIMIT = Duration.ofSeconds(1);
 
@@ -59,6 +60,7 @@ final class Peer {
   private long silentSince;
   private long neededAt;
   private boolean failing;
+  private boolean forgotten;
 
   /** The longest that a ping has lately taken. Silence means little until it is well past that. */
   private long longestPing;
@@ -77,11 +79,15 @@ final class Peer {
   }
 
   <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
-    neededAt = loop.nanoTime();
-    Call<R> call = new Call<>(request, neededAt, timeout);
+    long now = loop.nanoTime();
+    var reply = new Destination.Reply<R>();
+    return reply.of(request, send(request, now, Destination.deadline(now, timeout), reply));
+  }
 
-    call.send(neededAt);
-    return call;
+  @Override
+  public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
+    neededAt = now;
+    return new Call<>(request, now, deadline, receiver).send(now);
   }
 
   @Nullable Address relay() {
@@ -105,9 +111,16 @@ final class Peer {
     return relay == null && !failing && silentTicks == 0 && now - heardAt < LATELY_NANOS;
   }
 
-  boolean isForgotten(long now) {
+  /** Once that is so, calls need a new peer. */
+  boolean isForgotten() {
+    return forgotten;
+  }
+
+  boolean forgetIfIdle(long now) {
     boolean inTrouble = relay != null || punctuality.isSlow();
-    return calls.isEmpty() && now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS);
+    forgotten =
+        calls.isEmpty() && now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS);
+    return forgotten;
   }
 
   /** Keeps the path measured while no request uses it. */
@@ -124,10 +137,9 @@ final class Peer {
     if (samplesOwed < MOST_SAMPLES_OWED) {
       samplesOwed++;
       long now = loop.nanoTime();
-      Call<?> call = new Call<>(PING, now, SAMPLE_LIMIT);
-
-      call.whenComplete((_, _) -> samplesOwed--);
-      call.send(now);
+      var reply = new Destination.Reply<Done>();
+      reply.whenComplete((_, _) -> samplesOwed--);
+      new Call<>(PING, now, now + SAMPLE_LIMIT.toNanos(), reply).send(now);
     }
   }
 
@@ -176,7 +188,7 @@ final class Peer {
   private void ping(@Nullable Address through) {
     long sentAt = loop.nanoTime();
     // However late it is, a direct answer shows that there is no cut.
-    send(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
+    callVia(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
         .thenRun(() -> {
           longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
           if (Objects.equals(through, relay)) {
@@ -204,20 +216,20 @@ final class Peer {
     relay = through;
     heard(now);
     for (Call<?> call : calls.toList()) {
-      if (call.isDone()) {
+      if (call.hasEnded) {
         continue;
       }
       if (!call.request.repeatable()) {
-        call.waiting.remove();
+        call.end();
         call.cancelTries();
-        call.completeExceptionally(new CallFailure(CallFailure.Kind.LOST, address));
+        call.receiver.failed(new CallFailure(CallFailure.Kind.LOST, address));
       } else if (call.endsAt - now > 0) {
         call.sendAgain(now);
       }
     }
   }
 
-  private <R> CompletableFuture<R> send(
+  private <R> CompletableFuture<R> callVia(
       @Nullable Address through, Request<R> request, Duration timeout) {
     return through == null
         ? direct.call(address, request, timeout)
@@ -241,26 +253,36 @@ final class Peer {
   }
 
   /**
-   * One call, the future of its reply, and the receiver of its first try. Any try may answer a
-   * call, but only the latest may fail it.
+   * One call, and the receiver of its first try. Any try may answer a call, but only the latest may
+   * fail it.
    */
-  private final class Call<R> extends CompletableFuture<R> implements Destination.Receiver<R> {
+  private final class Call<R> implements Sent, Receiver<R> {
     final Request<R> request;
     final Chain.Link<?> waiting;
+    final Receiver<R> receiver;
     final long dueAt;
     final long endsAt;
     private Destination.@Nullable Sent allTries;
     private int tries = 1;
+    boolean hasEnded;
 
-    Call(Request<R> request, long now, Duration timeout) {
+    Call(Request<R> request, long now, long deadline, Receiver<R> receiver) {
       this.request = request;
+      this.receiver = receiver;
       waiting = calls.add(this);
       dueAt = now + NANOS_PER_MILLI * holdMillis(request);
-      endsAt = Destination.deadline(now, timeout);
+      endsAt = deadline;
     }
 
-    void send(long now) {
+    Sent send(long now) {
       allTries = sendTry(now, this);
+      return this;
+    }
+
+    /** Gives false if the call has ended already. */
+    boolean end() {
+      hasEnded = true;
+      return waiting.remove();
     }
 
     void sendAgain(long now) {
@@ -287,19 +309,17 @@ final class Peer {
           };
     }
 
-    private Destination.Sent sendTry(long now, Destination.Receiver<R> receiver) {
+    private Sent sendTry(long now, Receiver<R> ofTry) {
       return relay == null
-          ? destination.send(request, now, endsAt, receiver)
-          : Destination.adapt(
-              Peer.this.send(relay, request, Duration.ofNanos(endsAt - now)), receiver);
+          ? destination.send(request, now, endsAt, ofTry)
+          : Destination.adapt(callVia(relay, request, Duration.ofNanos(endsAt - now)), ofTry);
     }
 
     @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      if (request.cancellable() && waiting.remove()) {
+    public void cancel() {
+      if (end()) {
         cancelTries();
       }
-      return super.cancel(mayInterruptIfRunning);
     }
 
     void cancelTries() {
@@ -320,13 +340,12 @@ final class Peer {
 
     private void ended(int attempt, @Nullable R value, @Nullable Throwable cause) {
       if (cause instanceof CallFailure unanswered) {
-        if (attempt == tries && waiting.remove()) {
+        if (attempt == tries && end()) {
           failing = true;
           cancelTries();
           // An earlier try may have arrived, whatever became of this one.
           boolean inDoubt = tries > 1 && !unanswered.mayBeDelivered();
-          completeExceptionally(
-              inDoubt ? new CallFailure(CallFailure.Kind.LOST, address) : unanswered);
+          receiver.failed(inDoubt ? new CallFailure(CallFailure.Kind.LOST, address) : unanswered);
         }
         return;
       }
@@ -334,7 +353,7 @@ final class Peer {
       if (attempt == tries) {
         heard(now);
       }
-      if (!waiting.remove()) {
+      if (!end()) {
         return;
       }
       if (tries > 1) {
@@ -345,9 +364,9 @@ final class Peer {
         punctuality.answeredAfter(now - dueAt, ping);
       }
       if (cause == null) {
-        complete(Objects.requireNonNull(value));
+        receiver.answered(Objects.requireNonNull(value));
       } else {
-        completeExceptionally(cause);
+        receiver.failed(cause);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.tallow.wire.peers;
 import io.tallow.wire.Address;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
@@ -81,6 +82,21 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public Destination destination(Address to) {
+    return new Destination() {
+      private @Nullable Peer known;
+
+      @Override
+      public <R> Sent send(Request<R> request, long now, long deadline, Receiver<R> receiver) {
+        if (known == null || known.isForgotten()) {
+          known = peer(to);
+        }
+        return known.send(request, now, deadline, receiver);
+      }
+    };
+  }
+
+  @Override
   public void serve(Handler handler) {
     direct.serve(
         new PeerService(
@@ -145,7 +161,7 @@ public final class PeerNetwork implements Network {
     lastTick = now;
     possibleRelays = null;
     silentPeers.clear();
-    peers.values().removeIf(peer -> peer.isForgotten(now));
+    peers.values().removeIf(peer -> peer.forgetIfIdle(now));
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
     boolean troubled = false;

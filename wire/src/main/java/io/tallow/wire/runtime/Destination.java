@@ -5,6 +5,7 @@ import io.tallow.wire.Request;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One address of a {@link Network}, for a layer that makes a future of its own for each call. A
@@ -23,6 +24,35 @@ public interface Destination {
   interface Sent {
     /** Tells the handler to stop. Only for a {@link Request#cancellable} request. */
     void cancel();
+  }
+
+  /** A receiver that is the future which {@link Network#call} gives. */
+  final class Reply<R> extends CompletableFuture<R> implements Receiver<R> {
+    private @Nullable Sent cancellable;
+
+    /** Ties it to the call for which it is the receiver. */
+    public CompletableFuture<R> of(Request<R> request, Sent call) {
+      cancellable = request.cancellable() ? call : null;
+      return this;
+    }
+
+    @Override
+    public void answered(R reply) {
+      complete(reply);
+    }
+
+    @Override
+    public void failed(Throwable failure) {
+      completeExceptionally(failure);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      if (cancellable != null) {
+        cancellable.cancel();
+      }
+      return super.cancel(mayInterruptIfRunning);
+    }
   }
 
   /** Sends a request once. Both times are on the loop's clock. */

@@ -26,7 +26,10 @@ public interface Loop extends Executor {
     return schedule(delay, task);
   }
 
-  /** Runs a task once the loop has read what its sockets hold now, hang-ups included, and has run the timers that are due. */
+  /**
+   * Runs a task once the loop has read what its sockets hold now, hang-ups included, and has run
+   * the timers that are due.
+   */
   default void afterPoll(Runnable task) {
     execute(task);
   }

@@ -1,11 +1,11 @@
 package io.tallow.wire.layout;
 
-import io.tallow.wire.StorageRequest;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.Column;
+import io.tallow.wire.StorageRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class BuiltCodecsTest {
   @Test

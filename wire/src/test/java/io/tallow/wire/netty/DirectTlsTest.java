@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -7,11 +9,15 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.tallow.wire.layout.Layout;
 import io.tallow.wire.layout.Sink;
+import java.io.DataInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -19,22 +25,16 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.FilterOutputStream;
-import java.io.DataInputStream;
-import java.net.Socket;
-import org.junit.jupiter.api.Assumptions;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
-import java.util.concurrent.locks.LockSupport;
 
 /** The JDK's TLS talks to a link that sends each frame back. */
 class DirectTlsTest {
@@ -61,7 +61,8 @@ class DirectTlsTest {
   }
 
   @Test
-  void wholeRecordsPassThePipelineBy() throws Exception { Assumptions.assumeTrue(Epoll.isAvailable());
+  void wholeRecordsPassThePipelineBy() throws Exception {
+    Assumptions.assumeTrue(Epoll.isAvailable());
     try (SSLSocket client = connect("TLSv1.3")) {
       exchange(client, List.of(frame(10)));
       int afterHandshake = readsOfPipeline.get();
@@ -84,7 +85,9 @@ class DirectTlsTest {
         }
         exchange(
             client,
-            Stream.generate(() -> frame(random.nextInt(1 << random.nextInt(19)))).limit(5).toList());
+            Stream.generate(() -> frame(random.nextInt(1 << random.nextInt(19))))
+                .limit(5)
+                .toList());
       }
       cutsRecords = false;
       exchange(client, Stream.generate(() -> frame(9000)).limit(200).toList());
@@ -140,7 +143,8 @@ class DirectTlsTest {
               protected void initChannel(Channel channel) {
                 channel
                     .pipeline()
-                    .addLast(new CountedReads(), serverSide.newHandler(channel.alloc()), new Echo());
+                    .addLast(
+                        new CountedReads(), serverSide.newHandler(channel.alloc()), new Echo());
               }
             })
         .bind(InetAddress.getLoopbackAddress(), 0)

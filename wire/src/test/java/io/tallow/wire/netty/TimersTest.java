@@ -1,5 +1,7 @@
 package io.tallow.wire.netty;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TimersTest {
   private final List<Object> fired = new ArrayList<>();
@@ -47,7 +48,8 @@ class TimersTest {
         fired.clear();
         timers.passDueTo(Runnable::run, origin + now);
         assertThat(fired)
-            .isEqualTo(waiting.stream().map(due -> due.at).filter(at -> at <= time).sorted().toList());
+            .isEqualTo(
+                waiting.stream().map(due -> due.at).filter(at -> at <= time).sorted().toList());
         waiting.removeIf(due -> due.at <= time);
       }
     }

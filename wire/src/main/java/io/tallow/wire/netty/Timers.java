@@ -65,15 +65,18 @@ final class Timers {
 
   /** Moves a gap up past all later deadlines, and gives its new place. */
   private int rise(int gap, long deadline) {
-    for (int parent; gap > 0 && deadline - deadlines[parent = (gap - 1) / 2] < 0; gap = parent) {
+    while (gap > 0 && deadline - deadlines[(gap - 1) / 2] < 0) {
+      int parent = (gap - 1) / 2;
       put(gap, entryAt(parent), deadlines[parent]);
+      gap = parent;
     }
     return gap;
   }
 
   /** Moves a gap down past all earlier deadlines, and gives its new place. */
   private int sink(int gap, long deadline) {
-    for (int child; (child = 2 * gap + 1) < size; gap = child) {
+    while (2 * gap + 1 < size) {
+      int child = 2 * gap + 1;
       if (child + 1 < size && deadlines[child + 1] - deadlines[child] < 0) {
         child++;
       }
@@ -81,6 +84,7 @@ final class Timers {
         break;
       }
       put(gap, entryAt(child), deadlines[child]);
+      gap = child;
     }
     return gap;
   }

@@ -53,6 +53,8 @@ class LayoutTest {
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          // The build generates these in their records' packages, but they belong to wire.layout.
+          .withImportOption(file -> !file.contains("$Codec.class"))
           .importPackages("io.tallow");
 
   static List<String> modules() {

@@ -10,6 +10,7 @@ import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.CoordinatorRequest.TrimLog;
 import io.tallow.wire.LogPressure;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
@@ -58,6 +59,16 @@ final class EarlyFlushTest {
   }
 
   @Test
+  void disksThatAreShortOfRoomAlsoGetRidOfEarlierOwnersLogs() {
+    write(1, 1);
+    bench.replay = List.of(new LogSpan(0, 0, 1, List.of()));
+    write(2, 0);
+    bench.pressure = new LogPressure(1, 1, false);
+
+    assertThat(flushedWithinSeconds(2)).containsExactly(1L, 2L);
+  }
+
+  @Test
   void theLongestTailsFlushUntilTheRestAreQuickToReplay() {
     write(1, 18);
     write(2, 25);
@@ -100,7 +111,7 @@ final class EarlyFlushTest {
             RegionSpec.Mark.NONE,
             new Placement(1, List.of()),
             null,
-            List.of(),
+            bench.replay,
             null);
     bench.world.await(
         bench.send(

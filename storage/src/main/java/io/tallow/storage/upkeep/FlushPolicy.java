@@ -106,9 +106,15 @@ final class FlushPolicy {
         || pinsTooMuch(region);
   }
 
+  /** Disks cannot name an inherited tail, which lies in another log and keeps all of that log. */
+  private boolean takesScarceRoom(Region region) {
+    long urgentBefore = pressure.get().urgentBefore();
+    return urgentBefore > 0
+        && (region.tail().isInherited() || needsEntryBefore(region, urgentBefore));
+  }
+
   private boolean pinsTooMuch(Region region) {
-    return needsEntryBefore(region, pressure.get().urgentBefore())
-        || pinnedBytes(region) > config.unflushedLimit() / 2;
+    return takesScarceRoom(region) || pinnedBytes(region) > config.unflushedLimit() / 2;
   }
 
   /**
@@ -116,7 +122,7 @@ final class FlushPolicy {
    * would never get its turn while memory is short.
    */
   boolean holdsUpTrimming(Region region, long dirtyNanos) {
-    return needsEntryBefore(region, pressure.get().urgentBefore()) || isLate(region, dirtyNanos);
+    return takesScarceRoom(region) || isLate(region, dirtyNanos);
   }
 
   /** Only the regions that make the log costly flush early. The others keep their usual age. */

@@ -86,8 +86,30 @@ final class SecondFailureTest {
         .isEmpty();
   }
 
+  /**
+   * Such a node cannot record its boot at once, and without that record it passes for a new disk.
+   */
+  @Test
+  void soItDoesIfTheDiskNodesLastStartedOnFullDisks() {
+    Stage stage = onSixHosts(1);
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    for (Machine disk : disks) {
+      disk.volume().setFreeBytes(0);
+      stage.killForAWhile(disk, Duration.ofMillis(100));
+    }
+    stage.world.runFor(Duration.ofSeconds(3));
+    disks.forEach(disk -> disk.volume().setFreeBytes(1L << 40));
+    stage.world.runFor(Duration.ofSeconds(15));
+    awaitSyncs(stage, 3);
+
+    blackout(stage, 1);
+  }
+
   private static Stage blackout(long seed) {
-    Stage stage = onSixHosts(seed);
+    return blackout(onSixHosts(seed), seed);
+  }
+
+  private static Stage blackout(Stage stage, long seed) {
     List<Machine> disks = shuffledDisks(stage);
     SimulatedVolume old = seed % 2 == 0 ? new SimulatedVolume() : disks.get(1).volume().copy();
     stage.world.runFor(Duration.ofMillis(stage.world.random().nextInt(4000)));

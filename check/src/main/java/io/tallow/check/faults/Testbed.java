@@ -121,7 +121,8 @@ public final class Testbed implements AutoCloseable {
   }
 
   /**
-   * Starts destroyed voters on empty folders at new addresses. Only the nodes of its own host are told each one's new address.
+   * Starts destroyed voters on empty folders at new addresses. Only the nodes of its own host are
+   * told each one's new address.
    */
   public void replaceElsewhere(List<Node> voters) throws IOException {
     List<Node> formerGroup = nodes(Role.COORDINATOR);
@@ -129,12 +130,13 @@ public final class Testbed implements AutoCloseable {
       process(former).killAndEmptyDisk();
       var moved = new Node(former.name(), former.role(), former.host(), nextSlot++);
       nodes.set(nodes.indexOf(former), moved);
-      List<Node> group = formerGroup.stream().map(each -> each.equals(former) ? moved : each).toList();
-launch(moved, moved.name(), group);
-for (Node neighbour : onHost(moved.host())) {
-  NodeProcess process = process(neighbour);
-  process.setBuilds(commandLines(neighbour, process.folder(), group));
-}
+      List<Node> group =
+          formerGroup.stream().map(each -> each.equals(former) ? moved : each).toList();
+      launch(moved, moved.name(), group);
+      for (Node neighbour : onHost(moved.host())) {
+        NodeProcess process = process(neighbour);
+        process.setBuilds(commandLines(neighbour, process.folder(), group));
+      }
     }
   }
 

@@ -39,3 +39,14 @@ Nine tenths of a backlog's bytes come in batches of over 26 KB. A journal of suc
 
 Objects' files were the largest part of a disk node's time while loading: 84 of 176 core-seconds. Each began in one folder, `incoming`. In its region's own folder,
 a script writes, syncs and renames a file of 20 KB in 2.6 to 2.8 ms, against 5.2 to 5.9. Its processor time did not change beyond the noise.
+
+**What compression costs.** `tallow bench peers --only tallow3` ran for two builds at once, on a machine whose load average was 100 to 200. Each cell has two runs, or one, in million samples/s.
+All are far below a quiet machine's, and the differences are within their noise. In a profile of narrow rows, compressing took 7% of all nodes' time, and the journals and files that were left took 12%.
+
+| | Plain | Compressed |
+|---|---|---|
+| Wide | 3.9; 4.5 | 4.0; 4.3 |
+| Many tables | 7.0 | 6.2 |
+| Narrow | 1.55; 0.72 | 0.69; 0.74 |
+
+A log with one copy is not compressed. That rests on arithmetic alone: a journal takes about 1.6 ns a byte, and compressing 3 to 5.

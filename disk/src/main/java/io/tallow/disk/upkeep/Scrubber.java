@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Scrubber {
   /** Opening a file costs about as much as reading this much. */
-  private static final int BYTES_PER_FILE = 16 << 10;
+  private static final int BYTES_PER_FILE = 64 << 10;
 
   /** The last object that was read. */
   private record Place(long regionId, ObjectName name) {

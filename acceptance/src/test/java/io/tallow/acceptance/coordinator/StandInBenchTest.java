@@ -19,7 +19,7 @@ class StandInBenchTest {
   @Test
   void runsWithinTheLimitThatItAsksFor() throws IOException {
     assertThat(benchWithOpenFiles(900))
-        .contains("false failovers")
+        .contains("false failovers after the blackout")
         .doesNotContain("Too many open files");
   }
 

@@ -1,4 +1,5 @@
 package io.tallow.coordinator.balance;
+import java.util.stream.Stream;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
@@ -99,29 +100,39 @@ final class LoadSurvey {
         TIMEOUT,
         (load, _) -> {
           if (load != null) {
-            load.regions().forEach(this::note);
-            summarize(lease);
+            List<Reading> taken = load.regions().stream().map(this::note).toList();
+// Otherwise regions are on their way to or from it.
+if (taken.size() == state.regions().countOwnedBy(lease.id())) {
+summarize(lease, taken.size(), taken);
+} else {
+summarize(lease);
+}
           }
         });
   }
 
   private Summary summarize(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
-    double rate = 0;
-    double highestWriteRate = 0;
-    long mostStoredBytes = 0;
-    for (Region region : regions) {
-      rate += rate(region);
-      highestWriteRate = Math.max(highestWriteRate, writeRate(region));
-      mostStoredBytes = Math.max(mostStoredBytes, storedBytes(region));
-    }
-    Summary summary = new Summary(regions.size(), rate, highestWriteRate, mostStoredBytes);
-    summaries.put(lease.id(), summary);
+    return summarize(lease, regions.size(), regions.stream().flatMap(region -> Stream.ofNullable(readings.get(region.id()))).toList());
+}
+
+private Summary summarize(Lease lease, int regions, List<Reading> taken) {
+double rate = 0;
+double highestWriteRate = 0;
+long mostStoredBytes = 0;
+for (Reading reading : taken) {
+rate += reading.rate();
+highestWriteRate = Math.max(highestWriteRate, reading.writeRate());
+mostStoredBytes = Math.max(mostStoredBytes, reading.counters().storedBytes());
+}
+Summary summary = new Summary(regions, rate, highestWriteRate, mostStoredBytes);
+
+summaries.put(lease.id(), summary);
     return summary;
   }
 
   /** Rates follow a region to its next owner, whose counters start again. */
-  private void note(RegionRequest.RegionLoad now) {
+  private Reading note(RegionRequest.RegionLoad now) {
     long at = term.nanoTime();
     Reading last = readings.getOrDefault(now.regionId(), new Reading(now, at, 0, 0, 0));
     double writeRate = last.writeRate();
@@ -132,7 +143,7 @@ final class LoadSurvey {
       // Two readings can come close together, and a short interval would exaggerate a burst.
       double seconds = (at - last.at()) / 1e9;
       if (seconds < 1 || now.writtenBytes() < before.writtenBytes()) {
-        return;
+return last;
       }
       long written = now.writtenBytes() - before.writtenBytes();
       writeRate += SMOOTHING * (written / seconds - writeRate);
@@ -140,6 +151,8 @@ final class LoadSurvey {
       rate +=
           ((written + SCAN_BYTES * (now.scans() - before.scans())) / seconds - rate) / intervals;
     }
-    readings.put(now.regionId(), new Reading(now, at, writeRate, rate, intervals));
+    var reading = new Reading(now, at, writeRate, rate, intervals);
+readings.put(now.regionId(), reading);
+return reading;
   }
 }

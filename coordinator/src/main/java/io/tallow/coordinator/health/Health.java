@@ -60,7 +60,10 @@ final class Health {
   /** Whether most storage nodes wait for a core longer than they run. */
   boolean tight;
 
-  Health(Duration setting) {
+  /** Whether any node last said that it reaches a peer only through another. */
+boolean anyCut;
+
+Health(Duration setting) {
     silence = setting.toNanos();
     hostSilence = silence * 5 / 7;
     inquiry = hostSilence * 3 / 10;

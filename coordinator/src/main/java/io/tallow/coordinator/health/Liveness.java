@@ -102,8 +102,8 @@ public final class Liveness {
 
   /** Whether the node is up and reports no trouble. */
   public boolean isHealthy(String node) {
-    Probe.Reply reply = lastReply(node);
-    return isUp(node) && (reply == null || reply.healthy());
+    NodeWatch watch = health.find(node);
+return watch != null && health.isUp(watch) && (watch.reply == null || watch.reply.healthy());
   }
 
   /** Whether neither the node nor its host is in more doubt than most of its role. */

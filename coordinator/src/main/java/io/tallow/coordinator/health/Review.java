@@ -54,13 +54,15 @@ final class Review {
     List<NodeWatch> complaining = new ArrayList<>();
     List<NodeWatch> far = new ArrayList<>();
     List<String> useless = new ArrayList<>();
-    int storage = 0;
+    boolean anyCut = false;
+int storage = 0;
     int behind = 0;
     int waitingMore = 0;
     // One pass, since a large cluster's evidence does not fit a core's cache.
     for (NodeWatch node : health.nodes()) {
       Probe.Reply reply = node.reply;
-      if (reply == null || !health.isUp(node)) {
+      anyCut |= reply != null && !reply.complaints().isEmpty() && reply.complaints().stream().anyMatch(Probe.Complaint::cut);
+if (reply == null || !health.isUp(node)) {
         continue;
       }
       up.add(node);
@@ -81,7 +83,8 @@ final class Review {
       }
     }
     disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
-    health.strained = behind * 2 > storage;
+    health.anyCut = anyCut;
+health.strained = behind * 2 > storage;
     health.tight = waitingMore * 2 > storage;
     blame = new Blame(health, complaining, leader);
     farFromTheirDisks = standingOut(far);

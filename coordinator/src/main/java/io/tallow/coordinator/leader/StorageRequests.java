@@ -75,7 +75,7 @@ final class StorageRequests {
           new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()),
           request.unhurried());
     }
-    Placement placement = state.placement(region);
+    Placement placement = state.presentPlacement(region);
     return answer(
         new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted),
         request.unhurried());

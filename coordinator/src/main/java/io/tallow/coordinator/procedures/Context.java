@@ -43,7 +43,8 @@ public final class Context {
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts = new BackupCuts(this);
-  private final FailureDomains domains;
+  private final RecentDrafts drafts = new RecentDrafts();
+private final FailureDomains domains;
   private final Strays strays;
   private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
@@ -193,7 +194,11 @@ public final class Context {
     return folders;
   }
 
-  BackupCuts cuts() {
+  RecentDrafts drafts() {
+return drafts;
+}
+
+BackupCuts cuts() {
     return cuts;
   }
 

@@ -38,7 +38,8 @@ public final class Catalog {
   private final Map<Long, Token> tokens = new LinkedHashMap<>();
 
   private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
-  private final Charges<Long> charges;
+  private final Map<Long, Long> tableChanges = new HashMap<>();
+private final Charges<Long> charges;
 
   Catalog(Charges<Long> charges) {
     this.charges = charges;
@@ -88,7 +89,12 @@ public final class Catalog {
     return staged.stream().map(this::table).toList();
   }
 
-  public int countTablesOf(long databaseId) {
+  /** Rises whenever one of a database's tables changes, other than by its mark. */
+public long tableChangesOf(long databaseId) {
+return tableChanges.getOrDefault(databaseId, 0L);
+}
+
+public int countTablesOf(long databaseId) {
     return tablesByDatabase.count(databaseId);
   }
 
@@ -137,6 +143,9 @@ public final class Catalog {
 
   void put(Table table) {
     Table old = tables.put(table.id(), table);
+if (old == null || old.visible() != table.visible() || !old.schema().equals(table.schema())) {
+tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
+}
     if (old == null || !old.schema().equals(table.schema())) {
       charges.add(
           table.schema().databaseId(),
@@ -177,12 +186,14 @@ public final class Catalog {
 
   void remove(Database database) {
     databases.remove(database.id());
+tableChanges.remove(database.id());
     charges.add(database.id(), -CatalogBytes.of(database));
     databasesByName.remove(database.name());
   }
 
   void remove(Table table) {
     tables.remove(table.id());
+tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
     lastRevisions.remove(table.id());
     charges.add(table.schema().databaseId(), -CatalogBytes.of(table.schema()));
     if (table.dropped() != null) {

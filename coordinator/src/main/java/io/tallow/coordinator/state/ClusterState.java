@@ -381,7 +381,12 @@ public final class ClusterState {
     return new Placement(contents.placementVersion(), disks);
   }
 
-  /** The region's whole desired state (S2), with the current version and mark (S7). */
+  /** The same for a region as it is now. It is remembered, since it seldom changes. */
+public Placement presentPlacement(Region region) {
+return regions.placementOf(region, diskChanges, this::placement);
+}
+
+/** The region's whole desired state (S2), with the current version and mark (S7). */
   public RegionSpec spec(Region region) {
     Table table = catalog.table(region.tableId());
     Lease heir = leases.findLive(region.heir());
@@ -393,7 +398,7 @@ public final class ClusterState {
         region.range(),
         table.schema(),
         table.mark(),
-        regions.placementOf(region, diskChanges, this::placement),
+        presentPlacement(region),
         region.contents().manifest(),
         region.contents().replay().stream().map(this::locate).toList(),
         heir == null ? null : heir.node().address(),

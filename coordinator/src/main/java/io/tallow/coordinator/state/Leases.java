@@ -19,11 +19,21 @@ public final class Leases {
   /** A region that left a live lease at some index. The lease has not confirmed that yet. */
   public record Closure(long lease, long regionId, long index) {}
 
-  private final Map<Long, Lease> byId = new LinkedHashMap<>();
+  /** The indexes refer to this, so that a flush touches none of them. */
+private static final class Slot {
+Lease lease;
+
+Slot(Lease lease) {
+this.lease = lease;
+}
+}
+
+private final Map<Long, Lease> byId = new LinkedHashMap<>();
+private final Map<Long, Slot> slots = new HashMap<>();
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
 
-  private final IdIndex<String, Lease> byDisk = new IdIndex<>();
-  private final IdIndex<String, Lease> liveByHost = new IdIndex<>();
+  private final IdIndex<String, Slot> byDisk = new IdIndex<>();
+  private final IdIndex<String, Slot> liveByHost = new IdIndex<>();
   private final Map<String, Integer> openLogsByDisk = new HashMap<>();
   private long changes;
 
@@ -46,11 +56,11 @@ public final class Leases {
 
   /** Those with a segment on a disk node. */
   public List<Lease> onDisk(String disk) {
-    return byDisk.list(disk, lease -> lease);
+    return byDisk.list(disk, slot -> slot.lease);
   }
 
   public List<Lease> liveOn(String host) {
-    return liveByHost.list(host, lease -> lease);
+    return liveByHost.list(host, slot -> slot.lease);
   }
 
   public int countLiveHosts() {
@@ -74,18 +84,21 @@ public final class Leases {
     Lease old = byId.put(lease.id(), lease);
     boolean onlyFlushed =
         old != null && old.phase() == lease.phase() && old.segments().equals(lease.segments());
-    if (!onlyFlushed) {
-      if (old != null) {
-        unfile(old);
-      }
-      countOpen(lease, 1);
-      changes++;
-    }
-    disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), lease));
+    Slot slot = slots.computeIfAbsent(lease.id(), _ -> new Slot(lease));
+slot.lease = lease;
+if (onlyFlushed) {
+return;
+}
+if (old != null) {
+unfile(old);
+}
+countOpen(lease, 1);
+changes++;
+disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), slot));
+if (lease.isLive()) {
+liveByHost.put(lease.node().host(), lease.id(), slot);
 
-    if (lease.isLive()) {
-      liveByHost.put(lease.node().host(), lease.id(), lease);
-    } else {
+} else {
       closures.remove(lease.id());
     }
   }
@@ -93,6 +106,7 @@ public final class Leases {
   void remove(long id) {
     unfile(get(id));
     byId.remove(id);
+slots.remove(id);
     changes++;
   }
 

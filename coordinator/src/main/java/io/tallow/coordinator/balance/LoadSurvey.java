@@ -1,5 +1,4 @@
 package io.tallow.coordinator.balance;
-import java.util.stream.Stream;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Asks each storage node now and then how busy its regions are. Sums are kept up as the answers
@@ -101,33 +101,36 @@ final class LoadSurvey {
         (load, _) -> {
           if (load != null) {
             List<Reading> taken = load.regions().stream().map(this::note).toList();
-// Otherwise regions are on their way to or from it.
-if (taken.size() == state.regions().countOwnedBy(lease.id())) {
-summarize(lease, taken.size(), taken);
-} else {
-summarize(lease);
-}
+            // Otherwise regions are on their way to or from it.
+            if (taken.size() == state.regions().countOwnedBy(lease.id())) {
+              summarize(lease, taken.size(), taken);
+            } else {
+              summarize(lease);
+            }
           }
         });
   }
 
   private Summary summarize(Lease lease) {
     List<Region> regions = state.regions().ownedBy(lease.id());
-    return summarize(lease, regions.size(), regions.stream().flatMap(region -> Stream.ofNullable(readings.get(region.id()))).toList());
-}
+    return summarize(
+        lease,
+        regions.size(),
+        regions.stream().flatMap(region -> Stream.ofNullable(readings.get(region.id()))).toList());
+  }
 
-private Summary summarize(Lease lease, int regions, List<Reading> taken) {
-double rate = 0;
-double highestWriteRate = 0;
-long mostStoredBytes = 0;
-for (Reading reading : taken) {
-rate += reading.rate();
-highestWriteRate = Math.max(highestWriteRate, reading.writeRate());
-mostStoredBytes = Math.max(mostStoredBytes, reading.counters().storedBytes());
-}
-Summary summary = new Summary(regions, rate, highestWriteRate, mostStoredBytes);
+  private Summary summarize(Lease lease, int regions, List<Reading> taken) {
+    double rate = 0;
+    double highestWriteRate = 0;
+    long mostStoredBytes = 0;
+    for (Reading reading : taken) {
+      rate += reading.rate();
+      highestWriteRate = Math.max(highestWriteRate, reading.writeRate());
+      mostStoredBytes = Math.max(mostStoredBytes, reading.counters().storedBytes());
+    }
+    Summary summary = new Summary(regions, rate, highestWriteRate, mostStoredBytes);
 
-summaries.put(lease.id(), summary);
+    summaries.put(lease.id(), summary);
     return summary;
   }
 
@@ -143,7 +146,7 @@ summaries.put(lease.id(), summary);
       // Two readings can come close together, and a short interval would exaggerate a burst.
       double seconds = (at - last.at()) / 1e9;
       if (seconds < 1 || now.writtenBytes() < before.writtenBytes()) {
-return last;
+        return last;
       }
       long written = now.writtenBytes() - before.writtenBytes();
       writeRate += SMOOTHING * (written / seconds - writeRate);
@@ -152,7 +155,7 @@ return last;
           ((written + SCAN_BYTES * (now.scans() - before.scans())) / seconds - rate) / intervals;
     }
     var reading = new Reading(now, at, writeRate, rate, intervals);
-readings.put(now.regionId(), reading);
-return reading;
+    readings.put(now.regionId(), reading);
+    return reading;
   }
 }

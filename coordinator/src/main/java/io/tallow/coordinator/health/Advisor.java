@@ -77,9 +77,8 @@ final class Advisor {
 
   /** A node knows only those that it calls, and the way around a cut may be through another. */
   private List<Address> nextRelays() {
-    
 
-List<Node> disks = liveness.health.anyCut ? state.nodes(Role.DISK) : List.of();
+    List<Node> disks = liveness.health.anyCut ? state.nodes(Role.DISK) : List.of();
     return Stream.generate(() -> disks.get(Math.floorMod(relaysSuggested++, disks.size())))
         .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
         .map(disk -> disk.identity().address())

@@ -61,9 +61,9 @@ final class Health {
   boolean tight;
 
   /** Whether any node last said that it reaches a peer only through another. */
-boolean anyCut;
+  boolean anyCut;
 
-Health(Duration setting) {
+  Health(Duration setting) {
     silence = setting.toNanos();
     hostSilence = silence * 5 / 7;
     inquiry = hostSilence * 3 / 10;

@@ -103,7 +103,7 @@ public final class Liveness {
   /** Whether the node is up and reports no trouble. */
   public boolean isHealthy(String node) {
     NodeWatch watch = health.find(node);
-return watch != null && health.isUp(watch) && (watch.reply == null || watch.reply.healthy());
+    return watch != null && health.isUp(watch) && (watch.reply == null || watch.reply.healthy());
   }
 
   /** Whether neither the node nor its host is in more doubt than most of its role. */

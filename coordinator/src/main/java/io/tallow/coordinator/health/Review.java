@@ -55,14 +55,17 @@ final class Review {
     List<NodeWatch> far = new ArrayList<>();
     List<String> useless = new ArrayList<>();
     boolean anyCut = false;
-int storage = 0;
+    int storage = 0;
     int behind = 0;
     int waitingMore = 0;
     // One pass, since a large cluster's evidence does not fit a core's cache.
     for (NodeWatch node : health.nodes()) {
       Probe.Reply reply = node.reply;
-      anyCut |= reply != null && !reply.complaints().isEmpty() && reply.complaints().stream().anyMatch(Probe.Complaint::cut);
-if (reply == null || !health.isUp(node)) {
+      anyCut |=
+          reply != null
+              && !reply.complaints().isEmpty()
+              && reply.complaints().stream().anyMatch(Probe.Complaint::cut);
+      if (reply == null || !health.isUp(node)) {
         continue;
       }
       up.add(node);
@@ -84,7 +87,7 @@ if (reply == null || !health.isUp(node)) {
     }
     disksAreToBlame = useless.size() * 3 > storage && useless.stream().distinct().count() > 1;
     health.anyCut = anyCut;
-health.strained = behind * 2 > storage;
+    health.strained = behind * 2 > storage;
     health.tight = waitingMore * 2 > storage;
     blame = new Blame(health, complaining, leader);
     farFromTheirDisks = standingOut(far);

@@ -63,7 +63,14 @@ final class BlockPlan {
 
   BlockPlan(Context context, SchemaChange.Block block) {
     committed = new Committed(context.catalog(), context.catalog().database(block.database()).id());
-    draft = context.drafts().of(context.catalog(), committed.databaseId(), block, () -> CatalogDraft.of(committed.databaseId(), committed, block));
+    draft =
+        context
+            .drafts()
+            .of(
+                context.catalog(),
+                committed.databaseId(),
+                block,
+                () -> CatalogDraft.of(committed.databaseId(), committed, block));
     draft.touched().stream()
         .filter(table -> !table.isDropped() && !table.schema().isView())
         .forEach(this::revise);

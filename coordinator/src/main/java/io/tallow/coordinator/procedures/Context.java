@@ -44,7 +44,7 @@ public final class Context {
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts = new BackupCuts(this);
   private final RecentDrafts drafts = new RecentDrafts();
-private final FailureDomains domains;
+  private final FailureDomains domains;
   private final Strays strays;
   private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
@@ -195,10 +195,10 @@ private final FailureDomains domains;
   }
 
   RecentDrafts drafts() {
-return drafts;
-}
+    return drafts;
+  }
 
-BackupCuts cuts() {
+  BackupCuts cuts() {
     return cuts;
   }
 

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.model.draft.CatalogDraft;
-import io.tallow.model.SchemaChange;
 
 import io.tallow.coordinator.state.Catalog;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.draft.CatalogDraft;
 import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -20,7 +20,8 @@ final class RecentDrafts {
   private final SequencedMap<Long, WeakReference<Kept>> byDatabase = new LinkedHashMap<>();
 
   @SuppressWarnings("ReferenceEquality") // A procedure's steps pass the one object on.
-  CatalogDraft of(Catalog catalog, long databaseId, SchemaChange.Block block, Supplier<CatalogDraft> afresh) {
+  CatalogDraft of(
+      Catalog catalog, long databaseId, SchemaChange.Block block, Supplier<CatalogDraft> afresh) {
     WeakReference<Kept> reference = byDatabase.get(databaseId);
     Kept kept = reference == null ? null : reference.get();
     long tableChanges = catalog.tableChangesOf(databaseId);

@@ -39,7 +39,7 @@ public final class Catalog {
 
   private final Map<Long, TableRevision> lastRevisions = new HashMap<>();
   private final Map<Long, Long> tableChanges = new HashMap<>();
-private final Charges<Long> charges;
+  private final Charges<Long> charges;
 
   Catalog(Charges<Long> charges) {
     this.charges = charges;
@@ -90,11 +90,11 @@ private final Charges<Long> charges;
   }
 
   /** Rises whenever one of a database's tables changes, other than by its mark. */
-public long tableChangesOf(long databaseId) {
-return tableChanges.getOrDefault(databaseId, 0L);
-}
+  public long tableChangesOf(long databaseId) {
+    return tableChanges.getOrDefault(databaseId, 0L);
+  }
 
-public int countTablesOf(long databaseId) {
+  public int countTablesOf(long databaseId) {
     return tablesByDatabase.count(databaseId);
   }
 
@@ -143,9 +143,9 @@ public int countTablesOf(long databaseId) {
 
   void put(Table table) {
     Table old = tables.put(table.id(), table);
-if (old == null || old.visible() != table.visible() || !old.schema().equals(table.schema())) {
-tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
-}
+    if (old == null || old.visible() != table.visible() || !old.schema().equals(table.schema())) {
+      tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
+    }
     if (old == null || !old.schema().equals(table.schema())) {
       charges.add(
           table.schema().databaseId(),
@@ -186,14 +186,14 @@ tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
 
   void remove(Database database) {
     databases.remove(database.id());
-tableChanges.remove(database.id());
+    tableChanges.remove(database.id());
     charges.add(database.id(), -CatalogBytes.of(database));
     databasesByName.remove(database.name());
   }
 
   void remove(Table table) {
     tables.remove(table.id());
-tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
+    tableChanges.merge(table.schema().databaseId(), 1L, Long::sum);
     lastRevisions.remove(table.id());
     charges.add(table.schema().databaseId(), -CatalogBytes.of(table.schema()));
     if (table.dropped() != null) {

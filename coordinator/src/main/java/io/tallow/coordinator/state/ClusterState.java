@@ -382,11 +382,11 @@ public final class ClusterState {
   }
 
   /** The same for a region as it is now. It is remembered, since it seldom changes. */
-public Placement presentPlacement(Region region) {
-return regions.placementOf(region, diskChanges, this::placement);
-}
+  public Placement presentPlacement(Region region) {
+    return regions.placementOf(region, diskChanges, this::placement);
+  }
 
-/** The region's whole desired state (S2), with the current version and mark (S7). */
+  /** The region's whole desired state (S2), with the current version and mark (S7). */
   public RegionSpec spec(Region region) {
     Table table = catalog.table(region.tableId());
     Lease heir = leases.findLive(region.heir());

@@ -20,16 +20,16 @@ public final class Leases {
   public record Closure(long lease, long regionId, long index) {}
 
   /** The indexes refer to this, so that a flush touches none of them. */
-private static final class Slot {
-Lease lease;
+  private static final class Slot {
+    Lease lease;
 
-Slot(Lease lease) {
-this.lease = lease;
-}
-}
+    Slot(Lease lease) {
+      this.lease = lease;
+    }
+  }
 
-private final Map<Long, Lease> byId = new LinkedHashMap<>();
-private final Map<Long, Slot> slots = new HashMap<>();
+  private final Map<Long, Lease> byId = new LinkedHashMap<>();
+  private final Map<Long, Slot> slots = new HashMap<>();
   private final NavigableMap<Long, NavigableMap<Long, Closure>> closures = new TreeMap<>();
 
   private final IdIndex<String, Slot> byDisk = new IdIndex<>();
@@ -85,20 +85,20 @@ private final Map<Long, Slot> slots = new HashMap<>();
     boolean onlyFlushed =
         old != null && old.phase() == lease.phase() && old.segments().equals(lease.segments());
     Slot slot = slots.computeIfAbsent(lease.id(), _ -> new Slot(lease));
-slot.lease = lease;
-if (onlyFlushed) {
-return;
-}
-if (old != null) {
-unfile(old);
-}
-countOpen(lease, 1);
-changes++;
-disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), slot));
-if (lease.isLive()) {
-liveByHost.put(lease.node().host(), lease.id(), slot);
+    slot.lease = lease;
+    if (onlyFlushed) {
+      return;
+    }
+    if (old != null) {
+      unfile(old);
+    }
+    countOpen(lease, 1);
+    changes++;
+    disksOf(lease).forEach(disk -> byDisk.put(disk, lease.id(), slot));
+    if (lease.isLive()) {
+      liveByHost.put(lease.node().host(), lease.id(), slot);
 
-} else {
+    } else {
       closures.remove(lease.id());
     }
   }
@@ -106,7 +106,7 @@ liveByHost.put(lease.node().host(), lease.id(), slot);
   void remove(long id) {
     unfile(get(id));
     byId.remove(id);
-slots.remove(id);
+    slots.remove(id);
     changes++;
   }
 

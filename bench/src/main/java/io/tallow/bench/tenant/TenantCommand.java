@@ -128,6 +128,8 @@ public final class TenantCommand implements Callable<Integer> {
               "Ratio of processor time",
               "Small p99, ms",
               "Usual p99, ms");
+      // The small queries warm up too.
+      var _ = smallP99Beside(null);
       for (Question question : questions.all()) {
         if (only.matcher(question.name()).find()) {
           Map<String, Double> expected = question.expected(turbines);

@@ -22,6 +22,7 @@ final class EntropyTable {
   private static final int ESCAPED = 1 << 30;
   private static final int RAW_BITS = 63 << 6;
   private static final int WHOLE_TOKENS = 16;
+  private static final int LONGEST_ZERO_RUN = 6;
   private static final AtomicReferenceArray<@Nullable EntropyTable> BUILT =
       new AtomicReferenceArray<>(Distribution.COUNT);
 
@@ -36,6 +37,12 @@ final class EntropyTable {
 
   /** By state, from the lowest bit: state bits (6), raw bits (6), top bits (4), next state (10). */
   private final int[] steps = new int[SLOTS];
+
+  /**
+   * By state: how many zeros follow that take no bits, and from bit 16 on the state after them. It
+   * is empty unless most residuals are zero, as for the times of rows with a few gaps.
+   */
+  private final int[] zeroRuns;
 
   /** Whether nearly all residuals are so small that their tokens say all of them. */
   private final boolean isNarrow;
@@ -64,6 +71,15 @@ final class EntropyTable {
               ? ESCAPED
               : Distribution.rawBits(token) << 6 | Distribution.topBits(token) << 12;
       steps[state] = stateBits | value | ((narrowed << stateBits) - SLOTS) << 16;
+    }
+    zeroRuns = new int[slotCounts[0] >= SLOTS * 4 / 5 ? SLOTS : 0];
+    for (int state = 0; state < zeroRuns.length; state++) {
+      int count = 0;
+      int next = state;
+      for (; count < LONGEST_ZERO_RUN && (steps[next] & (ESCAPED | 0xFFFF)) == 0; count++) {
+        next = steps[next] >>> 16;
+      }
+      zeroRuns[state] = next << 16 | count;
     }
   }
 
@@ -151,8 +167,23 @@ final class EntropyTable {
     long chainMask = reconstruction.chainMask();
     int position = SLOT_BITS;
     int state = (int) Bits.peek(bytes, start, 0);
-    boolean smallSteps = isNarrow && chainMask != 0;
+    int[] runs = zeroRuns;
+    boolean smallSteps = isNarrow && chainMask != 0 && runs.length == 0;
+    long usual = center * factor;
+    long stride = usual & chainMask;
     for (int i = to - 1; i >= from; i--) {
+      if (runs.length > 0 && i - LONGEST_ZERO_RUN >= from) {
+        // Writing the longest run saves a branch. The values past the real one are written again.
+        int run = runs[state & (runs.length - 1)];
+        long value = base - usual;
+        for (int zero = 0; zero < LONGEST_ZERO_RUN; zero++) {
+          values[i - zero] = value;
+          value -= stride;
+        }
+        state = run >>> 16;
+        base -= (run & 0xFFFF) * stride;
+        i -= run & 0xFFFF;
+      }
       // Small steps need only their states' bits, and one read has those of four.
       while (smallSteps && i - 4 >= from) {
         long bits = Bits.peek(bytes, start, position);

@@ -6,7 +6,9 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Samples;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One window of one series as rows with nulls, for expressions. Columns are read on demand. */
@@ -76,16 +78,23 @@ final class WindowRows implements Rows {
       return samples.toVector(type, null);
     }
     long[] rowTimes = series.rowTimes().times;
-    Samples spread = Samples.of(type);
-    spread.reserve(size);
-    spread.size = size;
-    boolean[] nulls = new boolean[size];
-    for (int row = 0, next = 0; row < size; row++) {
-      nulls[row] = next == samples.size || rowTimes[row] != samples.times[next];
-      if (!nulls[row]) {
-        spread.set(row, samples, next++);
+    if (samples.size == 0) {
+      return Expression.Constant.nullOf(type).repeat(size);
+    }
+    // A field is mostly missing from only a few rows, or for long, so whole stretches are copied.
+    Vector present = samples.toVector(type, null);
+    VectorBuilder all = new VectorBuilder(type, size);
+    for (int next = 0; all.size() < size; ) {
+      int row = all.size();
+      if (next == samples.size || rowTimes[row] != samples.times[next]) {
+        all.addNull();
+      } else {
+        int left = samples.size - next;
+        int same = Arrays.mismatch(rowTimes, row, row + left, samples.times, next, samples.size);
+        all.addRange(present, next, same < 0 ? left : same);
+        next += same < 0 ? left : same;
       }
     }
-    return spread.toVector(type, nulls);
+    return all.build();
   }
 }

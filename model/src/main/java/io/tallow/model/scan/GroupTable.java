@@ -20,12 +20,17 @@ final class GroupTable {
   private int size;
   private int latest;
 
-  /** Groups before this one are in {@link #slots}. The rest enter when a search needs them. */
+  /** How many groups are in {@link #slots}. A key's groups enter when a search needs them. */
   private int indexed;
+
+  /** For each key, its newest group that has not entered, and for that group the one before it. */
+  private int[] unindexedOfKey = new int[16];
+
+  private int[] unindexedBefore = new int[16];
 
   private long[] slots = new long[16];
   private int[] firstGroupOfKey = new int[16];
-  private long[] lastBucketOfKey = new long[16];
+  private int[] latestGroupOfKey = new int[16];
   private int keyCount;
 
   GroupTable(int maxGroups, boolean hasBuckets) {
@@ -45,6 +50,7 @@ final class GroupTable {
 
   private void grow(int capacity) {
     keys = Arrays.copyOf(keys, capacity);
+    unindexedBefore = Arrays.copyOf(unindexedBefore, capacity);
     buckets = Arrays.copyOf(buckets, capacity);
   }
 
@@ -65,12 +71,14 @@ final class GroupTable {
       holdKeys(key + 1);
       return key;
     }
-    if (key >= keyCount || bucket > lastBucketOfKey[key]) {
+    if (key >= keyCount || bucket > buckets[latestGroupOfKey[key]]) {
       latest = add(key, bucket);
     } else if (holds(latest + 1, key, bucket)) {
       latest++;
     } else if (holds(firstGroupOfKey[key], key, bucket)) {
       latest = firstGroupOfKey[key];
+    } else if (holds(latestGroupOfKey[key], key, bucket)) {
+      latest = latestGroupOfKey[key];
     } else if (!holds(latest, key, bucket)) {
       int found = search(key, bucket);
       latest = found == ABSENT ? add(key, bucket) : found;
@@ -102,29 +110,35 @@ final class GroupTable {
     requireRoomFor(size + 1);
     expect(size + 1);
     if (key >= keyCount) {
-      addKey(key, bucket);
+      addKey(key);
+    } else if (bucket > buckets[latestGroupOfKey[key]]) {
+      latestGroupOfKey[key] = size;
     }
-    lastBucketOfKey[key] = Math.max(lastBucketOfKey[key], bucket);
+    unindexedBefore[size] = unindexedOfKey[key];
+    unindexedOfKey[key] = size;
     keys[size] = key;
     buckets[size] = bucket;
     return size++;
   }
 
-  private void addKey(int key, long bucket) {
+  private void addKey(int key) {
     if (key >= firstGroupOfKey.length) {
       firstGroupOfKey = Arrays.copyOf(firstGroupOfKey, key * 4);
-      lastBucketOfKey = Arrays.copyOf(lastBucketOfKey, key * 4);
+      latestGroupOfKey = Arrays.copyOf(latestGroupOfKey, key * 4);
+      unindexedOfKey = Arrays.copyOf(unindexedOfKey, key * 4);
     }
     keyCount = key + 1;
     firstGroupOfKey[key] = size;
-    lastBucketOfKey[key] = bucket;
+    latestGroupOfKey[key] = size;
+    unindexedOfKey[key] = ABSENT;
   }
 
   private int search(int key, long bucket) {
-    slots = HashSlots.withRoomFor(size, slots);
-    for (; indexed < size; indexed++) {
-      HashSlots.insert(slots, (long) hash(keys[indexed], buckets[indexed]) << 32 | (indexed + 1));
+    for (int group = unindexedOfKey[key]; group != ABSENT; group = unindexedBefore[group]) {
+      slots = HashSlots.withRoomFor(++indexed, slots);
+      HashSlots.insert(slots, (long) hash(key, buckets[group]) << 32 | (group + 1));
     }
+    unindexedOfKey[key] = ABSENT;
     int mask = slots.length - 1;
     for (int index = hash(key, bucket) & mask; slots[index] != 0; index = (index + 1) & mask) {
       if (holds((int) slots[index] - 1, key, bucket)) {

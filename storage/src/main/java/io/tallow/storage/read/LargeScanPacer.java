@@ -2,6 +2,7 @@ package io.tallow.storage.read;
 
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
+import io.tallow.wire.fair.SpareTime;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -25,6 +26,9 @@ final class LargeScanPacer {
   /** On a host that is always full, a scan takes at most five times as long. */
   private static final double MOST_REST = 4;
 
+  /** The scan works half of the time when the loop waits for a twenty-fourth of what it runs. */
+  private static final double REST_PER_CROWDING = 24;
+
   /** Rests are saved up for this much work, since each wakes the loop twice. */
   private static final long NANOS_BETWEEN_RESTS = Duration.ofMillis(2).toNanos();
 
@@ -46,6 +50,14 @@ final class LargeScanPacer {
     this.loop = loop;
     this.workers = workers;
     this.spareShare = spareShare;
+  }
+
+  /**
+   * The share of the time in which a large scan may work at a {@linkplain SpareTime#crowding
+   * crowding}. It falls sooner than that of background work, since a scan wants every core at once.
+   */
+  static double shareAt(double crowding) {
+    return 1 / (1 + REST_PER_CROWDING * crowding);
   }
 
   /** Call it on the loop, for each write and each narrow scan. */

@@ -52,9 +52,10 @@ public final class Scans {
     this.regions = regions;
     this.versions = versions;
     this.loop = new SharedLoop(services.loop());
+    SpareTime spare = new SpareTime(services.loop());
     this.pacer =
         new LargeScanPacer(
-            services.loop(), services.workers(), new SpareTime(services.loop())::share);
+            services.loop(), services.workers(), () -> LargeScanPacer.shareAt(spare.crowding()));
   }
 
   /** Cancelling the future stops the scan. */

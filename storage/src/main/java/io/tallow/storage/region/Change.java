@@ -1,7 +1,6 @@
 package io.tallow.storage.region;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.util.Native;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
@@ -93,7 +92,6 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
     if (!isCompressed(payload)) {
       return payload.length;
     }
-    loadZstd();
     int stored = payload.length - HEADER_BYTES;
     return HEADER_BYTES + Math.toIntExact(Zstd.getFrameContentSize(payload, HEADER_BYTES, stored));
   }
@@ -102,17 +100,11 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
     return (payload[0] & HAS_HEADER) != 0 && (payload[0] & IS_COMPRESSED) != 0;
   }
 
-  /** It unpacks a file. If that failed in the library's own initializer, it would fail for good. */
-  private static void loadZstd() {
-    Native.load();
-  }
-
   /** Compresses a large body, if that makes it shorter. */
   public byte[] toCompressedPayload() {
     if (id == null || body.length < LEAST_BYTES_TO_COMPRESS) {
       return toPayload();
     }
-    loadZstd();
     byte[] frame = Zstd.compress(body, ZSTD_LEVEL);
     if (frame.length >= body.length) {
       return toPayload();

@@ -55,3 +55,9 @@ Routine flushes and compactions now let both wait up to 100 ms. In the simulator
 We had expected 1,600 before, but nodes flush on the same ticks, so many shared an entry by chance. Two runs of real clusters with few flushes gave the voters 2 and 5% less time, which is within the noise.
 
 Flushes that share files are still not built, nor is a shorter path in `storage.write`. Its checks are 1.8% of a storage node's time, sending to the replicas 1.7%, and applying rows 2.2%.
+
+## Idle
+
+The reference cluster with 6,000 empty regions ran once on twelve cores of a machine whose load average was near 200. It took 1.09 cores in its second minute and 0.95 in its third, where it must take 0.8.
+Of the 0.95, storage nodes had 0.53, voters 0.29, disk nodes 0.08 and gateways 0.05. A storage node's loop wakes 23 times a second, and its pulse 10.
+Probes, the pulse and the checks of an unused log were left at their rates, since those decide how soon a fault is found.

@@ -31,7 +31,10 @@ final class MinuteRollup {
   private static final long KEPT_NANOS = TimeUnit.HOURS.toNanos(3);
 
   /** Fewer minutes are not worth an object. */
-  private static final long LEAST_STEP_NANOS = 10 * MINUTE;
+  private static final long LEAST_STEP_NANOS = 5 * MINUTE;
+
+  /** A new owner gives queries so long to ask for all the stored aggregates again. */
+  private static final long PATIENCE_NANOS = 25 * MINUTE;
 
   /** Its columns lie so far beyond the table's, which leaves room for the table to gain some. */
   private static final int SPARE_COLUMN_IDS = 4096;
@@ -65,14 +68,19 @@ final class MinuteRollup {
         stored != null
             && !recent.hasGivenUp(stored.contents())
             && stored.contents().id() >= schema.nextColumnId();
-    if (stored != null && isSound && !isDue(stored, nowNanos)) {
+    if (stored != null && isSound && staleNanos(stored, nowNanos) < LEAST_STEP_NANOS) {
       return null;
     }
     List<Aggregate> parts = partsOf(recent.measuresOfAllFarms(), schema.timeColumn().id());
     if (stored != null && isSound && stored.query().aggregates().equals(parts)) {
       return stored;
     }
-    if (parts.size() == 1) {
+    boolean mayBeAskedAgain =
+        stored != null
+            && isSound
+            && stored.query().aggregates().containsAll(parts)
+            && staleNanos(stored, nowNanos) < PATIENCE_NANOS;
+    if (parts.size() == 1 || mayBeAskedAgain) {
       return null;
     }
     var minute = new Expression.Bucket(requireNonNull(parts.getLast().input()), MINUTE, 0);
@@ -87,14 +95,13 @@ final class MinuteRollup {
     long from = Math.max(schema.oldestLiveTime(nowNanos), nowNanos - CompactionPolicy.HOT_NANOS);
     StoredRollup fresh =
         StoredRollup.in(manifest, contents).expiredBefore(keptFrom(from, nowNanos));
-    return isDue(fresh, nowNanos) ? fresh : null;
+    return staleNanos(fresh, nowNanos) >= LEAST_STEP_NANOS ? fresh : null;
   }
 
-  private static boolean isDue(StoredRollup rollup, long nowNanos) {
+  private static long staleNanos(StoredRollup rollup, long nowNanos) {
     return RollupKeeper.settledStaleTimes(rollup, nowNanos).ranges().stream()
-            .mapToLong(each -> each.last() + 1 - each.first())
-            .sum()
-        >= LEAST_STEP_NANOS;
+        .mapToLong(each -> each.last() + 1 - each.first())
+        .sum();
   }
 
   /** It leaves out first and last values, whose stored parts are not among the totals in memory. */

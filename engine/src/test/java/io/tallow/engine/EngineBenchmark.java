@@ -126,7 +126,7 @@ final class EngineBenchmark {
     System.out.printf(
         "  last flush: %d ms, %d KB%n", lastFlushNanos / 1_000_000, lastFlushBytes >> 10);
     reopen();
-    compareWithSummaries();
+    compareWithTotals();
     query("as written");
     region.flush(Turbines.SCHEMA, START + 3600 * SECOND);
     region.compact(Turbines.SCHEMA, START + 3600 * SECOND, true);
@@ -278,8 +278,10 @@ final class EngineBenchmark {
         region.folder.bytesRead.get() * 100 / region.folder.storedBytes());
   }
 
-  /** Buckets that are off by a nanosecond cannot use summaries, and each field has its own. */
-  private void compareWithSummaries() {
+  /**
+   * Buckets that are off by a nanosecond cannot use totals by minute, and each field has its own.
+   */
+  private void compareWithTotals() {
     LongArrayList[] nanos = {new LongArrayList(), new LongArrayList(), new LongArrayList()};
     for (int field = 0; field < fastFields; field++) {
       Expression value = new Expression.Column(FIRST_FIELD + field, ValueType.DOUBLE);
@@ -289,12 +291,12 @@ final class EngineBenchmark {
             Turbines.plan(groups(List.of(FARM, minute), Function.AVG, value))
                 .within(START + 25 * SECOND, START + 3600 * SECOND);
         long first = time(() -> scan(plan));
-        // Slow series get their summaries from the second scan.
+        // Slow series get their totals from the second scan.
         nanos[turn].add(turn == 1 ? Math.max(first, time(() -> scan(plan))) : first);
       }
     }
     System.out.printf(
-        "  fleet, in microseconds: from rows %s; making summaries %s; from summaries %s%n",
+        "  fleet, in microseconds: from rows %s; making totals %s; from totals %s%n",
         spread(nanos[0]), spread(nanos[1]), spread(nanos[2]));
   }
 

@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import static io.tallow.engine.minutes.Minutes.MINUTE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
@@ -11,16 +12,24 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
+import io.tallow.model.scan.ScanResults;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dashboards whose windows slide over live series, so that totals are used again and again. */
 class MinuteTotalsTest {
@@ -74,6 +83,49 @@ class MinuteTotalsTest {
         case 18 -> askAgainAndAgain();
         default -> writeAndCheck();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 256 << 20})
+  void scansOnOtherThreadsSeeTheirSnapshotsWhileWritesGoOn(int cacheBytes) {
+    farms = 4;
+    try (ExecutorService workers = Executors.newFixedThreadPool(3)) {
+      region = new TestRegion(workers, cacheBytes, 8 << 20);
+      Deque<Runnable> checks = new ArrayDeque<>();
+      for (int step = 0; step < 4 * Integer.getInteger("tallow.seeds", 40); step++) {
+        write();
+        repeatRows();
+        postpone(plan());
+        Postponed query = postponed.removeLast();
+        List<CompletableFuture<ScanResult>> answers =
+            Stream.generate(() ->
+                    completedFuture(query)
+                        .thenComposeAsync(
+                            _ -> region.engine.scan(query.plan, List.of(query.snapshot)), workers))
+                .limit(3)
+                .toList();
+        checks.add(() -> {
+          answers.forEach(answer ->
+              assertSameRows(
+                  TestRegion.rowsOf(ScanResults.finish(query.plan, List.of(answer.join()))),
+                  query.expected));
+          query.snapshot.close();
+        });
+        for (int i = 0; i < 4; i++) {
+          writeOddRow();
+          writeLateRow(random.nextInt(15));
+        }
+        if (step % 40 == 39) {
+          region.flush(schema, now);
+          region.store.forgetSummaries();
+        }
+        if (checks.size() > 4) {
+          checks.remove().run();
+        }
+      }
+      checks.forEach(Runnable::run);
+      assertThat(region.engine.scanMemory().held()).isZero();
     }
   }
 

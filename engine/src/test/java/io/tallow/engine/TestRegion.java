@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Drives one region as a storage node does, deleting every object that it calls dead. */
 final class TestRegion {
@@ -182,9 +183,7 @@ final class TestRegion {
     while (!left.isEmpty()) {
       ScanResult result = scan(left.pop(), snapshot);
       ScanResult.Page page = ScanResults.finish(plan, List.of(result));
-      for (int row = 0; row < page.size(); row++) {
-        rows.add(rowOf(page, row));
-      }
+      rows.addAll(rowsOf(page));
       page.unfinished().reversed().forEach(resume -> left.push(plan.resuming(resume)));
     }
     return rows;
@@ -213,6 +212,10 @@ final class TestRegion {
     try (RegionStore.Snapshot snapshot = store.pin()) {
       return engine.scan(plan, List.of(snapshot)).join().statistics();
     }
+  }
+
+  static List<List<Object>> rowsOf(ScanResult.Page page) {
+    return IntStream.range(0, page.size()).mapToObj(row -> rowOf(page, row)).toList();
   }
 
   private static List<Object> rowOf(ScanResult.Page page, int row) {

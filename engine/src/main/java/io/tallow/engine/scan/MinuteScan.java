@@ -85,7 +85,7 @@ final class MinuteScan {
     List<Source> sources = new ArrayList<>(views.size());
     List<RegionView> others = new ArrayList<>(0);
     List<MinuteRefresh> refreshes = new ArrayList<>(0);
-    int units = 0;
+    long units = 0;
     for (RegionView view : views) {
       RecentMinutes minutes = view.stamp().minutes();
       List<KeyRange> keys = plan.keyRanges(view.range());
@@ -101,7 +101,10 @@ final class MinuteScan {
         continue;
       }
       sources.add(new Source(view, reader, keys));
-      units += stale.units();
+      units +=
+          stale.hasStarted()
+              ? view.densityBetween(query.minTime(), query.maxTime()).series()
+              : stale.units();
       if (!stale.keys().isEmpty() || !stale.keysOfPartialMinute().isEmpty()) {
         refreshes.add(new MinuteRefresh(view, query, stale, scanner, allotment));
       }
@@ -110,11 +113,15 @@ final class MinuteScan {
       return withoutTotals(views);
     }
     boolean isSmall = units <= UNITS_IN_A_TURN && !columns.hasCalls() && later == null;
+    // Each wait for a worker lets writes change more minutes, which must then be read from the
+    // rows.
     CompletableFuture<List<ScanResult>> parts =
-        refreshes.isEmpty() && isSmall
-            ? new MinuteSum(columns, allotment, scanner).run(sources)
-            : Futures.inLanes(refreshes, scanner.parallelism(), (_, refresh) -> refresh.run())
-                .thenCompose(read -> sumInPieces(sources).thenApply(sums -> withWork(sums, read)));
+        Futures.inLanes(refreshes, scanner.parallelism(), (_, refresh) -> refresh.run())
+            .thenCompose(read ->
+                (isSmall
+                        ? new MinuteSum(columns, allotment, scanner).run(sources)
+                        : sumInPieces(sources))
+                    .thenApply(sums -> read.isEmpty() ? sums : withWork(sums, read)));
     if (!others.isEmpty()) {
       parts =
           parts.thenCompose(found ->

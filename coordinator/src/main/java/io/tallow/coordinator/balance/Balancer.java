@@ -103,12 +103,16 @@ public final class Balancer {
     int regions = state.regions().countOwned();
     boolean growing = regions > GROWTH * regionsLastRound;
     regionsLastRound = regions;
-    // So would moves among the survivors of a host that is only restarting.
-    boolean recovering = liveness.isRecovering(PERIOD.multipliedBy(3));
-    if (growing || recovering || cures.isBusy()) {
+    if (growing || cures.isBusy()) {
       return;
     }
     double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
+    // So would moves among the survivors of a host that is only restarting, unless one of them has
+    // inherited more than it can serve.
+    if (liveness.isRecovering(PERIOD.multipliedBy(3))) {
+      start(relief(leases, loadOf(leases, totalRate), ROOMY));
+      return;
+    }
     // Splits may all fail, so moves come first after a round of them.
     List<Region> due = dueForSplit(leases, totalRate);
     if (due.isEmpty() || splitLastRound) {
@@ -140,18 +144,29 @@ public final class Balancer {
         .toList();
   }
 
-  private void move(List<Lease> leases, double totalRate) {
-    // Work can also be too much for a node's workers and disks, which its loop does not show.
+  /** Work can also be too much for a node's workers and disks, which its loop does not show. */
+  private ToDoubleFunction<Lease> loadOf(List<Lease> leases, double totalRate) {
     double tooMuch = Math.max(HOT_RATE, 2 * totalRate / leases.size());
-    ToDoubleFunction<Lease> load =
-        lease ->
-            Math.max(
-                liveness.load(lease.node().name()),
-                Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
-    TenantSpread spread = new TenantSpread(state.regions());
-    List<Carrier> byWork = leases.stream().map(l -> byWork(l, load.applyAsDouble(l))).toList();
-    int mostMoves = Math.min(MOVES_A_ROUND, cures.free());
-    List<Move> moves = MovePlanner.plan(byWork, mostMoves, spread, List.of());
+    return lease ->
+        Math.max(
+            liveness.load(lease.node().name()),
+            Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
+  }
+
+  /** Plans moves from saturated nodes to those whose load is below a bound. */
+  private List<Move> relief(List<Lease> leases, ToDoubleFunction<Lease> load, double bound) {
+    List<Carrier> byWork =
+        leases.stream().map(lease -> byWork(lease, load.applyAsDouble(lease), bound)).toList();
+    return MovePlanner.plan(byWork, mostMoves(), new TenantSpread(state.regions()), List.of());
+  }
+
+  private int mostMoves() {
+    return Math.min(MOVES_A_ROUND, cures.free());
+  }
+
+  private void move(List<Lease> leases, double totalRate) {
+    ToDoubleFunction<Lease> load = loadOf(leases, totalRate);
+    List<Move> moves = relief(leases, load, Double.MAX_VALUE);
     if (moves.isEmpty()) {
       Set<Long> due =
           givers.next(leases, lease -> state.regions().countOwnedBy(lease.id())).stream()
@@ -161,9 +176,13 @@ public final class Balancer {
           leases.stream()
               .map(l -> byCount(l, due.contains(l.id()), load.applyAsDouble(l)))
               .toList();
-      moves = MovePlanner.plan(byCount, mostMoves, spread, tenantsToGather(spread));
+      TenantSpread spread = new TenantSpread(state.regions());
+      moves = MovePlanner.plan(byCount, mostMoves(), spread, tenantsToGather(spread));
     }
+    start(moves);
+  }
 
+  private void start(List<Move> moves) {
     for (Move move : moves) {
       rest(move.regionId());
       cures.gradualMoves.add(state.regions().get(move.regionId()), move.target());
@@ -179,11 +198,11 @@ public final class Balancer {
                 : spread.leases(tenant).stream().mapToInt(state.regions()::countOwnedBy).sum());
   }
 
-  private Carrier byWork(Lease lease, double load) {
+  private Carrier byWork(Lease lease, double load, double bound) {
     double rate = survey.of(lease).rate();
     boolean gives = load > Liveness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
-    return carrier(
-        lease, gives, cures.admits(lease.id()), load, region -> load * survey.rate(region) / rate);
+    boolean receives = cures.admits(lease.id()) && load < bound;
+    return carrier(lease, gives, receives, load, region -> load * survey.rate(region) / rate);
   }
 
   private Carrier byCount(Lease lease, boolean mayGive, double load) {

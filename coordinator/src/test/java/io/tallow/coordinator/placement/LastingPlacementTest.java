@@ -77,6 +77,20 @@ class LastingPlacementTest {
   }
 
   @Test
+  void aSurvivorThatAFailoverSaturatesIsRelievedAtOnce() {
+    start(20, 75);
+    fleet.run(30);
+    long lease = state().node("STORAGE-3").lease();
+    int before = state().regions().countOwnedBy(lease);
+
+    fleet.silence(7);
+    fleet.setRegionsThatSaturate(3, before / 2);
+    fleet.run(12);
+
+    assertThat(state().regions().countOwnedBy(lease)).isLessThan(before);
+  }
+
+  @Test
   void aTenantKeepsItsBoundWhileItsRegionsGoBack() {
     start(200, 75);
     for (int victim : fleet.world.random().ints(6, 0, 200).toArray()) {

@@ -75,6 +75,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Cold hosts under load](cold-hosts.md)
 - [A cold gateway that did not answer](a-cold-gateway.md)
 - [A lean start](a-lean-start.md)
+- [What a cold node costs](what-a-cold-node-costs.md)
+- [Calming down on busy cores](calming-down-on-busy-cores.md)
 - [Compactions at a cold start](compactions-at-a-cold-start.md)
 
 ## The request path

@@ -1,6 +1,6 @@
 # What keeps peak runs from calm
 
-**Found by** `PeakTest`: 7 of the seeds 20000 to 20269 were not calm in time. **It is still open.** A later count, with a milder surge, was 4 of 270. Any change gives every seed a new run, so that difference alone proves nothing.
+**Found by** `PeakTest`: 7 of the seeds 20000 to 20269 were not calm in time. [A later entry](calming-down-on-busy-cores.md) has most of the cure. A later count, with a milder surge, was 4 of 270. Any change gives every seed a new run, so that difference alone proves nothing.
 No change to the nodes that was tried helped. The failing seeds were read, and run again without their fault. They are of three kinds.
 
 ## Collectors that a surge leaves bunched

@@ -44,11 +44,10 @@ public final class Percentiles {
 
   /** The value at a position, given the key at each whole position. */
   public static double at(double position, LongUnaryOperator keyAt) {
-    double below = Math.floor(position);
-    double low = valueOf(keyAt.applyAsLong((long) below));
-    return position > below
-        ? low + (position - below) * (valueOf(keyAt.applyAsLong((long) below + 1)) - low)
-        : low;
+    long below = (long) position;
+    double beyond = position - (double) below;
+    double low = valueOf(keyAt.applyAsLong(below));
+    return beyond > 0 ? low + beyond * (valueOf(keyAt.applyAsLong(below + 1)) - low) : low;
   }
 
   /** Of packed bits. */

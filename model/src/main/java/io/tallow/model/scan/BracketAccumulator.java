@@ -1,6 +1,8 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
+import io.tallow.model.expression.Vector;
+import org.jspecify.annotations.Nullable;
 
 /** BRACKET. The cells and the list are the components of a {@link Bracket}. */
 final class BracketAccumulator extends ListAccumulator {
@@ -51,6 +53,30 @@ final class BracketAccumulator extends ListAccumulator {
     cells[at + BELOW] += below;
     cells[at + AT_LOW] += atLow;
     cells[at + AT_HIGH] += atHigh;
+  }
+
+  /** Most rows are only counted, so groups that change from row to row cost no call. */
+  @Override
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
+    Samples all = Samples.withoutTimes(values);
+    long[] bits = all.numbers;
+    boolean[] nulls = values.nulls();
+    long[] own = cells;
+    for (int row = 0; row < groupOfRow.length; row++) {
+      if (nulls != null && nulls[row]) {
+        continue;
+      }
+      int group = groupOfRow[row];
+      long key = Percentiles.keyOf(bits[row]);
+      if (group < lows.length && key < lows[group]) {
+        own[group * WIDTH]++;
+        own[group * WIDTH + BELOW]++;
+      } else if (group < highs.length && key > highs[group]) {
+        own[group * WIDTH]++;
+      } else {
+        add(group, all, row, row + 1);
+      }
+    }
   }
 
   @Override

@@ -33,9 +33,19 @@ final class FramePercentiles {
 
   Vector at(double fraction, boolean continuous) {
     VectorBuilder results = new VectorBuilder(ValueType.DOUBLE, values.size());
+    boolean isPlain = frame.size() == 1 && values.nulls() == null;
+    int[] starts = frame.getFirst().starts();
+    int[] ends = frame.getFirst().ends();
     LongUnaryOperator keyAt = rank -> keys[(int) rank];
     for (int row = 0; row < values.size(); row++) {
-      if (row == 0 || changesAt(row) > MOST_CHANGES) {
+      if (row > 0
+          && isPlain
+          && count <= MOST_CHANGES
+          && starts[row] < ends[row]
+          && starts[row] == starts[row - 1] + 1
+          && ends[row] == ends[row - 1] + 1) {
+        replace(keyOf(starts[row - 1]), keyOf(ends[row - 1]));
+      } else if (row == 0 || changesAt(row) > MOST_CHANGES) {
         sortAnew(row);
       } else {
         slideTo(row);
@@ -47,6 +57,21 @@ final class FramePercentiles {
       }
     }
     return results.build();
+  }
+
+  /** The usual step of a short frame. It moves only the keys that lie between the two. */
+  private void replace(long leaving, long entering) {
+    int place = 0;
+    while (keys[place] != leaving) {
+      place++;
+    }
+    for (; place > 0 && keys[place - 1] > entering; place--) {
+      keys[place] = keys[place - 1];
+    }
+    for (; place + 1 < count && keys[place + 1] < entering; place++) {
+      keys[place] = keys[place + 1];
+    }
+    keys[place] = entering;
   }
 
   private int changesAt(int row) {

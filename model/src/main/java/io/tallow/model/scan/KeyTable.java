@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct rows of some key columns, in order of first appearance. */
 public final class KeyTable {
@@ -24,6 +25,7 @@ public final class KeyTable {
   private int size;
   private int unhashed;
   private long heapBytes;
+  private @Nullable FewNumericKeys few;
 
   public KeyTable(List<Expression> keys) {
     types = new ValueType[keys.size()];
@@ -55,12 +57,28 @@ public final class KeyTable {
     }
     Runs runs = Runs.inColumns(values, count);
     if (runs == null) {
-      return numberEach(values, count);
+      return hasFewNumericKeys(values, count)
+          ? numberFew(values[0], count)
+          : numberEach(values, count);
     }
     int[] firstRows = runs.firstRows();
     Vector[] firsts = new Vector[values.length];
     Arrays.setAll(firsts, i -> values[i].take(firstRows));
     return runs.spread(numberEach(firsts, firstRows.length));
+  }
+
+  /** A table that is still empty may be used only once. */
+  private boolean hasFewNumericKeys(Vector[] values, int count) {
+    return values.length == 1
+        && !(values[0] instanceof Vector.Texts)
+        && count >= FewNumericKeys.FEWEST_ROWS
+        && size > 0
+        && size <= FewNumericKeys.MOST_KEYS;
+  }
+
+  private int[] numberFew(Vector values, int count) {
+    few = few == null ? new FewNumericKeys() : few;
+    return few.numbersOf(values, count, missed -> numberEach(new Vector[] {missed}, missed.size()));
   }
 
   private int[] numberEach(Vector[] values, int count) {

@@ -38,7 +38,7 @@ abstract sealed class ListAccumulator extends Accumulator
     long[] list = lists[group];
     int length = lengthOf(group);
     if (length + more > list.length) {
-      lists[group] = Arrays.copyOf(list, Math.max(length + more, 2 * length));
+      lists[group] = Arrays.copyOf(list, Math.max(length + more, length + length / 2));
       heapBytes += (long) Long.BYTES * (lists[group].length - list.length);
     }
     return lists[group];

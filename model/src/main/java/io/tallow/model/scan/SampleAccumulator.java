@@ -2,9 +2,11 @@ package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
 import io.tallow.model.expression.Selector;
+import io.tallow.model.expression.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SAMPLE. Each value is in the list with the same chance, which is halved whenever the list has
@@ -20,7 +22,7 @@ final class SampleAccumulator extends ListAccumulator {
   static final int SETTLED = -1;
 
   /** A group of no more values is kept whole. */
-  private static final int LEAST_LENGTH = 256;
+  private static final int LEAST_LENGTH = 128;
 
   /**
    * The seed is fixed so that simulations repeat. An unlucky sample costs time, never an answer.
@@ -89,6 +91,33 @@ final class SampleAccumulator extends ListAccumulator {
       append(group, Percentiles.keyOf(samples.numbers[(int) row]));
     }
     cells[group * width + GAP] = row - to;
+  }
+
+  /** Most rows are only counted, so groups that change from row to row cost no call. */
+  @Override
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
+    if (keepsAll) {
+      super.add(groupOfRow, values, times);
+      return;
+    }
+    double[] doubles = ((Vector.Doubles) values).values();
+    boolean[] nulls = values.nulls();
+    long[] own = cells;
+    Samples one = new Samples(Samples.Holds.NUMBERS);
+    one.reserve(1);
+    for (int row = 0; row < groupOfRow.length; row++) {
+      int cell = groupOfRow[row] * WIDTH;
+      if (nulls != null && nulls[row]) {
+        continue;
+      }
+      if (own[cell + GAP] > 0) {
+        own[cell + GAP]--;
+        own[cell]++;
+      } else {
+        one.numbers[0] = toBits(doubles[row]);
+        add(groupOfRow[row], one, 0, 1);
+      }
+    }
   }
 
   @Override

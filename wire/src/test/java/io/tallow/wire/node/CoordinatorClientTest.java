@@ -2,6 +2,8 @@ package io.tallow.wire.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Environment;
@@ -43,5 +45,39 @@ class CoordinatorClientTest {
 
     assertThat(reply).isCompletedExceptionally();
     assertThat(received).hasSize(1);
+  }
+
+  @Test
+  void aNodeAsksSeldomWhileNoLeaderIsElectedAndAtOnceWhenOneProbesIt() {
+    World world = new World(1);
+    List<Machine> coordinators = List.of(world.machine("one"), world.machine("two"));
+    List<Request<?>> received = new ArrayList<>();
+    for (Machine coordinator : coordinators) {
+      coordinator
+          .boot()
+          .network()
+          .serve(request -> {
+            received.add(request);
+            return CompletableFuture.failedFuture(new TallowException(ErrorCode.NOT_LEADER, "no"));
+          });
+    }
+    Environment node = world.machine("caller").boot();
+    var client =
+        new CoordinatorClient(
+            node.loop(), node.network(), coordinators.stream().map(Machine::address).toList());
+
+    for (int call = 0; call < 5; call++) {
+      received.clear();
+      client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(2));
+      world.runFor(Duration.ofSeconds(2));
+    }
+    assertThat(received).hasSize(4);
+
+    client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(2));
+    world.runFor(Duration.ofMillis(100));
+    received.clear();
+    client.heardFrom(coordinators.getFirst().address());
+    world.runFor(Duration.ofMillis(10));
+    assertThat(received).isNotEmpty();
   }
 }

@@ -8,8 +8,9 @@ public enum Promise {
   RECOVERY("4. Service resumes within 30 s, with retryable errors until then"),
   ONE_EFFECT("An INSERT that is sent again under its key takes effect once"),
   CORRECTIONS("A DELETE or an UPDATE takes effect once, everywhere, and on no later row"),
-  ROLLUPS("A materialized view equals its query over all acknowledged rows"),
-  DECLARATIONS("A unique value has one row, and a default overwrites no given value"),
+  ROLLUPS("A rollup equals its query over all acknowledged rows"),
+  DECLARATIONS(
+      "A unique value has one row, a required field has a value, and a default overwrites no given value"),
   LOCKS("No change made under a lock follows a change of the next holder"),
   SCENARIO("The scenario's own conditions hold");
 

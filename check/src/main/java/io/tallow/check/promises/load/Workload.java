@@ -44,6 +44,7 @@ public final class Workload {
   private final RepeatedInserts repeated;
   private final DeletesAndUpdates corrected;
   private final Rollups rollups;
+  private final Dashboards dashboards;
   private final Locks locks;
   private final Pacer pacer;
 
@@ -59,6 +60,7 @@ public final class Workload {
     repeated = new RepeatedInserts(gateways, recorder, database + "_repeated");
     corrected = new DeletesAndUpdates(gateways, recorder, database + "_corrected");
     rollups = new Rollups(gateways, recorder, database + "_rollups");
+    dashboards = new Dashboards(gateways, recorder, database + "_dashboards", seed);
     locks = new Locks(gateways, recorder, database + "_locks");
     pacer = new Pacer(seed, gateways.count(), recorder);
     for (int lineage = 0; lineage < profile.changingTables(); lineage++) {
@@ -86,6 +88,8 @@ public final class Workload {
     pacer.repeatOneAtATime(DELETES_AND_UPDATES, (_, _) -> corrected.nextRound());
     rollups.createTable();
     pacer.repeatOneAtATime(ROUNDS_OF_ROLLUPS, (_, _) -> rollups.nextRound());
+    dashboards.createTable();
+    pacer.repeatOneAtATime(ROUNDS_OF_ROLLUPS, (_, _) -> dashboards.nextRound());
   }
 
   /**

@@ -12,6 +12,6 @@ checked only in the first step, which needs all those locks.
 would let a repeat under the same key run after the name is freed. A name that a drop or a restore's rollback is about to free is
 still waited for, and the first step still checks.
 
-A name that was free at submission can be taken by an earlier queued statement. So `DoomedRestores` repeats the check twice a second, and counts only drops that are queued before the restore.
+A name that was free at submission can be taken by an earlier queued statement. So `DoomedRestores` repeats the check whenever a database is made or a drop ends, and counts only drops that are queued before the restore.
 
 **Test.** `BackupsTest.aRestoreToANameInUseIsRefusedWithoutWaitingForABackup` and `aWaitingRestoreIsRefusedOnceAnEarlierStatementTakesItsName`, which failed before the fix.

@@ -4,18 +4,12 @@ import io.tallow.coordinator.procedures.Restore;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Procedure;
-import java.time.Duration;
 
 /**
  * Fails a restore as soon as one of its names is taken. While it waited for its folder, it would
  * hold up all changes to the database of that name.
  */
 record DoomedRestores(Workspace workspace) {
-  private static final Duration PERIOD = Duration.ofMillis(500);
-
-  void start() {
-    workspace.chores().every(PERIOD, this::checkAll);
-  }
 
   void check(long id) {
     Procedure<Task> procedure = workspace.ledger().find(id);
@@ -29,7 +23,8 @@ record DoomedRestores(Workspace workspace) {
     }
   }
 
-  private void checkAll() {
+  /** Call it when a database has been made, or a drop has ended and may have left one. */
+  void checkAll() {
     workspace.ledger().unfinished().stream()
         .filter(procedure -> procedure.step() instanceof Restore)
         .toList()

@@ -128,7 +128,8 @@ public final class Leader {
     new FullDisks(workspace).start();
     new PlacementKeeper(workspace).start();
     workspace.executor().start();
-    new DoomedRestores(workspace).start();
+
+    new DoomedRestores(workspace).checkAll();
     tries.start();
     staged.start();
     locks.start();

@@ -7,6 +7,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
+import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
@@ -52,6 +53,7 @@ public final class Workspace implements Host<Task, Change> {
   private final Observer observer;
   private final Priorities priorities;
   private final Runnable resumeSteps;
+  private final Runnable checkRestores = new DoomedRestores(this)::checkAll;
   private final ClusterVersion version;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long promises;
@@ -234,6 +236,9 @@ public final class Workspace implements Host<Task, Change> {
       throw bug;
     }
     writer.add(change);
+    if (change instanceof Change.DatabaseSet) {
+      term.soon(() -> chores().run(checkRestores));
+    }
   }
 
   private Change abridged(Change change) {
@@ -252,6 +257,9 @@ public final class Workspace implements Host<Task, Change> {
     if (event instanceof Event.Finished<Task> finished) {
       Result result = Objects.requireNonNull(ledger.result(finished.id()));
       afterCommit(() -> Chronicle.finished(result));
+      if (result.type().equals(SchemaChanges.DROP_DATABASE)) {
+        term.soon(() -> chores().run(checkRestores));
+      }
     }
   }
 

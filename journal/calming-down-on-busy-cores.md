@@ -51,6 +51,7 @@ Our first guess, that one move at a time is always gentler, was wrong. The moves
 
 Of the seeds 100000 to 101999, **1,998 passed, so the aim of 2,000 is missed.** Seeds 100179 and 101730 caught up in time, but a few rows were then late every 10 to 15 s. None lost a write, gave a wrong answer or failed a sound node over.
 The seeds ran on a build just before f11c9f52, so they may not repeat on another.
+Seed 20208, which the test suite runs, also failed on f7213a88. It caught up after 63 s, but one node kept 19 regions and another 12, and rows were late every 10 s. It passes on 147965bf only because it gets a new run there.
 
 | Mean seconds until calm, of the runs that passed | Before, 40 seeds each | After, 222 each |
 |---|---|---|
@@ -64,6 +65,17 @@ The seeds ran on a build just before f11c9f52, so they may not repeat on another
 | Stall; backlog | 9; 8 | 9; 9 |
 
 After a blackout, the gateways' loops still lag by 1 to 2 s for about 20 s. A door that admits less while its own loop lags gained nothing: 57 (73 at worst) against 55 (75), on 14 seeds.
+
+## A slow host
+
+Each fault ran once on six hosts, at a twentieth of the reference load with two minutes stored. The target for calm is 15 s, and **packet loss misses it,** for a reason that we have not looked into.
+
+| One host has | Blind, s | Calm after, s |
+|---|---|---|
+| 300 ms of delay | 1.37 | 6.3 |
+| A seventh of its processor time | 0.65 | 6.6 |
+| Slow syncs | 0.10 | 0 |
+| 10% loss | 0.28 | 19.5 |
 
 ## A rack of real hosts
 

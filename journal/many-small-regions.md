@@ -19,4 +19,4 @@ These are single runs of 20,000 tables that are written every 15 s.
 | With these changes | 20, shared with 70 runnable threads | 12.4 s | 2.9; 8.2; 13.7 | 23,696 and 16,304 |
 | With these changes, and heirs that fetch up to 32 small regions at once | 6 of their own | 3.4 s | 1.5; 5.4; 7.9 | 23,756 and 16,244 |
 
-The coordinators now take half of the processor time.
+The coordinators now take half of the processor time. A later build took 2.7 s, in one run on 12 cores.

@@ -62,4 +62,5 @@ Its blackout on 16 cores was watched for 60 s, and 565 of 1,200 collectors were 
 | All other nodes | 6.2 | 5.8 | 4.6 | 4.7 |
 
 So compiling is not the whole story. In a small copy of that run, about two thirds of the workers' time went to scans that read the hour's rows, and 7% to compactions.
+That copy was blind for 58 s after 50 s of load. After 400 s of load, which lets every region flush, it was blind for 24 s and then became calm. But the build was newer and the machine less crowded, so that proves little.
 **The targets for a blackout are missed, and calm at full size with an hour stored has not been seen.** The next thing to try is to store minute totals sooner, so that a cold node need not read those rows.

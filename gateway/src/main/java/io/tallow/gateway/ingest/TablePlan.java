@@ -1,5 +1,6 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.model.Declaration;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.TableView;
@@ -89,9 +90,9 @@ public final class TablePlan {
       throw refuse("the name '" + column + "' is reserved");
     } else if (found != null) {
       use(found);
-      requireFit(column, role, type, found.role(), found.type());
+      requireFit(column, role, type, found.role(), found.type(), found.declaration());
     } else if (table == null && column.equals(TIME_COLUMN)) {
-      requireFit(column, role, type, ColumnRole.TIME, ColumnType.TIMESTAMP);
+      requireFit(column, role, type, ColumnRole.TIME, ColumnType.TIMESTAMP, Declaration.NONE);
     }
     return found;
   }
@@ -121,7 +122,7 @@ public final class TablePlan {
       ColumnDefinition earlier = wanted.get(column.name());
       earlier = earlier != null ? earlier : added.putIfAbsent(column.name(), column);
       if (earlier != null) {
-        requireFit(column.name(), column.role(), column.type(), earlier.role(), earlier.type());
+        requireFit(column.name(), column.role(), column.type(), earlier.role(), earlier.type(), Declaration.NONE);
       }
     }
     // The coordinators would refuse the whole change, and with it the rows that fit.
@@ -256,7 +257,7 @@ public final class TablePlan {
   }
 
   private void requireFit(
-      String column, ColumnRole role, ColumnType type, ColumnRole heldRole, ColumnType heldType) {
+      String column, ColumnRole role, ColumnType type, ColumnRole heldRole, ColumnType heldType, Declaration declared) {
     if (heldRole == ColumnRole.TIME) {
       throw refuse("'" + column + "' is the time column of table '" + name + "'; use another name");
     }
@@ -264,7 +265,8 @@ public final class TablePlan {
       throw refuse(describe(column) + " is a " + spell(heldRole) + ", not a " + spell(role));
     }
     if (!Conversions.accepts(heldType, type)) {
-      throw refuse(describe(column) + " holds " + spell(heldType) + ", not " + spell(type));
+      String written = declared.type() == null ? "" : spell(declared.type()) + ", which is written as ";
+      throw refuse(describe(column) + " holds " + written + spell(heldType) + ", not " + spell(type));
     }
   }
 

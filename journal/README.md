@@ -94,6 +94,9 @@ The stories of single bugs are in [bugs/](bugs).
 - [A write at its gateway](a-write-at-its-gateway.md)
 - [Pauses, early flushes and idle work](pauses-and-idle-work.md)
 - [Sockets without the pipeline](sockets-without-the-pipeline.md)
+- [Cheaper calls, and the short path under TLS](cheaper-calls-and-tls.md)
+- [Confirming a wide scan's owners at the gateway](confirming-at-the-gateway.md)
+- [The burst on the tick](the-burst-on-the-tick.md)
 - [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
 - [A shorter path for scans](a-shorter-path-for-scans.md)
 - [Large scans on spare cores](large-scans-on-spare-cores.md)

@@ -1,7 +1,8 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 final class DeclaredTypesInLinesTest {
   @Test
@@ -14,6 +15,7 @@ final class DeclaredTypesInLinesTest {
 
     assertThat(stage.await(client.write(Stage.DATABASE, "bills amount=1.5")).error())
         .contains("holds numeric, which is written as text, not double");
-    assertThat(stage.await(client.write(Stage.DATABASE, "bills amount=\"1.5\"")).status()).isEqualTo(204);
+    assertThat(stage.await(client.write(Stage.DATABASE, "bills amount=\"1.5\"")).status())
+        .isEqualTo(204);
   }
 }

@@ -52,10 +52,6 @@ public record Response(
     return new Response(status, JSON_TYPE, ByteBuffer.wrap(JSON.writeValueAsBytes(value)), null);
   }
 
-  public static Response encodedJson(ByteBuffer content, @Nullable Rest rest) {
-    return new Response(200, JSON_TYPE, content, rest);
-  }
-
   static Response error(ErrorCode code, String message) {
     return error(code.httpStatus(), code, message);
   }

@@ -1,6 +1,5 @@
 package io.tallow.gateway.ingest;
 
-import io.tallow.model.Declaration;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.TableView;
@@ -11,6 +10,7 @@ import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
+import io.tallow.model.Declaration;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
@@ -122,7 +122,13 @@ public final class TablePlan {
       ColumnDefinition earlier = wanted.get(column.name());
       earlier = earlier != null ? earlier : added.putIfAbsent(column.name(), column);
       if (earlier != null) {
-        requireFit(column.name(), column.role(), column.type(), earlier.role(), earlier.type(), Declaration.NONE);
+        requireFit(
+            column.name(),
+            column.role(),
+            column.type(),
+            earlier.role(),
+            earlier.type(),
+            Declaration.NONE);
       }
     }
     // The coordinators would refuse the whole change, and with it the rows that fit.
@@ -257,7 +263,12 @@ public final class TablePlan {
   }
 
   private void requireFit(
-      String column, ColumnRole role, ColumnType type, ColumnRole heldRole, ColumnType heldType, Declaration declared) {
+      String column,
+      ColumnRole role,
+      ColumnType type,
+      ColumnRole heldRole,
+      ColumnType heldType,
+      Declaration declared) {
     if (heldRole == ColumnRole.TIME) {
       throw refuse("'" + column + "' is the time column of table '" + name + "'; use another name");
     }
@@ -265,8 +276,10 @@ public final class TablePlan {
       throw refuse(describe(column) + " is a " + spell(heldRole) + ", not a " + spell(role));
     }
     if (!Conversions.accepts(heldType, type)) {
-      String written = declared.type() == null ? "" : spell(declared.type()) + ", which is written as ";
-      throw refuse(describe(column) + " holds " + written + spell(heldType) + ", not " + spell(type));
+      String written =
+          declared.type() == null ? "" : spell(declared.type()) + ", which is written as ";
+      throw refuse(
+          describe(column) + " holds " + written + spell(heldType) + ", not " + spell(type));
     }
   }
 

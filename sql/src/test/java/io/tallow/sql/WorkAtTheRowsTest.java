@@ -39,6 +39,7 @@ class WorkAtTheRowsTest {
         "SELECT farm, turbine, median(power), count(*) FROM fleet GROUP BY 1, 2",
         "SELECT kw, sum(power) FROM fleet JOIN curve ON power >= 2 * bin AND power < 2 * bin + 2 GROUP BY 1",
         "SELECT kw, sum(power) FROM fleet LEFT JOIN curve ON power > 2 * bin AND power <= 2 * bin + 2 GROUP BY 1",
+        "SELECT sum(kw) FROM fleet f JOIN (SELECT 'f1' farm, * FROM curve UNION SELECT 'f0', 1, 7) c ON c.farm = lower(f.farm) AND bin = power",
         "SELECT kw, sum(power) FROM fleet JOIN curve ON power BETWEEN 3 * bin AND 3 * bin + 1 GROUP BY 1",
         "SELECT kw, sum(power) FROM fleet f JOIN limits l ON l.farm = f.farm AND f.time >= l.time AND f.time < l.time + INTERVAL '90 s' GROUP BY 1",
         "SELECT sum(power) FROM fleet f WHERE NOT EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND f.time BETWEEN l.time AND l.time + INTERVAL '30 s')",

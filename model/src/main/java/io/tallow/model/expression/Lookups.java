@@ -2,6 +2,7 @@ package io.tallow.model.expression;
 
 import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an {@link Expression.Lookup} by binary search, so that the table needs no index. The
@@ -35,8 +36,7 @@ final class Lookups {
     if (known != null) {
       return lookup.values().takeOrNull(known);
     }
-    Vector[] keys = new Vector[lookup.keys().size()];
-    Arrays.setAll(keys, key -> Evaluator.evaluate(lookup.keys().get(key), rows));
+    Vector[] keys = keysOf(lookup, rows);
     if (lookup.values().size() == 0) {
       return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
     }
@@ -54,6 +54,30 @@ final class Lookups {
         lookup.values().takeOrNull(new Lookups(lookup, keys, runs.count()).partners()));
   }
 
+  /** The rows at which it is not null, or null if only its values can tell. */
+  static int @Nullable [] rowsWithPartner(Expression.Lookup lookup, SearchedRows rows) {
+    if (lookup.values().nulls() != null
+        || lookup.keys().getLast().type().storage() == ValueType.Storage.TEXTS) {
+      return null;
+    }
+    Scratch.work(rows.size());
+    int[] found = new Lookups(lookup, keysOf(lookup, rows), rows.size()).partners();
+    rows.remember(lookup, found);
+    int[] selected = new int[found.length];
+    int count = 0;
+    for (int row = 0; row < found.length; row++) {
+      selected[count] = row;
+      count += ~found[row] >>> 31;
+    }
+    return count == selected.length ? selected : Arrays.copyOf(selected, count);
+  }
+
+  private static Vector[] keysOf(Expression.Lookup lookup, Rows rows) {
+    Vector[] values = new Vector[lookup.keys().size()];
+    Arrays.setAll(values, key -> Evaluator.evaluate(lookup.keys().get(key), rows));
+    return values;
+  }
+
   private int[] partners() {
     narrow(0, 0, found.length, 0, lookup.values().size());
     return found;
@@ -62,7 +86,10 @@ final class Lookups {
   /** The table's rows from {@code low} up to {@code high} agree with these in all earlier keys. */
   private void narrow(int key, int from, int to, int low, int high) {
     Vector values = keys[key];
-    if (key + 1 == keys.length && high - low <= to - from && !(values instanceof Vector.Texts)) {
+    if (key + 1 == keys.length
+        && low < high
+        && high - low <= to - from
+        && !(values instanceof Vector.Texts)) {
       chooseAmongFew(key, from, to, low, high);
       return;
     }

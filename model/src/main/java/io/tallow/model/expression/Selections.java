@@ -19,7 +19,12 @@ final class Selections {
         && not.operation() == Operation.NOT
         && not.argument(0) instanceof Expression.Call test
         && test.operation() == Operation.IS_NULL) {
-      return present(Evaluator.evaluate(test.argument(0), rows));
+      int[] paired =
+          test.argument(0) instanceof Expression.Lookup lookup
+                  && rows instanceof SearchedRows searched
+              ? Lookups.rowsWithPartner(lookup, searched)
+              : null;
+      return paired == null ? present(Evaluator.evaluate(test.argument(0), rows)) : paired;
     }
     Vector.Longs truth = (Vector.Longs) Evaluator.evaluate(condition, rows);
     long[] values = truth.values();

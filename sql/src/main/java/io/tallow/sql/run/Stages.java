@@ -20,6 +20,9 @@ record Stages(Execution execution) {
   /** About what making a plan costs, counted in values. */
   private static final long PLANNING = 5_000;
 
+  /** Rows that were read first may be sorted for the scans, which must not hold up the loop. */
+  private static final int WORK_TO_PLAN_WITH_A_VALUE = 16;
+
   private static final int SHARE_ON_TRIAL = 4;
 
   /** Few enough that a LIMIT above a nested loop stops it soon. */
@@ -82,7 +85,9 @@ record Stages(Execution execution) {
                         () -> all.next().thenApply(page -> tried(trial, page))))
             .thenCompose(_ -> {
               if (trial == null || !isGivenUp) {
-                return start(first.values(), () -> plan.rest().apply(first.all()));
+                return start(
+                    WORK_TO_PLAN_WITH_A_VALUE * first.values(),
+                    () -> plan.rest().apply(first.all()));
               }
               first.clear();
               return start(0, trial.otherwise());

@@ -147,6 +147,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Two hundred hosts again](two-hundred-hosts-again.md)
 - [The third run on 200 hosts](the-third-run-on-two-hundred-hosts.md)
 - [A leader that does only what changed](a-leader-that-does-what-changed.md)
+- [A leader that works by tables and hosts](the-leader-by-tables-and-hosts.md)
 - [A hundred hosts, and a thousand](a-hundred-hosts-and-a-thousand.md)
 
 ## Tools

@@ -18,6 +18,9 @@ It had twelve cores of a machine whose other twenty were overloaded, with a load
 
 Start is `6f7b70dd`. A is about `67869721`, and B about `2cd63a89`. B also compiled methods ten times sooner, which showed no gain and was not kept.
 
+The manual's runs were made without the profiler and with the start-up cache, which the earlier ones lacked: at 75,000 regions on `2cd63a89`, and at 300,000 on about `7c48dabc`. The leader did not change without a fault in either.
+Their load averages were about 200 and 100, and the loop was 52% and 60% busy. **So no gain for the loop as a whole has been shown** over the last round's 53% and 57%. Whether the neighbours, the harder benchmark or the small pages hide one is not known.
+
 **The benchmark became harder from A on.** Each stand-in has its own connections, where a host's nodes had shared them. Stand-ins register again when probes stop. All 200 gateways fetch the catalog at once, where ten had.
 After B, their flushes are spread out and marked as unhurried, as real nodes' are: that means more packets and fewer Raft entries. It also kills the three coordinators together, and no longer one after another, which shortens the timed restart.
 

@@ -8,6 +8,9 @@ It now notes its last object every 30 s. A random starting point would need no f
 **Lost files** were found by listing 256 folders a second. A node now looks for 16 single files a second, each in another folder, and lists all folders once if any is gone.
 A lost folder among 900 is thus found within a minute, where it took 4 s. A single lost file waits for its turn, for a read or for the scrub, like a damaged one.
 
+With 1.5 million tiny objects, an idle disk node then used 0.08 cores, against 0.06 with few objects, 0.22 in 0.4.0 and a target of 0.05. That was one run on overloaded cores.
+The scrub was allowed 512 such files a second, and is now allowed 128. That change has not been timed.
+
 **An incremental backup** read every old object from the cluster and from the folder, to compare them.
 
 | Option | Why not |

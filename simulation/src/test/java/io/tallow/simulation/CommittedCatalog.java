@@ -33,6 +33,7 @@ final class CommittedCatalog {
   private final Map<Long, NavigableMap<Long, Long>> epochStarts = new HashMap<>();
   private final NavigableSet<Long> limitsPublishedAt = new TreeSet<>();
   private long index;
+  private boolean isSplitting;
 
   CommittedCatalog(World world, Invariant.Violations violations) {
     this.world = world;
@@ -80,12 +81,15 @@ final class CommittedCatalog {
   /** Returns when this epoch of a region was over, or {@code Long.MAX_VALUE}. */
   long endOfEpoch(long regionId, long epoch) {
     // The child of an abandoned split serves before the catalog shows it.
-    Map.Entry<Long, Long> next =
-        epochStarts.getOrDefault(regionId, new TreeMap<>()).higherEntry(epoch);
+    if (isSplitting && !epochStarts.containsKey(regionId)) {
+      return Long.MAX_VALUE;
+    }
+    Map.Entry<Long, Long> next = epochStarts.get(regionId).higherEntry(epoch);
     return next == null ? Long.MAX_VALUE : next.getValue();
   }
 
   void noteProcedures(Ledger<?> ledger) {
+    isSplitting = ledger.unfinished().stream().anyMatch(each -> each.type().equals("split_region"));
     if (ledger.unfinished().stream().noneMatch(each -> each.type().equals("alter_database"))) {
       limitsPublishedAt.add(world.nanoTime());
     }

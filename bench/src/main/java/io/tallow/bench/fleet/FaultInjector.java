@@ -163,7 +163,9 @@ final class FaultInjector {
     beginPhase(hit);
     AtomicInteger unanswered = startSchemaChanges(hit);
 
-    Closeable gatewaysStruck = markGateways(names);
+    // A gateway that is only slow or cut off still counts as a survivor.
+    boolean stops = action == Action.KILL || action == Action.STALL || action == Action.SERIES;
+    Closeable gatewaysStruck = markGateways(stops ? names : List.of());
 
     long start = Clock.now();
     Struck struck = strike(action, struckNodes);

@@ -127,6 +127,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Joins without statistics](joins-without-statistics.md)
 - [Work on whole series](whole-series.md)
 - [Work goes to the rows](work-at-the-rows.md)
+- [Windows and a farm's percentiles on their owners](windows-on-owners.md)
 - [Time-weighted aggregates](time-weighted-aggregates.md)
 - [Sorting more rows than a gateway holds](sorting-in-parts.md)
 - [PostgreSQL's types in expressions](postgres-types.md)

@@ -21,3 +21,23 @@ Rests bring the small queries' p50 most of the way back, and cost the large quer
 
 Beside a median, the first guess was the decoding of 14 MB of values as texts on the gateway's loop. Sending them as numbers took the median from 0.19 s to 0.14 s, and left that p99 where it was.
 The gateway's collections then took 30 to 100 ms, about as long as that p99. It holds those values in about five copies, so fewer copies are the next thing to try.
+
+## Resting sooner, and yielding
+
+These are single runs of `tallow bench tenant --beside` in the same shape, after percentiles had lost their copies on the gateway. The usual p99 was 3.7 to 5.9 ms.
+
+| Small p99 in ms, beside | `lag` | Median by farm and minute | Median by minute |
+|---|---|---|---|
+| Rests of 8 times the crowding squared, as above | 14 | 14 | 43 |
+| No rests; `Thread.yield` every 0.1 ms | 62 | 129 | 167 |
+| No rests; the same every 0.9 ms | 73 | 37 | 256 |
+| The first, with heaps touched in advance | 16 | 13 | 13 |
+| Rests of 24 times the crowding, with heaps touched in advance | 11 | 11 | 11 |
+| The same rests, without huge pages | 12 | 14 | 11 |
+| The same rests, with default heaps, in a later run | | 73 | |
+
+Yielding was expected to hand the core over at once, and did far worse than resting. The rests of 24 times were chosen. **The p99 still misses twice the usual.**
+Storage nodes' collections take 3 ms, and a tenth of them 7 ms or more. A gateway's longest pauses were nearly all system time, which fits first touches of memory on that virtual machine.
+
+Beside a join with 15,000 assets, the p99 was 85 to 144 ms with either kind of rest. A profile showed the gateway sorting those rows on its loop for over 30 ms. A worker now does that, which was not timed.
+The loop still encodes the table once for each lookup and node.

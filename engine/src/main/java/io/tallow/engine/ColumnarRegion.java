@@ -580,7 +580,7 @@ final class ColumnarRegion implements RegionStore {
     }
 
     private Manifest withSections(Manifest contents) {
-      Manifest result = contents;
+      Manifest result = contents.withoutFormerMinutes();
       for (Map.Entry<Section, byte[]> section : sections.entrySet()) {
         result = result.withSection(section.getKey(), section.getValue());
       }

@@ -118,7 +118,10 @@ The stories of single bugs are in [bugs/](bugs).
 - [One memory budget for a node's scans](scan-memory.md)
 - [Shares that add up](shares-of-a-heap.md)
 - [Rollups](rollups.md)
-- [Why minute totals are not a rollup](minutes-beside-rollups.md)
+- [A first try at minute totals as a rollup](minutes-beside-rollups.md)
+- [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md)
+- [Owners check the rows that a write relies on](owners-check-rows.md)
+- [Years of history, and what rollups cost](years-of-history.md)
 
 ## SQL
 

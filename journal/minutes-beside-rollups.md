@@ -1,7 +1,7 @@
-# Why minute totals are not a rollup
+# A first try at minute totals as a rollup
 
 Whole-tenant queries raise small queries' tails. In a prototype, minute totals kept as rows arrive took away most of that, and about 6% of all processor time.
-The plan was to make [the minute summaries](minute-summaries.md) a use of [rollups](rollups.md). They remain a cache of their own.
+The plan was to make [the minute summaries](minute-summaries.md) a use of [rollups](rollups.md). They stayed a cache of their own until [a second try](minutes-as-a-rollup.md).
 
 Times are one thread's, in `EngineBenchmark 750 10 0 1 180 1` with the quick compiler, on a machine whose load average was 50 to 110. The benchmark now empties the processor's caches
 before each query and asks for a random field, as the reference load does. So its figures are several times the earlier ones. Each pair ran at the same moment.

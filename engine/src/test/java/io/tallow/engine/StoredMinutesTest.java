@@ -1,24 +1,29 @@
 package io.tallow.engine;
 
-import java.nio.file.Files;
-import java.util.Base64;
-import java.util.List;
+import static io.tallow.engine.minutes.Minutes.MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import io.tallow.model.KeyRange;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.tallow.engine.minutes.Minutes.MINUTE;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /**
  * Opens regions that were flushed with totals by minute: by 0.4.0, in manifest version 3, and as a
  * rollup, in version 4. Each has a row every two seconds for an hour, whose power is its minute.
  */
 class StoredMinutesTest {
   private static final long NOW = 60 * MINUTE;
-  private static final ScanPlan MEAN = Turbines.plan(new ScanPlan.Groups(List.of(), List.of(Turbines.aggregate(Aggregate.Function.AVG, Turbines.POWER)), 1));
+  private static final ScanPlan MEAN =
+      Turbines.plan(
+          new ScanPlan.Groups(
+              List.of(), List.of(Turbines.aggregate(Aggregate.Function.AVG, Turbines.POWER)), 1));
 
   private final TestRegion region = new TestRegion();
 
@@ -55,7 +60,11 @@ class StoredMinutesTest {
   private void open(String resource) throws Exception {
     List<ObjectName> names = new ArrayList<>();
     for (String line : Files.readAllLines(Path.of(getClass().getResource(resource).toURI()))) {
-      names.add(region.folder.write(Base64.getDecoder().decode(line.substring(line.lastIndexOf(' ') + 1))).join());
+      names.add(
+          region
+              .folder
+              .write(Base64.getDecoder().decode(line.substring(line.lastIndexOf(' ') + 1)))
+              .join());
     }
     region.store = region.engine.open(KeyRange.ALL, names.getLast(), region.folder).join();
   }

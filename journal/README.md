@@ -42,6 +42,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Upkeep for years of data](upkeep-for-years-of-data.md)
 - [Incremental backups share one folder](backups-share-a-folder.md)
 - [A backup catches up with the catalog](backups-that-catch-up.md)
+- [Room for logs](room-for-logs.md)
+- [Withdrawing entries that full disks refuse](withdrawing-entries.md)
 - [Repair by urgency](repair-by-urgency.md)
 - [What the tests of a second failure catch](second-failures-under-test.md)
 - [Dividing a cell without moving its copies](dividing-a-cell.md)
@@ -93,6 +95,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [A loop for the journal](a-loop-for-the-journal.md)
 - [A write at its gateway](a-write-at-its-gateway.md)
 - [Pauses, early flushes and idle work](pauses-and-idle-work.md)
+- [Memory and compilers of small storage nodes](memory-and-compilers-of-small-nodes.md)
 - [Sockets without the pipeline](sockets-without-the-pipeline.md)
 - [Cheaper calls, and the short path under TLS](cheaper-calls-and-tls.md)
 - [Confirming a wide scan's owners at the gateway](confirming-at-the-gateway.md)

@@ -25,6 +25,7 @@ A reply to an append only says that the disk node has something to ask. The writ
 | After | It finished in 221 s, and every answer was right | Once 2.0 GB, and then 0.5 to 1.3 GB |
 
 The disks still reached their reserve three times. At this size the budgets' floors are half of the room, and the first flushes of cold nodes took 40 s.
+With compression, on a yet busier machine, the load took 349 s, the journals stayed under 0.95 GB, and no disk reached its reserve. A restart after such a load has not been tried.
 
 ## Loading history
 

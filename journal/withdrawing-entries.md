@@ -11,11 +11,15 @@ Queries then waited for room, where in 0.4.0 they went on.
 | The writer ends its lease, and tells the leader where its log ends | Readers need no change. But all nodes would fail over at once, and again at their next write. |
 | **A roll that records the unacknowledged entries as withdrawn** | Chosen. Only this was built. |
 
-Disk nodes index a log by entry number alone, and rely on a number fixing its bytes. So the numbers are skipped, and not used again.
+Disk nodes index a log by entry number alone, and rely on a number fixing its bytes. So the numbers are not used for rows again.
 They become a segment of their own, which has no replicas. A mere gap between segments would have been less code, but a reader could not have told it from a segment that is missing by mistake.
 
 **What we nearly missed.** An owner tells heirs and successors where its log lies, from the list in its latest orders. A stale list used to be harmless. Now it would show
 the withdrawn entries as part of an open segment, and a disk that has them would serve them. So the writer completes that list from its own record (`OwnSegments`).
+
+**What we did miss,** until a second reading. At first the writer skipped the numbers on the disks too. A lone coordinator that goes on from an older folder knows nothing of the withdrawal,
+and takes a gap as proof that everything before it was trimmed. It would have dropped acknowledged rows. Disks that lack a withdrawn entry now get an empty one in its place.
+Such a coordinator can still replay a withdrawn write from a disk that had stored it.
 
 **The reserve stays,** because it works without the coordinators. The writer also asks whether a leader answers before it proposes a withdrawal. It can acknowledge nothing while
 that is in doubt, so without the question, writes would wait for the coordinators even once there is room.

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.DiskRequest.Stock;
+import io.tallow.wire.DiskRequest.TakeStock;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
+import io.tallow.wire.runtime.Network;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +51,26 @@ final class WithdrawnWritesTest {
     stage.owner(region()).kill();
     stage.world.runFor(Duration.ofSeconds(5));
     assertThatTheSumIs(101);
+  }
+
+  /** A coordinator on an older folder takes all before a gap for trimmed, and would skip it. */
+  @Test
+  void theDisksHoldTheLogWithoutAGap() {
+    failAWriteThatOneDiskStores(_ -> {});
+    assertThatTheSumIs(1);
+    makeRoomAndWrite();
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    Network network = stage.world.machine("asker").boot().network();
+    long lease = region().lease();
+    for (Machine disk : disks()) {
+      Stock stock =
+          stage.await(network.call(disk.address(), new TakeStock(null), Duration.ofSeconds(1)));
+      assertThat(stock.logs())
+          .filteredOn(log -> log.lease() == lease)
+          .singleElement()
+          .satisfies(log -> assertThat(log.runs()).hasSize(1));
+    }
   }
 
   @ParameterizedTest

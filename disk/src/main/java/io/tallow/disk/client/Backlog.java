@@ -29,6 +29,11 @@ final class Backlog {
     endOffset += entry.length;
   }
 
+  /** The entry goes on counting with its former size. */
+  void replace(long entry, byte[] bytes) {
+    entries[slot(entry)] = bytes;
+  }
+
   /** Returns the entries from one on, until they reach a size. */
   List<byte[]> from(long first, int enoughBytes) {
     if (first < firstEntry) {

@@ -293,8 +293,15 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     return backlog.endEntry();
   }
 
+  /**
+   * Replicas that lack those entries get empty ones. A coordinator on an older folder knows nothing
+   * of the withdrawal, and would take a gap as proof that all before it had been flushed.
+   */
   @Override
   public void withdrewBefore(long entry) {
+    for (; acknowledgedEnd < entry; acknowledgedEnd++) {
+      backlog.replace(acknowledgedEnd, EntryFormat.encode(lease, acknowledgedEnd, List.of()));
+    }
     while (!appends.isEmpty() && appends.element().entry() < entry) {
       appends.remove().result().complete(WITHDRAWN);
     }

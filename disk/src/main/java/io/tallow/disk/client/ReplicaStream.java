@@ -60,9 +60,9 @@ final class ReplicaStream {
   private final Backlog backlog;
   private final long lease;
   private final NodeIdentity replica;
+  private final long runStart;
   private final boolean onlyCopy;
 
-  private long runStart;
   private long syncedEnd;
   private long sentEnd;
   private long askedRound;
@@ -180,14 +180,6 @@ final class ReplicaStream {
   /** Stops for good. What the replica has synced and vouched for so far still counts. */
   void abandon() {
     abandoned = true;
-  }
-
-  /** Goes on in a segment that begins at this entry. */
-  void skipTo(long entry) {
-    runStart = entry;
-    syncedEnd = Math.max(syncedEnd, entry);
-    rewind();
-    resume();
   }
 
   void rest() {

@@ -177,7 +177,6 @@ final class SegmentRoller {
               lease,
               withdrawn.firstEntry(),
               end - 1);
-          streams.forEach(stream -> stream.skipTo(end));
           committed = new Ensemble(next, committed.streams());
           writer.withdrewBefore(end);
           withdrawing = false;

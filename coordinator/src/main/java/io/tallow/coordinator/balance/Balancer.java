@@ -110,7 +110,7 @@ public final class Balancer {
     // So would moves among the survivors of a host that is only restarting, unless one of them has
     // inherited more than it can serve.
     if (liveness.isRecovering(PERIOD.multipliedBy(3))) {
-      start(relief(leases, loadOf(leases, totalRate), ROOMY));
+      start(relief(leases, lease -> liveness.load(lease.node().name()), ROOMY));
       return;
     }
     // Splits may all fail, so moves come first after a round of them.

@@ -182,3 +182,4 @@ The stories of single bugs are in [bugs/](bugs).
 - [Features and peers, for the third release](features-and-peers.md)
 - [Testing modules side by side](testing-side-by-side.md)
 - [Figures of the fourth release](figures-of-the-fourth-release.md)
+- [Timing the reference load with an hour stored](timing-an-hour.md)

@@ -18,8 +18,20 @@ It had twelve cores of a machine whose other twenty were overloaded, with a load
 
 Start is `6f7b70dd`. A is about `67869721`, and B about `2cd63a89`. B also compiled methods ten times sooner, which showed no gain and was not kept.
 
-The manual's runs were made without the profiler and with the start-up cache, which the earlier ones lacked: at 75,000 regions on `2cd63a89`, and at 300,000 on about `7c48dabc`. The leader did not change without a fault in either.
-Their load averages were about 200 and 100, and the loop was 52% and 60% busy. **So no gain for the loop as a whole has been shown** over the last round's 53% and 57%. Whether the neighbours, the harder benchmark or the small pages hide one is not known.
+Four later runs had no profiler, and had the start-up cache, which the earlier ones lacked. The first was on `2cd63a89`, the second on about `7c48dabc`, and the others on `0d25245d`. The manual gives the last two.
+
+| | 75,000 | 300,000 | 75,000 | 300,000 |
+|---|---|---|---|---|
+| Cores; the machine's other work | 12; very heavy | 12; heavy | 16; light | 16; light |
+| The loop is busy | 52% | 60% | 41% | 53% |
+| Schema change, p99 | 96 ms | 155 ms | 83 ms | 95 ms |
+| A tenth of the hosts is lost | 2.5 s | 5.5 s | 1.8 s | 3.5 s |
+| The leader's host is lost | 1.1 s | 2.3 s | 1.2 s | 1.2 s |
+| The leader is killed, until the backlog is gone | 0.9 s | 10 s | 0.6 s | 0.9 s |
+| All coordinators restart | 11 s | 12 s | 6.0 s | 8.7 s |
+| A blackout; false failovers after it | 17 s; 0 | 25 s; 0 | 15 s; 12 | 20 s; 0 |
+
+The start was never run beside light work. **So no gain for the loop as a whole has been shown** over the last round's 53% and 57%. Whether the harder benchmark or the small pages hide one is not known.
 
 **The benchmark became harder from A on.** Each stand-in has its own connections, where a host's nodes had shared them. Stand-ins register again when probes stop. All 200 gateways fetch the catalog at once, where ten had.
 After B, their flushes are spread out and marked as unhurried, as real nodes' are: that means more packets and fewer Raft entries. It also kills the three coordinators together, and no longer one after another, which shortens the timed restart.

@@ -4,9 +4,13 @@ import static io.tallow.engine.minutes.Minutes.MINUTE;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.minutes.Measure;
+import io.tallow.engine.minutes.Minutes;
 import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredRollup;
+import io.tallow.engine.scan.RegionView;
+import io.tallow.engine.scan.StaleBuckets;
+import io.tallow.engine.series.TimeSet;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
@@ -30,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class MinuteRollup {
   private static final long KEPT_NANOS = TimeUnit.HOURS.toNanos(3);
 
-  /** Fewer minutes are not worth an object. */
-  private static final long LEAST_STEP_NANOS = 5 * MINUTE;
+  /**
+   * Longer blocks cost each flush more, and shorter ones give a new owner more objects to fetch.
+   */
+  private static final long BLOCK_NANOS = 32 * MINUTE;
 
   /** A new owner gives queries so long to ask for all the stored aggregates again. */
   private static final long PATIENCE_NANOS = 25 * MINUTE;
@@ -68,19 +74,15 @@ final class MinuteRollup {
         stored != null
             && !recent.hasGivenUp(stored.contents())
             && stored.contents().id() >= schema.nextColumnId();
-    if (stored != null && isSound && staleNanos(stored, nowNanos) < LEAST_STEP_NANOS) {
-      return null;
-    }
     List<Aggregate> parts = partsOf(recent.measuresOfAllFarms(), schema.timeColumn().id());
-    if (stored != null && isSound && stored.query().aggregates().equals(parts)) {
-      return stored;
+    if (stored != null && isSound) {
+      List<Aggregate> kept = stored.query().aggregates();
+      if (kept.equals(parts)
+          || (recent.ageNanos() < PATIENCE_NANOS && kept.size() >= parts.size())) {
+        return stored;
+      }
     }
-    boolean mayBeAskedAgain =
-        stored != null
-            && isSound
-            && stored.query().aggregates().containsAll(parts)
-            && staleNanos(stored, nowNanos) < PATIENCE_NANOS;
-    if (parts.size() == 1 || mayBeAskedAgain) {
+    if (parts.size() == 1) {
       return null;
     }
     var minute = new Expression.Bucket(requireNonNull(parts.getLast().input()), MINUTE, 0);
@@ -93,15 +95,30 @@ final class MinuteRollup {
             id, new RollupQuery(minute, minute, null, parts).encode(), Long.MIN_VALUE);
     // It starts where the totals in memory do, so that it reads no rows.
     long from = Math.max(schema.oldestLiveTime(nowNanos), nowNanos - CompactionPolicy.HOT_NANOS);
-    StoredRollup fresh =
-        StoredRollup.in(manifest, contents).expiredBefore(keptFrom(from, nowNanos));
-    return staleNanos(fresh, nowNanos) >= LEAST_STEP_NANOS ? fresh : null;
+    return StoredRollup.in(manifest, contents).expiredBefore(keptFrom(from, nowNanos));
   }
 
-  private static long staleNanos(StoredRollup rollup, long nowNanos) {
-    return RollupKeeper.settledStaleTimes(rollup, nowNanos).ranges().stream()
-        .mapToLong(each -> each.last() + 1 - each.first())
-        .sum();
+  /** Returns the stale minutes that have ended. */
+  static TimeSet staleTimes(StoredRollup rollup, long nowNanos) {
+    return rollup.stale().within(Long.MIN_VALUE, Minutes.of(nowNanos) * MINUTE - 1);
+  }
+
+  /**
+   * Returns the block that has the newest of the {@link #staleTimes}. Its other minutes are stored
+   * again too, so that the new object replaces the old one whole.
+   */
+  static StaleBuckets nextBlock(
+      RegionView rows, StoredRollup rollup, long nowNanos, long mostRows) {
+    long end = Minutes.of(nowNanos) * MINUTE - 1;
+    long newest = staleTimes(rollup, nowNanos).last();
+    for (long width = BLOCK_NANOS; ; width /= 2) {
+      long start = Math.floorDiv(newest, width) * width;
+      TimeSet times = TimeSet.of(start, start + width - 1).within(rollup.keptFrom(), end);
+      var block = new StaleBuckets(rows, rollup, rows.range(), times);
+      if (width == MINUTE || block.fitsIn(mostRows)) {
+        return block;
+      }
+    }
   }
 
   /** It leaves out first and last values, whose stored parts are not among the totals in memory. */

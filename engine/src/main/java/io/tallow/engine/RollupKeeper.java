@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -166,11 +167,8 @@ final class RollupKeeper {
   }
 
   /** Returns the stale buckets that are unlikely to get more rows. */
-  static TimeSet settledStaleTimes(StoredRollup rollup, long nowNanos) {
-    long wait =
-        rollup.isOfMinutes()
-            ? LONGEST_WAIT_NANOS
-            : Math.min(LONGEST_WAIT_NANOS, rollup.query().bucket().width());
+  private static TimeSet settledStaleTimes(StoredRollup rollup, long nowNanos) {
+    long wait = Math.min(LONGEST_WAIT_NANOS, rollup.query().bucket().width());
     return rollup.stale().within(Long.MIN_VALUE, rollup.query().bucketStart(nowNanos - wait) - 1);
   }
 
@@ -191,13 +189,8 @@ final class RollupKeeper {
     CompletableFuture<StoredRollup> stored = completedFuture(due);
     for (int piece = 0; piece < MOST_PIECES_IN_A_FLUSH; piece++) {
       stored =
-          stored.thenCompose(rollup -> {
-            TimeSet times = settledStaleTimes(rollup, nowNanos);
-            return times.isEmpty()
-                ? completedFuture(rollup)
-                : new Work(manifest, schema, rollup, schema, nowNanos)
-                    .refresh(new StaleBuckets(flushed, rollup, range, times));
-          });
+          stored.thenCompose(
+              rollup -> new Work(manifest, schema, rollup, schema, nowNanos).refreshBlock(flushed));
     }
     return stored.handle(
         (rollup, failure) -> failure == null ? manifest.withRollupOfMinutes(rollup) : manifest);
@@ -279,15 +272,31 @@ final class RollupKeeper {
           : () -> write(plan).thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
+    CompletableFuture<StoredRollup> refreshBlock(RegionView rows) {
+      if (MinuteRollup.staleTimes(stored, nowNanos).isEmpty()) {
+        return completedFuture(stored);
+      }
+      return onWorker(allotment -> {
+        StaleBuckets block = MinuteRollup.nextBlock(rows, stored, nowNanos, mostRows(allotment));
+        return store(block, allotment)
+            .thenApply(objects -> stored.refreshed(block.times(), objects, nowNanos));
+      });
+    }
+
     private CompletableFuture<StoredRollup> refresh(StaleBuckets due) {
+      return onWorker(allotment -> refreshOldest(due, allotment));
+    }
+
+    private CompletableFuture<StoredRollup> onWorker(
+        Function<Allotment, CompletableFuture<StoredRollup>> step) {
       Reservation memory = resources.scanMemory().open("");
       reading = memory;
       if (isStopped) {
         stop();
       }
       Allotment allotment = resources.allot(resources.workers(), memory);
-      return completedFuture(due)
-          .thenComposeAsync(_ -> refreshOldest(due, allotment), resources.workers())
+      return completedFuture(allotment)
+          .thenComposeAsync(step, resources.workers())
           .whenComplete((_, _) -> memory.close());
     }
 
@@ -300,7 +309,7 @@ final class RollupKeeper {
           .thenApply(objects -> stored.refreshed(due.times(), objects, nowNanos))
           .exceptionallyCompose(failure -> {
             TallowException error = TallowException.of(failure);
-            if (error.code().httpStatus() >= 500 || stored.isOfMinutes()) {
+            if (error.code().httpStatus() >= 500) {
               return failedFuture(failure);
             }
             allotment.memory().release(allotment.memory().held());

@@ -214,15 +214,50 @@ class MinuteTotalsTest {
     region.flush(schema, now);
     region.compact(schema, now, true);
     region.reopen(range);
-    assertThat(region.rowsRead(plan)).isEqualTo(50 + 10 * 60);
+    assertThat(region.rowsRead(plan)).isEqualTo(60);
 
-    // They last through a flush that nobody asked before, but for the minutes that it changes.
+    // They last through a flush that nobody asked before, even the minute that it changes.
     region.reopen(range);
-    apply(List.<Object[]>of(row(now - 25 * MINUTE, 0)));
+    apply(List.<Object[]>of(row(now - 5 * MINUTE, 0)));
     region.flush(schema, now);
     region.reopen(range);
-    assertThat(region.rowsRead(plan)).isEqualTo(49 + 11 * 60);
+    assertThat(region.rowsRead(plan)).isEqualTo(60);
     check(plan);
+  }
+
+  @Test
+  void manyFlushesWithLateRowsLeaveAnHourOfMinutesInTwoObjects() {
+    ScanPlan plan = withoutFirstValues(new RandomPlans(random).dashboard(0, Long.MAX_VALUE));
+    while (now < 60 * MINUTE) {
+      apply(List.<Object[]>of(row(now, 0)));
+      now += MINUTE / 60;
+      if (now % (3 * MINUTE) == 0) {
+        apply(List.<Object[]>of(row(Math.max(0, now - 7 * MINUTE), 0)));
+        region.query(plan);
+        region.flush(schema, now);
+      }
+    }
+    region.compact(schema, now, true);
+    region.reopen(range);
+
+    assertThat(region.rowsRead(plan)).isEqualTo(60);
+    // The others are the manifest and the rows.
+    assertThat(region.store.liveObjects()).hasSize(4);
+    check(plan);
+  }
+
+  @Test
+  void aNewOwnerStopsStoringMinutesThatNobodyAsksFor() {
+    region = new TestRegion(Runnable::run, 256 << 20, 8 << 20, () -> now);
+    ScanPlan plan = askForAnHour();
+    region.flush(schema, now);
+    region.reopen(range);
+    for (; now < 90 * MINUTE; now += MINUTE / 60) {
+      apply(List.<Object[]>of(row(now, 0)));
+    }
+    region.flush(schema, now);
+
+    assertThat(region.rowsRead(plan)).isEqualTo(60 + 30 * 60);
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class RecentMinutes {
   private final Map<List<Measure>, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
   private final AtomicLong rowsReadInstead = new AtomicLong();
   private final WriteHistory writes;
+  private final long startedAt;
   private @Nullable MinuteWindow window;
   private long latestTime;
   private boolean isClosed;
@@ -39,6 +40,7 @@ public final class RecentMinutes {
     this.memory = memory;
     this.range = range;
     writes = new WriteHistory(position);
+    startedAt = memory.now();
     this.latestTime = latestTime;
   }
 
@@ -108,6 +110,11 @@ public final class RecentMinutes {
           ? null
           : new MinuteReader(kept, memory, query);
     }
+  }
+
+  /** Returns how long queries have had to ask for its measures. */
+  public long ageNanos() {
+    return memory.now() - startedAt;
   }
 
   /** Returns the measures that are kept for all of the region's farms. */

@@ -4,7 +4,10 @@ import io.tallow.model.ListingFilter;
 import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
-/** Requests from operators. Lists are read through the log, so they are never stale. */
+/**
+ * Requests from operators. Lists are read through the log, so they are never stale. A request that
+ * another can undo carries a ticket (S18); without one, it runs however late it arrives.
+ */
 public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
   /** A leader of an earlier release lists all nodes in any case. */
   record ListNodes(@Since(value = 5, hint = true) boolean gatewaysOnly)
@@ -68,14 +71,24 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   record CancelProcedure(long id) implements AdminRequest<Reports.Procedure> {}
 
   /** Stops a schema change before its next step, with its locks held, or lets it go on. */
-  record SuspendProcedure(long id, boolean suspended) implements AdminRequest<Reports.Procedure> {}
+  record SuspendProcedure(long id, boolean suspended, @Since(5) @Nullable Ticket ticket)
+      implements AdminRequest<Reports.Procedure> {
+    public SuspendProcedure(long id, boolean suspended) {
+      this(id, suspended, null);
+    }
+  }
 
   /**
    * Stops schema changes, of one database or of all, before they run the named step; or, with
    * {@code held} false, lifts that hold.
    */
-  record HoldStep(String step, @Nullable String database, boolean held)
-      implements AdminRequest<Done> {}
+  record HoldStep(
+      String step, @Nullable String database, boolean held, @Since(5) @Nullable Ticket ticket)
+      implements AdminRequest<Done> {
+    public HoldStep(String step, @Nullable String database, boolean held) {
+      this(step, database, held, null);
+    }
+  }
 
   /** Adds a token for one database, or for all. Its name must be new. */
   record CreateToken(
@@ -83,18 +96,22 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
       @Nullable String database,
       Token.Right right,
       String hash,
-      @Since(value = 5, hint = true) @Nullable Author author)
+      @Since(value = 5, hint = true) @Nullable Author author,
+      @Since(5) @Nullable Ticket ticket)
       implements AdminRequest<CoordinatorRequest.Changed> {
     public CreateToken(String name, @Nullable String database, Token.Right right, String hash) {
-      this(name, database, right, hash, null);
+      this(name, database, right, hash, null, null);
     }
   }
 
   /** Removes a token, if there is one of that name. */
-  record DropToken(String name, @Since(value = 5, hint = true) @Nullable Author author)
+  record DropToken(
+      String name,
+      @Since(value = 5, hint = true) @Nullable Author author,
+      @Since(5) @Nullable Ticket ticket)
       implements AdminRequest<CoordinatorRequest.Changed> {
     public DropToken(String name) {
-      this(name, null);
+      this(name, null, null);
     }
   }
 

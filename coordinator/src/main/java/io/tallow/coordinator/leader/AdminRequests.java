@@ -11,6 +11,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Executor;
 import io.tallow.procedure.Hold;
+import io.tallow.procedure.Lock;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Status;
@@ -18,6 +19,7 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.CoordinatorRequest.Ticket;
 import io.tallow.wire.Done;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
@@ -39,6 +41,7 @@ final class AdminRequests {
   private final Balancer balancer;
   private final Membership membership;
   private final LockManager locks;
+  private final Tickets tickets;
   private final Executor<Task, Change> executor;
   private final Catalog catalog;
 
@@ -47,7 +50,9 @@ final class AdminRequests {
       Reporter reporter,
       Balancer balancer,
       Membership membership,
-      LockManager locks) {
+      LockManager locks,
+      Tickets tickets) {
+    this.tickets = tickets;
     this.locks = locks;
     this.membership = membership;
     this.balancer = balancer;
@@ -71,8 +76,8 @@ final class AdminRequests {
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());
       case AdminRequest.CancelProcedure r -> cancel(r.id());
-      case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended());
-      case AdminRequest.HoldStep r -> hold(new Hold(r.step(), r.database()), r.held());
+      case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended(), r.ticket());
+      case AdminRequest.HoldStep r -> hold(new Hold(r.step(), r.database()), r.held(), r.ticket());
       case AdminRequest.CreateToken r -> createToken(r);
       case AdminRequest.DropToken r -> dropToken(r);
       case AdminRequest.ListChanges r -> report(new ChangeRecorder(workspace).list(r.databaseId()));
@@ -123,18 +128,20 @@ final class AdminRequests {
     return report(reporter.procedure(id));
   }
 
-  private CompletableFuture<Reports.Procedure> suspend(long id, boolean suspended) {
+  private CompletableFuture<Reports.Procedure> suspend(
+      long id, boolean suspended, @Nullable Ticket ticket) {
     Procedure<Task> procedure = workspace.ledger().find(id);
     if (procedure != null) {
       if (procedure.tenant() == null) {
         throw refusal("only schema changes can be suspended; regions may depend on this one");
       }
+      takeTurn(ticket, "procedure/" + id);
       executor.suspend(id, suspended);
     }
     return report(reporter.procedure(id));
   }
 
-  private CompletableFuture<Done> hold(Hold hold, boolean held) {
+  private CompletableFuture<Done> hold(Hold hold, boolean held, @Nullable Ticket ticket) {
     List<Hold> holds = new ArrayList<>(workspace.ledger().holds());
     holds.remove(hold);
     if (held) {
@@ -144,6 +151,7 @@ final class AdminRequests {
       CatalogLimits.checkCount("holds", holds.size() + 1L, MOST_HOLDS);
       holds.add(hold);
     }
+    takeTurn(ticket, "hold/" + hold.step() + "/" + hold.tenant());
     executor.setHolds(List.copyOf(holds));
     return report(Done.DONE);
   }
@@ -153,6 +161,7 @@ final class AdminRequests {
     CatalogLimits.checkName("token", request.name());
     Token existing = findToken(request.name());
     if (existing == null) {
+      takeTurn(request.ticket(), "token/" + request.name());
       CatalogLimits.checkCount("tokens", catalog.tokens().size() + 1L, CatalogLimits.TOKENS);
       String database = request.database();
       long databaseId = database == null ? Token.ALL_DATABASES : catalog.database(database).id();
@@ -172,12 +181,22 @@ final class AdminRequests {
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> dropToken(AdminRequest.DropToken request) {
+    takeTurn(request.ticket(), "token/" + request.name());
     Token token = findToken(request.name());
     if (token != null) {
       workspace.change(new Change.TokenRemoved(token.id()));
       new ChangeRecorder(workspace).token(request.author(), "drop_token", token.name());
     }
     return changed();
+  }
+
+  /** Refuses a request that could undo a later one about the same subject (S18). */
+  private void takeTurn(@Nullable Ticket ticket, String subject) {
+    if (ticket != null) {
+      List<Lock> turn = List.of(Lock.exclusive(subject));
+      tickets.requireInTurn(ticket, turn);
+      tickets.note(ticket, turn);
+    }
   }
 
   private @Nullable Token findToken(String name) {

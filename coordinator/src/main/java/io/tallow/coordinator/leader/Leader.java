@@ -38,6 +38,7 @@ public final class Leader {
   private final FatalRewrites fatalRewrites;
   private final StorageRequests storage;
   private final SegmentDisks segmentDisks;
+  private final Tickets tickets;
   private final SchemaRequests schemas;
   private final StatementTries tries;
   private final StagedTableKeeper staged;
@@ -78,7 +79,8 @@ public final class Leader {
     storage = new StorageRequests(workspace, fatalRewrites);
     segmentDisks = new SegmentDisks(term, workspace.context());
     locks = new LockManager(workspace);
-    schemas = new SchemaRequests(workspace, locks);
+    tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
+    schemas = new SchemaRequests(workspace, locks, tickets);
     tries = new StatementTries(workspace);
     staged = new StagedTableKeeper(workspace);
     reporter = new Reporter(workspace, consensus);
@@ -92,7 +94,7 @@ public final class Leader {
     balancer =
         new Balancer(term, workspace.chores(), workspace.state(), workspace.liveness(), cures);
     workspace.context().takeSizesFrom(balancer.sizes());
-    admin = new AdminRequests(workspace, reporter, balancer, membership, locks);
+    admin = new AdminRequests(workspace, reporter, balancer, membership, locks, tickets);
   }
 
   public static TallowException notLeader() {
@@ -221,8 +223,7 @@ public final class Leader {
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
       case CoordinatorRequest.KeepStaged r ->
           CompletableFuture.completedFuture(staged.keep(r.table()));
-      case CoordinatorRequest.TakeTicket _ ->
-          CompletableFuture.completedFuture(schemas.issueTicket());
+      case CoordinatorRequest.TakeTicket _ -> CompletableFuture.completedFuture(tickets.issue());
       case CoordinatorRequest.CorrectRows r -> new CorrectionRequests(workspace, locks).correct(r);
       case CoordinatorRequest.SetLocks r -> locks.set(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);

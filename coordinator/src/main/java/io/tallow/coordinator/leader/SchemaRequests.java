@@ -41,15 +41,11 @@ final class SchemaRequests {
   /** Unfinished procedures for writes, by what they add, so that equal requests share one. */
   private final Map<SchemaChange.EnsureTable, Long> ensuring = new HashMap<>();
 
-  SchemaRequests(Workspace workspace, LockManager lockManager) {
+  SchemaRequests(Workspace workspace, LockManager lockManager, Tickets tickets) {
     this.lockManager = lockManager;
     this.workspace = workspace;
     executor = workspace.executor();
-    tickets = new Tickets(workspace.term(), workspace.config().limits().keepResults());
-  }
-
-  CoordinatorRequest.Ticket issueTicket() {
-    return tickets.issue();
+    this.tickets = tickets;
   }
 
   CompletableFuture<CoordinatorRequest.Changed> change(CoordinatorRequest.ChangeSchema request) {

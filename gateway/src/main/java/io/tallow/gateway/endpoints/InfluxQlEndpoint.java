@@ -75,8 +75,7 @@ public final class InfluxQlEndpoint {
         drops
             ? new SchemaChange.DropDatabase(name, true)
             : new SchemaChange.CreateDatabase(name, Database.Options.DEFAULT, true);
-    return new ChangeDelivery(
-            router, Deadline.after(router.loop(), Router.PATIENCE), call.job()::check)
+    return new ChangeDelivery(router, call.job()::check)
         .run(
             change,
             null,

@@ -8,12 +8,14 @@ import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.VisibleReports;
+import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend.Access;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.CoordinatorRequest.Ticket;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Reports.Procedure;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,29 +60,35 @@ public final class ProcedureEndpoints {
             operation("/admin/logs/force-seal", c -> new Operation.ForceSeal(c.number("lease"))),
             command(
                 "/admin/procedures/suspend",
-                c -> new AdminRequest.SuspendProcedure(c.number("id"), true)),
+                (c, ticket) -> new AdminRequest.SuspendProcedure(c.number("id"), true, ticket)),
             command(
                 "/admin/procedures/resume",
-                c -> new AdminRequest.SuspendProcedure(c.number("id"), false)),
+                (c, ticket) -> new AdminRequest.SuspendProcedure(c.number("id"), false, ticket)),
             command(
                 "/admin/steps/hold",
-                c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), true)),
+                (c, ticket) ->
+                    new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), true, ticket)),
             command(
                 "/admin/steps/release",
-                c -> new AdminRequest.HoldStep(c.required("step"), c.parameter("db"), false)),
+                (c, ticket) ->
+                    new AdminRequest.HoldStep(
+                        c.required("step"), c.parameter("db"), false, ticket)),
             Endpoint.of("POST", "/admin/procedures/cancel", this::cancel),
             Endpoint.of("GET", "/admin/procedures", this::list),
             Endpoint.of("GET", "/admin/procedures/show", this::show))
         .forEach(endpoints::add);
   }
 
-  private Endpoint command(String path, Function<HttpCall, AdminRequest<?>> request) {
+  private <R> Endpoint command(
+      String path, BiFunction<HttpCall, @Nullable Ticket, AdminRequest<R>> request) {
     return Endpoint.of(
         "POST",
         path,
         call -> {
           call.principal().requireClusterAdmin();
-          return ask(request.apply(call)).thenApply(reply -> Response.json(200, reply));
+          return new ChangeDelivery(router, call.job()::check)
+              .command(ticket -> request.apply(call, ticket))
+              .thenApply(reply -> Response.json(200, reply));
         });
   }
 

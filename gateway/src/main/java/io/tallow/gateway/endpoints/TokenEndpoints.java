@@ -6,6 +6,7 @@ import io.tallow.gateway.http.Endpoints;
 import io.tallow.gateway.http.HttpCall;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.OtherGateways;
+import io.tallow.gateway.routing.ChangeDelivery;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Secrets;
 import io.tallow.model.ErrorCode;
@@ -13,11 +14,13 @@ import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest.Changed;
+import io.tallow.wire.CoordinatorRequest.Ticket;
 import io.tallow.wire.Token;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and drops tokens. A secret is shown once, and only its hash leaves the gateway. */
@@ -59,16 +62,22 @@ public final class TokenEndpoints {
     // A forgotten parameter must not widen a token to all databases.
     String database = call.required("db");
     String secret = Secrets.create();
+    Token.Right right = rightOf(call);
+    Author author =
+        authorOf(
+            call,
+            "create token %s for %s with the right %s"
+                .formatted(name, database, call.required("right")));
     return apply(
-            new AdminRequest.CreateToken(
-                name,
-                database.equals("*") ? null : database,
-                rightOf(call),
-                Secrets.hash(secret),
-                authorOf(
-                    call,
-                    "create token %s for %s with the right %s"
-                        .formatted(name, database, call.required("right")))))
+            call,
+            ticket ->
+                new AdminRequest.CreateToken(
+                    name,
+                    database.equals("*") ? null : database,
+                    right,
+                    Secrets.hash(secret),
+                    author,
+                    ticket))
         .thenApply(_ ->
             Response.json(200, Map.of("name", name, "token", secret))
                 .with("Cache-Control", "no-store"));
@@ -96,7 +105,11 @@ public final class TokenEndpoints {
         .confirmed()
         .thenCompose(catalog -> {
           if (listed(catalog).stream().anyMatch(token -> token.name().equals(name))) {
-            return apply(new AdminRequest.DropToken(name, authorOf(call, "drop token " + name)))
+            return apply(
+                    call,
+                    ticket ->
+                        new AdminRequest.DropToken(
+                            name, authorOf(call, "drop token " + name), ticket))
                 .thenCompose(without -> confirmEverywhere(name, without))
                 .thenApply(_ -> Response.json(200, Map.of()));
           }
@@ -125,9 +138,10 @@ public final class TokenEndpoints {
         });
   }
 
-  private CompletableFuture<Catalog> apply(AdminRequest<Changed> request) {
-    return router
-        .ask(request, Router.PATIENCE)
+  private CompletableFuture<Catalog> apply(
+      HttpCall call, Function<@Nullable Ticket, AdminRequest<Changed>> request) {
+    return new ChangeDelivery(router, call.job()::check)
+        .command(request)
         .thenCompose(changed -> router.mirror().reach(changed.index()));
   }
 }

@@ -6,6 +6,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
@@ -16,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a client's schema change to the leader, under a ticket that the client has outlived (S18).
+ * Takes a client's change to the leader, under a ticket that the client has outlived (S18).
  *
  * @param requireClient throws if the client no longer waits
  */
@@ -25,6 +26,10 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   private static final Duration LONGEST_WAIT_FOR_A_BLOCK = Duration.ofSeconds(60);
 
   private static final Duration PAUSE = Duration.ofMillis(50);
+
+  public ChangeDelivery(Router router, Runnable requireClient) {
+    this(router, Deadline.after(router.loop(), Router.PATIENCE), requireClient);
+  }
 
   /**
    * Gives a catalog that shows the change.
@@ -52,10 +57,32 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
         : send(new ChangeSchema(change, key, databaseId));
   }
 
+  /**
+   * Sends an operator's request. If it is overtaken, it gets no second ticket: an earlier copy may
+   * have run, and been undone since.
+   */
+  public <R> CompletableFuture<R> command(
+      Function<CoordinatorRequest.@Nullable Ticket, AdminRequest<R>> request) {
+    if (!router.isVersionOn(5)) {
+      return router.ask(request.apply(null), deadline.remaining());
+    }
+    return router
+        .ask(new TakeTicket(), deadline.remaining())
+        .thenCompose(ticket ->
+            checkClient().thenCompose(_ -> router.ask(request.apply(ticket), deadline.remaining())))
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                TallowException.of(failure).code() == ErrorCode.OVERTAKEN
+                    ? new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        "the request was delayed on its way, and may have had no effect")
+                    : failure));
+  }
+
   private CompletableFuture<Catalog> sendUntil(
       Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
     requireClient.run();
-    return new ChangeDelivery(router, Deadline.after(router.loop(), Router.PATIENCE), requireClient)
+    return new ChangeDelivery(router, requireClient)
         .sendInTurn(null, request)
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.UNAVAILABLE && !last.hasPassed()
@@ -74,9 +101,12 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
                 : failedFuture(failure));
   }
 
-  /** The client's hang-up may be unread until the next poll. */
   private CompletableFuture<Catalog> send(ChangeSchema request) {
-    return CompletableFuture.runAsync(requireClient, router.loop()::afterPoll)
-        .thenCompose(_ -> router.changeSchema(request, deadline.remaining()));
+    return checkClient().thenCompose(_ -> router.changeSchema(request, deadline.remaining()));
+  }
+
+  /** The client's hang-up may be unread until the next poll. */
+  private CompletableFuture<Void> checkClient() {
+    return CompletableFuture.runAsync(requireClient, router.loop()::afterPoll);
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.opentest4j.TestAbortedException;
 
 /** Finds the outside programs that tests need, and skips a test whose program is missing. */
-final class Tools {
+public final class Tools {
   private static final Path DEBIAN_POSTGRES = Path.of("/usr/lib/postgresql");
 
   /** Debian installs its modules for this Python, and not for another on the path. */
@@ -71,8 +71,11 @@ final class Tools {
 
   /** Runs a script that needs Arrow's modules, which Debian lacks. */
   static String arrowPython(String script, String... arguments) throws IOException {
-    return run(
-        installed("tallow.pyarrow", "/opt/pyarrow/bin/python").toString(), script, arguments);
+    return run(pythonWithArrow(), script, arguments);
+  }
+
+  public static String pythonWithArrow() {
+    return installed("tallow.pyarrow", "/opt/pyarrow/bin/python").toString();
   }
 
   /** A program that {@code .ci/run} installs, unless a property gives another place. */

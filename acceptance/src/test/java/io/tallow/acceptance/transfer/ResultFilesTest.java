@@ -3,8 +3,8 @@ package io.tallow.acceptance.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallow.acceptance.sql.Tools;
 import io.tallow.bench.load.SingleServer;
 import io.tallow.client.Programs;
 import io.tallow.client.Reply;
@@ -26,9 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Results as CSV, Parquet and Arrow, and Parquet's import, checked against PyArrow. */
 class ResultFilesTest {
-  private static final String PYTHON =
-      System.getProperty("tallow.pyarrow", "/opt/pyarrow/bin/python");
-
   @TempDir static Path folder;
   private static SingleServer server;
   private static TallowClient client;
@@ -208,10 +205,9 @@ class ResultFilesTest {
   }
 
   private static String python(String... arguments) throws IOException {
-    assumeTrue(Files.isExecutable(Path.of(PYTHON)), "needs a Python with PyArrow at " + PYTHON);
     Path script =
         Path.of(URI.create(String.valueOf(ResultFilesTest.class.getResource("files.py"))));
-    var command = new ArrayList<>(List.of(PYTHON, script.toString()));
+    var command = new ArrayList<>(List.of(Tools.pythonWithArrow(), script.toString()));
     command.addAll(List.of(arguments));
     return Programs.run(command);
   }

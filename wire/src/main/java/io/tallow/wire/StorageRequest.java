@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
@@ -233,11 +234,12 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param result there only when every region answered DONE
    * @param unconfirmed if there, the result may be stale until this log's replicas confirm it (S13)
+   * @param folded there in place of the result, if that is a page whose texts repeat
    */
   record Scanned(
-      Outcome outcome, @Nullable ScanResult result, @Since(5) @Nullable OpenLog unconfirmed) {
+      Outcome outcome, @Nullable ScanResult result, @Since(5) @Nullable OpenLog unconfirmed, @Since(5) @Nullable FoldedPage folded) {
     public Scanned(Outcome outcome, @Nullable ScanResult result) {
-      this(outcome, result, null);
+      this(outcome, result, null, null);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.gateway.query;
 
+import io.tallow.model.scan.FoldedPage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -120,14 +121,12 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     } else {
       shared.statements.poisonGuard().answered(node);
     }
-    if (reply instanceof StorageRequest.Scanned(_, ScanResult part, _) && part != null) {
-      charge(part);
-    }
+    if (reply instanceof StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded)) {
+ if (folded != null) { charge(folded.weight()); } else if (part != null) { charge(part.weight()); } }
   }
 
   /** As each node's part arrives, so that a full gateway holds one part too many at most. */
-  private void charge(ScanResult part) {
-    values += part.weight();
+  private void charge(long weight) { values += weight;
     try {
       statement.hold(values);
     } catch (TallowException full) {

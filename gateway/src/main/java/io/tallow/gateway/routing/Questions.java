@@ -34,7 +34,7 @@ final class Questions {
 
     @Override
     public ScanResult answerIn(Scanned reply) {
-      return requireNonNull(reply.result());
+      return reply.folded() == null ? requireNonNull(reply.result()) : reply.folded().unfold();
     }
 
     @Override

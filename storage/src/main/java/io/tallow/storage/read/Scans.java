@@ -1,5 +1,6 @@
 package io.tallow.storage.read;
 
+import io.tallow.model.scan.FoldedPage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -255,7 +256,9 @@ public final class Scans {
 
     void reply() {
       if (requireNonNull(rows).state() == State.SUCCESS) {
-        answerIfOwner(new Scanned(Outcome.DONE, rows.resultNow(), unconfirmed));
+        ScanResult result = rows.resultNow();
+FoldedPage folded = services.coordinator().isVersionOn(5) ? FoldedPage.of(result) : null;
+answerIfOwner(new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));

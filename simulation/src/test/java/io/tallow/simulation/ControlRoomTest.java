@@ -49,7 +49,7 @@ final class ControlRoomTest {
               ? () -> stage.start(new Operation.SplitRegion(region.id()))
               : () -> stage.killForAWhile(stage.owner(region), DOWN_TIME);
       stage.world.schedule(Duration.ofNanos(random.nextLong(10_000_000)), fault);
-      for (int asked = 0; asked < 15; asked++) {
+      for (int asked = 0; asked < 19; asked++) {
         Question question = model.nextQuestion();
         Answer answer = client.decide(DATABASE, question.sql());
         assertThat(answer.error()).as(question.sql()).isEmpty();

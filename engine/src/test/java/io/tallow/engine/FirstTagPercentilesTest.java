@@ -69,7 +69,7 @@ class FirstTagPercentilesTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 20_000, 300_000})
   void littleMemoryLeavesLargeFarmsSampled(long sieveBytes) {
-    var limits = new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, 4 << 20, 256 << 20);
+    var limits = new EngineMemory(Long.MAX_VALUE, 0, 0, 4 << 20, 0, 0, 3 << 19, 256 << 20);
     TestRegion region = filled(new TestRegion(new CallersThread(), 8 << 20, () -> 0, limits));
     region.sieveBytes = sieveBytes;
 

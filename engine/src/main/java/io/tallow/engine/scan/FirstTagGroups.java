@@ -93,8 +93,13 @@ final class FirstTagGroups {
     }
   }
 
+  /** The memory of the current farm's values. */
+  long keptBytes() {
+    return keepsValues ? aggregator.heapBytes() - bytesBefore : 0;
+  }
+
   void endWindow() {
-    if (keepsValues && aggregator.heapBytes() - bytesBefore > mostBytes) {
+    if (keptBytes() > mostBytes) {
       dropValues(false);
     }
   }

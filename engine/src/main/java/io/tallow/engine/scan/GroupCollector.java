@@ -118,8 +118,8 @@ final class GroupCollector extends SeriesCollector {
 
   /** Makes it settle the plan's quantiles where it can, as one of so many workers. */
   GroupCollector settlingQuantiles(int workers) {
-    // Half of the memory is left for pages, and a list may double before it is measured.
-    percentiles = new FirstTagGroups(aggregator, memory.largest() / (4L * COPIES * workers));
+    // The rest of the memory is for pages and the answer.
+percentiles = new FirstTagGroups(aggregator, memory.largest() / (3L * workers));
     return this;
   }
 
@@ -143,7 +143,9 @@ final class GroupCollector extends SeriesCollector {
 
   @Override
   long answerBytes() {
-    return aggregator.heapBytes();
+    // A farm's values are dropped before the answer is copied.
+    long kept = percentiles == null ? 0 : percentiles.keptBytes();
+    return aggregator.heapBytes() - kept + kept / COPIES;
   }
 
   @Override

@@ -182,15 +182,14 @@ public sealed interface Expression {
    * @param sorted the table's column for each key. They have no nulls, and its rows ascend by them.
    * @param nearest EQUAL, or how the last column compares with its key. The nearest such row
    *     counts.
+   * @param values null if every row has the value TRUE
    * @param table lookups of one statement that share this number differ at most in their keys and
    *     values
    */
   @Since(5)
   record Lookup(
       List<Expression> keys,
-      List<Vector> sorted,
-      Operation nearest,
-      Vector values,
+      List<LookupColumn> sorted, Operation nearest, @Nullable LookupColumn values,
       ValueType type,
       int table)
       implements Expression {}

@@ -17,14 +17,14 @@ final class Lookups {
 
   private final Expression.Lookup lookup;
   private final Vector[] keys;
-  private final Vector[] sorted;
+  private final LookupColumn[] sorted;
   private final ValueType[] types;
   private final int[] found;
 
   private Lookups(Expression.Lookup lookup, Vector[] keys, int size) {
     this.lookup = lookup;
     this.keys = keys;
-    sorted = lookup.sorted().toArray(Vector[]::new);
+    sorted = lookup.sorted().toArray(LookupColumn[]::new);
     types = new ValueType[keys.length];
     Arrays.setAll(types, key -> lookup.keys().get(key).type());
     found = new int[size];
@@ -34,10 +34,10 @@ final class Lookups {
     Scratch.work(rows.size());
     int[] known = rows instanceof SearchedRows searched ? searched.partnersFor(lookup) : null;
     if (known != null) {
-      return lookup.values().takeOrNull(known);
+      return valuesAt(lookup, known);
     }
     Vector[] keys = keysOf(lookup, rows);
-    if (lookup.values().size() == 0) {
+    if (lookup.sorted().getFirst().size() == 0) {
       return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
     }
     Runs runs =
@@ -47,16 +47,27 @@ final class Lookups {
       if (rows instanceof SearchedRows searched) {
         searched.remember(lookup, found);
       }
-      return lookup.values().takeOrNull(found);
+      return valuesAt(lookup, found);
     }
     Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
     return runs.spread(
-        lookup.values().takeOrNull(new Lookups(lookup, keys, runs.count()).partners()));
+        valuesAt(lookup, new Lookups(lookup, keys, runs.count()).partners()));
+  }
+
+  private static Vector valuesAt(Expression.Lookup lookup, int[] partners) {
+    if (lookup.values() != null) {
+      return lookup.values().takeOrNull(partners);
+    }
+    int[] firstOrNone = new int[partners.length];
+    for (int row = 0; row < partners.length; row++) {
+      firstOrNone[row] = Math.min(0, partners[row]);
+    }
+    return Expression.Constant.TRUE.repeat(1).takeOrNull(firstOrNone);
   }
 
   /** The rows at which it is not null, or null if only its values can tell. */
   static int @Nullable [] rowsWithPartner(Expression.Lookup lookup, SearchedRows rows) {
-    if (lookup.values().nulls() != null
+    if (lookup.values() != null
         || lookup.keys().getLast().type().storage() == ValueType.Storage.TEXTS) {
       return null;
     }
@@ -79,7 +90,7 @@ final class Lookups {
   }
 
   private int[] partners() {
-    narrow(0, 0, found.length, 0, lookup.values().size());
+    narrow(0, 0, found.length, 0, sorted[0].size());
     return found;
   }
 
@@ -111,7 +122,7 @@ final class Lookups {
    * so most rows fall between the same two of the table as the row before.
    */
   private void chooseAmongFew(int key, int from, int to, int low, int high) {
-    long[] table = ranks(key, sorted[key], low, high);
+    long[] table = ranks(key, sorted[key].numbers(), low, high);
     int[] ifEqual = new int[table.length];
     int[] ifBetween = new int[table.length + 1];
     for (int next = table.length, after = next; next >= 0; next--) {
@@ -124,9 +135,7 @@ final class Lookups {
     }
     if (keys[key] instanceof Vector.Doubles(double[] values, _, _)) {
       // Doubles jump about, but the bins of a curve are mostly even, so a value tells its place.
-      double least = ((Vector.Doubles) sorted[key]).values()[low];
-      double scale =
-          (table.length - 1) / (((Vector.Doubles) sorted[key]).values()[high - 1] - least);
+      double[] bins = ((Vector.Doubles) sorted[key].numbers()).values(); double least = bins[low]; double scale = (table.length - 1) / (bins[high - 1] - least);
       for (int row = from; row < to; row++) {
         int guess = (int) ((values[row] - least) * scale + NEARLY_ONE);
         long rank = ValueOrder.rank(values[row]);
@@ -228,6 +237,6 @@ final class Lookups {
   }
 
   private int compare(int key, int tableRow, int row) {
-    return ValueOrder.compare(types[key], sorted[key], tableRow, keys[key], row);
+    return sorted[key].compare(types[key], tableRow, keys[key], row);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.sql.plan;
 
+import io.tallow.model.expression.LookupColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
@@ -155,9 +156,7 @@ final class NamedSeries {
         Expressions.isPresent(
             new Expression.Lookup(
                 List.copyOf(tags),
-                names.take(complete).columns(),
-                Operation.EQUAL,
-                Constant.TRUE.repeat(complete.length),
+                names.take(complete).columns().stream().map(LookupColumn::of).toList(), Operation.EQUAL, null,
                 ValueType.BOOLEAN,
                 planner.ids().next(ValueType.BOOLEAN).id())));
     if (complete.length < names.size()) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.rewrite;
 
+import io.tallow.model.expression.LookupColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
@@ -46,6 +47,7 @@ final class ScannedJoins {
   private final List<Comparison> keys = new ArrayList<>();
   private final List<Expression> others = new ArrayList<>();
   private final List<Vector> columns = new ArrayList<>();
+ private final List<LookupColumn> sorted = new ArrayList<>();
 
   private ScannedJoins(Node.Join join, Node.Values known, int tableNumber, Node.Group group) {
     this.group = group;
@@ -128,12 +130,12 @@ final class ScannedJoins {
     if (order == null) {
       return null;
     }
-    columns.replaceAll(column -> column.take(order));
+    columns.forEach(column -> sorted.add(LookupColumn.of(column.take(order))));
     others.addFirst(
-        Expressions.isPresent(lookup(Constant.TRUE.repeat(order.length), ValueType.BOOLEAN)));
+        Expressions.isPresent(lookup(null, ValueType.BOOLEAN)));
     Map<Column, Expression> values = new LinkedHashMap<>();
     for (Column column : known.columns()) {
-      values.put(column, lookup(known.rows().column(values.size()).take(order), column.type()));
+      Vector cells = known.rows().column(values.size()).take(order); values.put(column, lookup(LookupColumn.of(cells), column.type()));
     }
     others.replaceAll(condition -> Expressions.replace(condition, values));
     Expression paired = Expressions.orElse(requireNonNull(Expressions.all(others)), Constant.FALSE);
@@ -262,11 +264,9 @@ final class ScannedJoins {
     return order;
   }
 
-  private Expression lookup(Vector values, ValueType type) {
+  private Expression lookup(@Nullable LookupColumn values, ValueType type) {
     return new Expression.Lookup(
-        keys.stream().map(Comparison::right).toList(),
-        columns,
-        keys.getLast().operation(),
+        keys.stream().map(Comparison::right).toList(), sorted, keys.getLast().operation(),
         values,
         type,
         tableNumber);

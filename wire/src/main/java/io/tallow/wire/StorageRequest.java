@@ -1,8 +1,8 @@
 package io.tallow.wire;
 
-import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
+import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.model.version.Since;
@@ -237,7 +237,10 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param folded there in place of the result, if that is a page whose texts repeat
    */
   record Scanned(
-      Outcome outcome, @Nullable ScanResult result, @Since(5) @Nullable OpenLog unconfirmed, @Since(5) @Nullable FoldedPage folded) {
+      Outcome outcome,
+      @Nullable ScanResult result,
+      @Since(5) @Nullable OpenLog unconfirmed,
+      @Since(5) @Nullable FoldedPage folded) {
     public Scanned(Outcome outcome, @Nullable ScanResult result) {
       this(outcome, result, null, null);
     }

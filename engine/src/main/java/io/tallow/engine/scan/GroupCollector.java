@@ -119,7 +119,7 @@ final class GroupCollector extends SeriesCollector {
   /** Makes it settle the plan's quantiles where it can, as one of so many workers. */
   GroupCollector settlingQuantiles(int workers) {
     // The rest of the memory is for pages and the answer.
-percentiles = new FirstTagGroups(aggregator, memory.largest() / (3L * workers));
+    percentiles = new FirstTagGroups(aggregator, memory.largest() / (3L * workers));
     return this;
   }
 

@@ -18,6 +18,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +68,7 @@ final class SqlReply implements Response.Rest {
   }
 
   private CompletableFuture<Response> begin() {
-    if (encoder.needsPage() && encoder.size() < HELD_BACK_BYTES) {
+    if (!encoder.isComplete() && encoder.size() < HELD_BACK_BYTES) {
       return encodeMore(HELD_BACK_BYTES).thenCompose(_ -> begin());
     }
     Response.Rest rest = encoder.isComplete() ? null : new Interruptible(backend, this);
@@ -99,13 +100,26 @@ final class SqlReply implements Response.Rest {
       ahead = pages.next();
     }
     CompletableFuture<?> encoded =
-        backend.compute(() -> {
-          // The query itself pays for only one page at a time.
-          Scratch.charge(Long.BYTES * page.columns().stream().mapToLong(Vector::weight).sum());
-          encoder.fill(enoughBytes);
-          return encoder;
-        });
+        backend
+            .compute(() -> {
+              // The query itself pays for only one page at a time.
+              Scratch.charge(Long.BYTES * page.columns().stream().mapToLong(Vector::weight).sum());
+              encoder.fill(enoughBytes);
+              return encoder.deferredWork();
+            })
+            .thenCompose(this::shareAmongWorkers);
     return CompletableFuture.allOf(encoded, ahead == null ? encoded : ahead);
+  }
+
+  private CompletableFuture<Void> shareAmongWorkers(List<Runnable> parts) {
+    return CompletableFuture.allOf(
+        parts.stream()
+            .map(part ->
+                backend.compute(() -> {
+                  part.run();
+                  return part;
+                }))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> fetch() {

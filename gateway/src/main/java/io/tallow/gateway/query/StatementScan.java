@@ -1,6 +1,5 @@
 package io.tallow.gateway.query;
 
-import io.tallow.model.scan.FoldedPage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -16,6 +15,7 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.StaleSchemaException;
@@ -122,11 +122,17 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
       shared.statements.poisonGuard().answered(node);
     }
     if (reply instanceof StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded)) {
- if (folded != null) { charge(folded.weight()); } else if (part != null) { charge(part.weight()); } }
+      if (folded != null) {
+        charge(folded.weight());
+      } else if (part != null) {
+        charge(part.weight());
+      }
+    }
   }
 
   /** As each node's part arrives, so that a full gateway holds one part too many at most. */
-  private void charge(long weight) { values += weight;
+  private void charge(long weight) {
+    values += weight;
     try {
       statement.hold(values);
     } catch (TallowException full) {

@@ -39,6 +39,11 @@ abstract class ColumnarResult extends ResultEncoder {
 
   abstract void finish();
 
+  /** Whether so much work has been put off that a fill should end. */
+  boolean hasDeferredEnough() {
+    return false;
+  }
+
   /** The memory that the format keeps between slices. */
   abstract long keptBytes();
 
@@ -70,6 +75,9 @@ abstract class ColumnarResult extends ResultEncoder {
       charged = needed;
       add(end, bytes);
       row = end;
+      if (hasDeferredEnough()) {
+        break;
+      }
     }
     if (isComplete()) {
       finish();

@@ -6,8 +6,11 @@ import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.BytesUtils;
@@ -31,7 +34,10 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
 
-/** One column of one row group. The library encodes its values, and this class frames the pages. */
+/**
+ * One column of one row group. The library encodes its values, and this class frames the pages.
+ * Rows and the ends of pages are only noted, until {@link #catchUp} does their work.
+ */
 final class ParquetChunk {
   private static final int ZSTD_LEVEL = 1;
 
@@ -49,6 +55,7 @@ final class ParquetChunk {
   /** The open page's doubles. The library would copy them singly, and lose the bits of a NaN. */
   private final ByteSink doubles = new ByteSink(0);
 
+  private final Queue<Runnable> deferred = new ArrayDeque<>();
   private long nulls;
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
@@ -90,6 +97,20 @@ final class ParquetChunk {
   }
 
   void add(Vector vector, int from, int to) {
+    deferred.add(() -> encode(vector, from, to));
+  }
+
+  void endPage(int rows) {
+    deferred.add(() -> writeDataPage(rows));
+  }
+
+  void catchUp() {
+    while (!deferred.isEmpty()) {
+      deferred.remove().run();
+    }
+  }
+
+  private void encode(Vector vector, int from, int to) {
     for (int row = from; row < to; row++) {
       if (vector.isNull(row)) {
         presence.writeInteger(0);
@@ -125,7 +146,7 @@ final class ParquetChunk {
     greatest = Math.max(greatest, value);
   }
 
-  void endPage(int rows) throws IOException {
+  private void writeDataPage(int rows) {
     // The library settles on an encoding only as it hands over the bytes.
     BytesInput content =
         BytesInput.concat(
@@ -154,7 +175,7 @@ final class ParquetChunk {
   }
 
   /** Ends the chunk, which begins at this position of the file. */
-  ColumnMetaData writeTo(ByteSink out, long position) throws IOException {
+  ColumnMetaData writeTo(ByteSink out, long position) {
     int start = out.size();
     DictionaryPage dictionary = values.toDictPageAndClose();
     if (dictionary != null) {
@@ -184,17 +205,21 @@ final class ParquetChunk {
     return named;
   }
 
-  private void writePage(PageHeader header, BytesInput content, ByteSink out) throws IOException {
-    var plain = new ByteArrayOutputStream(Math.toIntExact(content.size()));
-    content.writeAllTo(plain);
-    byte[] compressed = Zstd.compress(plain.toByteArray(), ZSTD_LEVEL);
-    var checksum = new CRC32();
-    checksum.update(compressed);
-    header.setUncompressed_page_size(plain.size()).setCompressed_page_size(compressed.length);
-    var head = new ByteArrayOutputStream();
-    Util.writePageHeader(header.setCrc((int) checksum.getValue()), head);
-    out.put(head.toByteArray(), 0, head.size());
-    out.put(compressed, 0, compressed.length);
-    metadata.total_uncompressed_size += head.size() + plain.size();
+  private void writePage(PageHeader header, BytesInput content, ByteSink out) {
+    try {
+      var plain = new ByteArrayOutputStream(Math.toIntExact(content.size()));
+      content.writeAllTo(plain);
+      byte[] compressed = Zstd.compress(plain.toByteArray(), ZSTD_LEVEL);
+      var checksum = new CRC32();
+      checksum.update(compressed);
+      header.setUncompressed_page_size(plain.size()).setCompressed_page_size(compressed.length);
+      var head = new ByteArrayOutputStream();
+      Util.writePageHeader(header.setCrc((int) checksum.getValue()), head);
+      out.put(head.toByteArray(), 0, head.size());
+      out.put(compressed, 0, compressed.length);
+      metadata.total_uncompressed_size += head.size() + plain.size();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 }

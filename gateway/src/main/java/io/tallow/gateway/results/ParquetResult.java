@@ -37,6 +37,8 @@ public final class ParquetResult extends ColumnarResult {
   private static final int GROUP_BYTES = 4 << 20;
   private static final int DICTIONARIES_BYTES = 1 << 20;
   private static final int FOOTER_BYTES_A_CHUNK = 600;
+  private static final int DEFERRED_BYTES = 8 << 20;
+  private static final int MOST_PARTS = 16;
 
   private final FileMetaData footer = new FileMetaData(1, new ArrayList<>(), 0, new ArrayList<>());
   private final List<ParquetChunk> chunks = new ArrayList<>();
@@ -44,6 +46,7 @@ public final class ParquetResult extends ColumnarResult {
   private int groupRows;
   private int openRows;
   private long openBytes;
+  private long deferredBytes;
 
   public ParquetResult(List<ResultColumn> named, @Nullable String note) {
     super(named);
@@ -61,6 +64,12 @@ public final class ParquetResult extends ColumnarResult {
 
   @Override
   void add(int end, long bytes) {
+    if (hasDeferredEnough()) {
+      catchUp();
+    }
+    if (deferredBytes == 0 && (groupRows >= GROUP_ROWS || compressedBytes() >= GROUP_BYTES)) {
+      endGroup();
+    }
     for (int i = 0; i < columns.size(); i++) {
       if (groupRows == 0) {
         chunks.add(new ParquetChunk(columns.get(i), DICTIONARIES_BYTES / columns.size()));
@@ -70,24 +79,41 @@ public final class ParquetResult extends ColumnarResult {
     groupRows += end - row;
     openRows += end - row;
     openBytes += bytes;
-    if (openRows < PAGE_ROWS && openBytes < OPEN_PAGES_BYTES) {
-      return;
-    }
-    try {
+    deferredBytes += bytes;
+    if (openRows >= PAGE_ROWS || openBytes >= OPEN_PAGES_BYTES) {
       endPages();
-      if (groupRows >= GROUP_ROWS || compressedBytes() >= GROUP_BYTES) {
-        endGroup();
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  boolean hasDeferredEnough() {
+    return deferredBytes >= DEFERRED_BYTES;
+  }
+
+  /** Encoding and compressing are most of the work, and no column needs another for them. */
+  @Override
+  public List<Runnable> deferredWork() {
+    int parts = deferredBytes == 0 ? 0 : Math.min(MOST_PARTS, chunks.size());
+    deferredBytes = 0;
+    List<Runnable> work = new ArrayList<>();
+    for (int part = 0; part < parts; part++) {
+      List<ParquetChunk> own =
+          chunks.subList(part * chunks.size() / parts, (part + 1) * chunks.size() / parts);
+      work.add(() -> own.forEach(ParquetChunk::catchUp));
+    }
+    return work;
+  }
+
+  private void catchUp() {
+    chunks.forEach(ParquetChunk::catchUp);
+    deferredBytes = 0;
   }
 
   private long compressedBytes() {
     return chunks.stream().mapToLong(ParquetChunk::compressedBytes).sum();
   }
 
-  private void endPages() throws IOException {
+  private void endPages() {
     for (int i = 0; openRows > 0 && i < chunks.size(); i++) {
       chunks.get(i).endPage(openRows);
     }
@@ -95,7 +121,9 @@ public final class ParquetResult extends ColumnarResult {
     openBytes = 0;
   }
 
-  private void endGroup() throws IOException {
+  private void endGroup() {
+    endPages();
+    catchUp();
     var group = new RowGroup(new ArrayList<>(), 0, groupRows);
     for (ParquetChunk chunk : chunks) {
       ColumnMetaData written = chunk.writeTo(out, position);
@@ -112,11 +140,10 @@ public final class ParquetResult extends ColumnarResult {
   @Override
   void finish() {
     var bytes = new ByteArrayOutputStream();
+    if (groupRows > 0) {
+      endGroup();
+    }
     try {
-      if (groupRows > 0) {
-        endPages();
-        endGroup();
-      }
       Util.writeFileMetaData(footer, bytes);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -128,10 +155,14 @@ public final class ParquetResult extends ColumnarResult {
     put(MAGIC);
   }
 
-  /** Compressed pages lie in buffers that double, and are copied once more at the group's end. */
+  /**
+   * Compressed pages lie in buffers that double, and are copied once more at the group's end.
+   * Deferred rows may not compress at all.
+   */
   @Override
   long keptBytes() {
     return 3 * compressedBytes()
+        + deferredBytes
         + chunks.stream().mapToLong(ParquetChunk::encoderBytes).sum()
         + (long) FOOTER_BYTES_A_CHUNK * columns.size() * footer.getRow_groupsSize();
   }

@@ -25,6 +25,14 @@ public abstract class ResultEncoder {
    */
   public abstract void fill(int enoughBytes);
 
+  /**
+   * Returns work that the last {@link #fill} has put off, in parts that different threads may do at
+   * once. They must end before any other call. If nobody does them, a later fill does.
+   */
+  public List<Runnable> deferredWork() {
+    return List.of();
+  }
+
   public final boolean needsPage() {
     return row == page.size() && !page.last();
   }

@@ -189,7 +189,9 @@ public sealed interface Expression {
   @Since(5)
   record Lookup(
       List<Expression> keys,
-      List<LookupColumn> sorted, Operation nearest, @Nullable LookupColumn values,
+      List<LookupColumn> sorted,
+      Operation nearest,
+      @Nullable LookupColumn values,
       ValueType type,
       int table)
       implements Expression {}

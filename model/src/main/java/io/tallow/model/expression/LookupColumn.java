@@ -1,14 +1,14 @@
 package io.tallow.model.expression;
 
-import io.tallow.model.memory.Scratch;
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.memory.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A column of the table that an {@link Expression.Lookup} carries to every storage node. Messages
- * are encoded and decoded on the nodes' loops, so many texts are joined into one. That makes a plain
- * copy of what would be a call and two objects for each row.
+ * are encoded and decoded on the nodes' loops, so many texts are joined into one. That makes a
+ * plain copy of what would be a call and two objects for each row.
  *
  * @param plain the values, unless they are joined
  * @param bounds where each row's text begins, and then the last one's end. The bound after a null

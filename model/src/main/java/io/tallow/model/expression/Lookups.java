@@ -50,8 +50,7 @@ final class Lookups {
       return valuesAt(lookup, found);
     }
     Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
-    return runs.spread(
-        valuesAt(lookup, new Lookups(lookup, keys, runs.count()).partners()));
+    return runs.spread(valuesAt(lookup, new Lookups(lookup, keys, runs.count()).partners()));
   }
 
   private static Vector valuesAt(Expression.Lookup lookup, int[] partners) {
@@ -135,7 +134,9 @@ final class Lookups {
     }
     if (keys[key] instanceof Vector.Doubles(double[] values, _, _)) {
       // Doubles jump about, but the bins of a curve are mostly even, so a value tells its place.
-      double[] bins = ((Vector.Doubles) sorted[key].numbers()).values(); double least = bins[low]; double scale = (table.length - 1) / (bins[high - 1] - least);
+      double[] bins = ((Vector.Doubles) sorted[key].numbers()).values();
+      double least = bins[low];
+      double scale = (table.length - 1) / (bins[high - 1] - least);
       for (int row = from; row < to; row++) {
         int guess = (int) ((values[row] - least) * scale + NEARLY_ONE);
         long rank = ValueOrder.rank(values[row]);

@@ -27,7 +27,9 @@ public record FoldedPage(ScanResult.Page page, List<int[]> runs) {
     boolean gains = false;
     for (Vector column : whole.columns()) {
       Runs runs =
-          column instanceof Vector.Texts ? Runs.inColumns(new Vector[] {column}, whole.size()) : null;
+          column instanceof Vector.Texts
+              ? Runs.inColumns(new Vector[] {column}, whole.size())
+              : null;
       columns.add(runs == null ? column : column.take(runs.firstRows()));
       starts.add(runs == null ? NOT_FOLDED : runs.starts());
       gains |= runs != null;

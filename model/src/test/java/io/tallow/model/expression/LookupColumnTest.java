@@ -10,7 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LookupColumnTest {
-  private static final @Nullable String[] LABELS = {null, null, "", "north", "s\u00fcd", "\ud83c\udf2c"};
+  private static final @Nullable String[] LABELS = {
+    null, null, "", "north", "s\u00fcd", "\ud83c\udf2c"
+  };
 
   @ParameterizedTest
   @ValueSource(ints = {1, 255, 256, 3000})
@@ -38,7 +40,9 @@ class LookupColumnTest {
             ValueType.TEXT,
             0);
 
-    Vector found = Evaluator.evaluate(lookup, Rows.of(asked.length, List.of(new Vector.Texts(asked, asked.length))));
+    Vector found =
+        Evaluator.evaluate(
+            lookup, Rows.of(asked.length, List.of(new Vector.Texts(asked, asked.length))));
 
     assertThat(Arrays.asList(((Vector.Texts) found).values())).isEqualTo(Arrays.asList(expected));
   }

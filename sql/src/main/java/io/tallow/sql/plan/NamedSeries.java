@@ -1,11 +1,11 @@
 package io.tallow.sql.plan;
 
-import io.tallow.model.expression.LookupColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.LookupColumn;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -156,7 +156,9 @@ final class NamedSeries {
         Expressions.isPresent(
             new Expression.Lookup(
                 List.copyOf(tags),
-                names.take(complete).columns().stream().map(LookupColumn::of).toList(), Operation.EQUAL, null,
+                names.take(complete).columns().stream().map(LookupColumn::of).toList(),
+                Operation.EQUAL,
+                null,
                 ValueType.BOOLEAN,
                 planner.ids().next(ValueType.BOOLEAN).id())));
     if (complete.length < names.size()) {

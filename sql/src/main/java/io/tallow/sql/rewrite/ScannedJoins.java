@@ -1,11 +1,11 @@
 package io.tallow.sql.rewrite;
 
-import io.tallow.model.expression.LookupColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.LookupColumn;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;
@@ -47,7 +47,7 @@ final class ScannedJoins {
   private final List<Comparison> keys = new ArrayList<>();
   private final List<Expression> others = new ArrayList<>();
   private final List<Vector> columns = new ArrayList<>();
- private final List<LookupColumn> sorted = new ArrayList<>();
+  private final List<LookupColumn> sorted = new ArrayList<>();
 
   private ScannedJoins(Node.Join join, Node.Values known, int tableNumber, Node.Group group) {
     this.group = group;
@@ -131,11 +131,11 @@ final class ScannedJoins {
       return null;
     }
     columns.forEach(column -> sorted.add(LookupColumn.of(column.take(order))));
-    others.addFirst(
-        Expressions.isPresent(lookup(null, ValueType.BOOLEAN)));
+    others.addFirst(Expressions.isPresent(lookup(null, ValueType.BOOLEAN)));
     Map<Column, Expression> values = new LinkedHashMap<>();
     for (Column column : known.columns()) {
-      Vector cells = known.rows().column(values.size()).take(order); values.put(column, lookup(LookupColumn.of(cells), column.type()));
+      Vector cells = known.rows().column(values.size()).take(order);
+      values.put(column, lookup(LookupColumn.of(cells), column.type()));
     }
     others.replaceAll(condition -> Expressions.replace(condition, values));
     Expression paired = Expressions.orElse(requireNonNull(Expressions.all(others)), Constant.FALSE);
@@ -266,7 +266,9 @@ final class ScannedJoins {
 
   private Expression lookup(@Nullable LookupColumn values, ValueType type) {
     return new Expression.Lookup(
-        keys.stream().map(Comparison::right).toList(), sorted, keys.getLast().operation(),
+        keys.stream().map(Comparison::right).toList(),
+        sorted,
+        keys.getLast().operation(),
         values,
         type,
         tableNumber);

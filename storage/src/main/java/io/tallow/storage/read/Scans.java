@@ -1,6 +1,5 @@
 package io.tallow.storage.read;
 
-import io.tallow.model.scan.FoldedPage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -11,6 +10,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.storage.region.Region;
@@ -257,8 +257,9 @@ public final class Scans {
     void reply() {
       if (requireNonNull(rows).state() == State.SUCCESS) {
         ScanResult result = rows.resultNow();
-FoldedPage folded = services.coordinator().isVersionOn(5) ? FoldedPage.of(result) : null;
-answerIfOwner(new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded));
+        FoldedPage folded = services.coordinator().isVersionOn(5) ? FoldedPage.of(result) : null;
+        answerIfOwner(
+            new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));

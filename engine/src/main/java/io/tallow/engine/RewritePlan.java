@@ -44,7 +44,8 @@ record RewritePlan(
     FLUSH,
     COMPACTION,
     DIGEST,
-    CORRECTION
+    CORRECTION,
+    BUCKETS
   }
 
   RewritePlan(

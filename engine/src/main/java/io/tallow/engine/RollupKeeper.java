@@ -361,7 +361,7 @@ final class RollupKeeper {
           .thenCompose(rows ->
               write(
                   new RewritePlan(
-                      RewritePlan.Kind.CORRECTION,
+                      RewritePlan.Kind.BUCKETS,
                       range,
                       Manifest.EMPTY,
                       0,

@@ -63,7 +63,11 @@ final class RunRewriter {
     this.resources = resources;
     this.folder = folder;
     this.isHot = isHot;
-    effort = kind == RewritePlan.Kind.FLUSH ? Effort.QUICK : Effort.THOROUGH;
+    effort = switch (kind) {
+      case FLUSH -> Effort.QUICK;
+      case BUCKETS -> Effort.HASTY;
+      case COMPACTION, DIGEST, CORRECTION -> Effort.THOROUGH;
+    };
     memory = resources.rewriteMemory().open(kind.name());
   }
 

@@ -85,6 +85,17 @@ final class DoubleForm {
     return Double.doubleToRawLongBits(value);
   }
 
+  /** Returns false if a route gives a double for no integer, whatever the decimals. */
+  static boolean mayGive(int route, long bits) {
+    double value = Double.longBitsToDouble(bits);
+    return switch (route) {
+      case FLOAT_DECIMAL -> (double) (float) value == value;
+      case PRINTED_8 -> printed(value, 8) == value;
+      case PRINTED_15 -> printed((float) value, 15) == value;
+      default -> true;
+    };
+  }
+
   private static double narrowed(int form, long integer) {
     return (float) ((double) integer / power(form));
   }

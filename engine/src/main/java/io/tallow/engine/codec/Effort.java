@@ -4,5 +4,7 @@ package io.tallow.engine.codec;
 public enum Effort {
   /** For data that a compaction will soon write again: entropy coding only where it saves much. */
   QUICK,
+  /** For sums and the like, which seldom have few decimals: as QUICK, with no search for a form. */
+  HASTY,
   THOROUGH
 }

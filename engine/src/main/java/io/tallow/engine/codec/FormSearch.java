@@ -1,5 +1,6 @@
 package io.tallow.engine.codec;
 
+import java.util.Arrays;
 /** Picks a decimal {@link DoubleForm} for some doubles by trying forms on a sample of them. */
 final class FormSearch {
   /** Sensors seldom report more. Past this, other routes and the plain bits are tried too. */
@@ -34,13 +35,17 @@ final class FormSearch {
     int sampleSize = Math.min(SAMPLE_SIZE, to - from);
     int bestForm = DoubleForm.DECIMAL;
     double bestCost = Double.MAX_VALUE;
+    int[] plainDecimals = new int[sampleSize];
+    Arrays.fill(plainDecimals, DoubleForm.MOST_DECIMALS + 1);
     for (int route = DoubleForm.DECIMAL;
         route <= DoubleForm.PRINTED_15;
         route += DoubleForm.NEXT_ROUTE) {
       int[] samplesByDecimals = new int[DoubleForm.MOST_DECIMALS + 2];
       for (int i = 0; i < sampleSize; i++) {
-        samplesByDecimals[
-            decimalsNeeded(route, bits[from + i * (to - from) / sampleSize], leastDecimals)]++;
+        long value = bits[from + i * (to - from) / sampleSize];
+        int decimals = decimalsNeeded(route, value, leastDecimals, plainDecimals[i]);
+        plainDecimals[i] = route == DoubleForm.DECIMAL ? decimals : plainDecimals[i];
+        samplesByDecimals[decimals]++;
       }
       int misses = sampleSize;
       for (int decimals = leastDecimals;
@@ -61,14 +66,16 @@ final class FormSearch {
     return bestForm;
   }
 
-  private static int decimalsNeeded(int route, long bits, int least) {
-    for (int decimals = least; decimals <= DoubleForm.MOST_DECIMALS; decimals++) {
-      long integer = DoubleForm.toInteger(route | decimals, bits);
-      if (DoubleForm.toDouble(route | decimals, integer) == bits
-          || (route != DoubleForm.DECIMAL && DoubleForm.plainDecimal(decimals, integer) == bits)) {
-        return decimals;
+  /** Any route can take a value as a plain decimal, and so needs no more decimals than that has. */
+  private static int decimalsNeeded(int route, long bits, int least, int plain) {
+    if (DoubleForm.mayGive(route, bits)) {
+      for (int decimals = least; decimals < plain; decimals++) {
+        int form = route | decimals;
+        if (DoubleForm.toDouble(form, DoubleForm.toInteger(form, bits)) == bits) {
+          return decimals;
+        }
       }
     }
-    return DoubleForm.MOST_DECIMALS + 1;
+    return plain;
   }
 }

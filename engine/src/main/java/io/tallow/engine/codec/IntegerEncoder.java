@@ -8,7 +8,7 @@ public final class IntegerEncoder {
   /** Runs must be this long on average to beat entropy coding. */
   private static final int SHORTEST_MEAN_RUN = 8;
 
-  private final Effort effort;
+  final Effort effort;
   private final ResidualEncoder residualEncoder;
   private final ByteSink part = new ByteSink(64);
   private long[] derived = {};

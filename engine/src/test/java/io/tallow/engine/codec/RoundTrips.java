@@ -11,6 +11,7 @@ final class RoundTrips {
   private final IntegerEncoder integerEncoder = new IntegerEncoder(Effort.THOROUGH);
   private final IntegerDecoder integerDecoder = new IntegerDecoder();
   private final DoubleEncoder doubleEncoder = new DoubleEncoder(integerEncoder);
+  private final DoubleEncoder hastyEncoder = new DoubleEncoder(new IntegerEncoder(Effort.HASTY));
   private final DoubleDecoder doubleDecoder = new DoubleDecoder(integerDecoder);
 
   private interface Encoder {
@@ -28,6 +29,7 @@ final class RoundTrips {
 
   /** Takes raw bits, and returns the encoded size. */
   int ofDoubles(long[] bits) {
+    check(bits, hastyEncoder::encode, doubleDecoder::decode);
     return check(bits, doubleEncoder::encode, doubleDecoder::decode);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.minutes.OpenSnapshots;
 import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
@@ -60,6 +61,7 @@ final class ColumnarRegion implements RegionStore {
   private final DigestCheck digestCheck;
   private Memtable active;
   private RecentMinutes minutes;
+  private OpenSnapshots.@Nullable Position flushOfMinutes;
   private @Nullable ObjectName manifest;
   private boolean listsObjectsGivenUp;
   private @Nullable RunRewriter rewriter;
@@ -269,6 +271,8 @@ final class ColumnarRegion implements RegionStore {
       return new Replacement(plan);
     }
     RegionView flushed = viewWith(frozen, false);
+    endFlushOfMinutes();
+    flushOfMinutes = minutes.snapshots().open(active.position());
     return new Replacement(plan) {
       @Override
       CompletableFuture<Manifest> contents() {
@@ -276,6 +280,13 @@ final class ColumnarRegion implements RegionStore {
             .thenCompose(next -> rollups.withMinutes(next, flushed, plan.schema(), nowNanos));
       }
     };
+  }
+
+  private void endFlushOfMinutes() {
+    if (flushOfMinutes != null) {
+      flushOfMinutes.close();
+      flushOfMinutes = null;
+    }
   }
 
   @Override
@@ -515,6 +526,7 @@ final class ColumnarRegion implements RegionStore {
   public void close() {
     closed = true;
     interruptRewrite();
+    endFlushOfMinutes();
     minutes.close();
     frozen.add(active);
     active = newMemtable();
@@ -536,6 +548,7 @@ final class ColumnarRegion implements RegionStore {
     private final Versions.Version version;
     private final MemtableReaders.Reader reader;
     private final RegionView view;
+    private final OpenSnapshots.Position position = minutes.snapshots().open(active.position());
     private boolean released;
 
     private Pin(Versions.Version version, MemtableReaders.Reader reader, RegionView view) {
@@ -554,6 +567,7 @@ final class ColumnarRegion implements RegionStore {
       if (!released) {
         released = true;
         reader.close();
+        position.close();
         versions.release(version);
       }
     }
@@ -600,6 +614,7 @@ final class ColumnarRegion implements RegionStore {
     public void install() {
       Written outcome = requireNonNull(written);
       rewriter = null;
+      endFlushOfMinutes();
       manifest = outcome.manifest();
       listsObjectsGivenUp = false;
       versions.install(outcome.contents());
@@ -607,6 +622,7 @@ final class ColumnarRegion implements RegionStore {
 
     @Override
     public void abandon() {
+      endFlushOfMinutes();
       if (rewriter != null) {
         rewriter.evictOutput();
         rewriter = null;

@@ -63,11 +63,12 @@ final class RunRewriter {
     this.resources = resources;
     this.folder = folder;
     this.isHot = isHot;
-    effort = switch (kind) {
-      case FLUSH -> Effort.QUICK;
-      case BUCKETS -> Effort.HASTY;
-      case COMPACTION, DIGEST, CORRECTION -> Effort.THOROUGH;
-    };
+    effort =
+        switch (kind) {
+          case FLUSH -> Effort.QUICK;
+          case BUCKETS -> Effort.HASTY;
+          case COMPACTION, DIGEST, CORRECTION -> Effort.THOROUGH;
+        };
     memory = resources.rewriteMemory().open(kind.name());
   }
 

@@ -323,6 +323,28 @@ class MinuteTotalsTest {
   }
 
   @Test
+  void queriesThatWaitedBehindWritesReadNoRows() {
+    ScanPlan plan = askForAnHour();
+    apply(List.of(row(now, 0), row(now, 1)));
+    long bytes = region.bytesOfMinutes();
+    for (int second = 1; second < 70; second++) {
+      postpone(plan);
+      now += MINUTE / 60;
+      apply(List.of(row(now, 0), row(now - 7 * MINUTE * (second % 3), 1)));
+    }
+    // This one makes its minute stale for later snapshots alone.
+    apply(List.<Object[]>of(row(20 * MINUTE, 0)));
+
+    while (!postponed.isEmpty()) {
+      var snapshots = List.of(postponed.getFirst().snapshot);
+      assertThat(region.engine.scan(plan, snapshots).join().statistics().rows()).isZero();
+      runPostponed();
+    }
+    assertThat(region.bytesOfMinutes()).isEqualTo(bytes);
+    check(plan);
+  }
+
+  @Test
   void aSlidingWindowOfFarmsReadsRowsOnlyAsItEntersAMinute() {
     var groups = (ScanPlan.Groups) askForAnHour().output();
     ScanPlan byFarm =

@@ -67,7 +67,10 @@ public final class DoubleEncoder {
         return guess;
       }
     }
-    int form = encoder.effort == Effort.HASTY ? DoubleForm.DOUBLE_BITS : FormSearch.cheapest(bits, from, to, 1, 0);
+    int form =
+        encoder.effort == Effort.HASTY
+            ? DoubleForm.DOUBLE_BITS
+            : FormSearch.cheapest(bits, from, to, 1, 0);
     convert(form, bits, from, to);
     return costlyCount == 0 ? form : reconsider(form, bits, from, to);
   }

@@ -1,6 +1,7 @@
 package io.tallow.engine.codec;
 
 import java.util.Arrays;
+
 /** Picks a decimal {@link DoubleForm} for some doubles by trying forms on a sample of them. */
 final class FormSearch {
   /** Sensors seldom report more. Past this, other routes and the plain bits are tried too. */

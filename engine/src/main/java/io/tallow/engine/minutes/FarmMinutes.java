@@ -25,6 +25,7 @@ final class FarmMinutes {
   private static final Measure SECONDS = requireNonNull(Measure.of(Measure.secondsOf(0), 0));
 
   final List<Totals> totals = new ArrayList<>();
+  final List<EarlierMinute> earlier = new ArrayList<>();
   final ByteInterner series;
 
   /** By slot, a position in the region's writes since which the minute has not changed. */
@@ -74,6 +75,20 @@ final class FarmMinutes {
       }
     }
     return measure.aggregate().function() == Aggregate.Function.SECONDS_WITH_ROWS ? seconds : null;
+  }
+
+  /** Returns the totals that count all of a minute's rows, with the seconds if there are any. */
+  List<Totals> currentIn(int slot) {
+    List<Totals> current = new ArrayList<>();
+    for (Totals each : totals) {
+      if ((each.current >>> slot & 1) != 0) {
+        current.add(each);
+      }
+    }
+    if (!current.isEmpty()) {
+      current.add(seconds);
+    }
+    return current;
   }
 
   long secondsOf(int slot, int number) {

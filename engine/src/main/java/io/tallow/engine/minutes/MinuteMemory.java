@@ -21,6 +21,7 @@ public final class MinuteMemory {
   private final Set<MinuteWindow> windows = new LinkedHashSet<>();
   private volatile long capacity;
   private long used;
+  private long lent;
   private long sweptAt;
 
   public MinuteMemory(CacheRoom room, long capacity, LongSupplier nanoClock) {
@@ -40,7 +41,18 @@ public final class MinuteMemory {
   }
 
   public synchronized long heapBytes() {
-    return used;
+    return used + lent;
+  }
+
+  /** Gives room for a short while, if some is free. No totals are ever dropped for its sake. */
+  synchronized boolean lend(long bytes) {
+    boolean fits = lent + bytes <= Math.min(capacity - used, capacity / 4);
+    lent += fits ? bytes : 0;
+    return fits;
+  }
+
+  synchronized void takeBack(long bytes) {
+    lent -= bytes;
   }
 
   synchronized void resize(MinuteWindow window, long before, long after) {
@@ -52,8 +64,8 @@ public final class MinuteMemory {
     }
   }
 
-  boolean hasRoomFor(long bytes) {
-    return heapBytes() + bytes <= capacity;
+  synchronized boolean hasRoomFor(long bytes) {
+    return used + bytes <= capacity;
   }
 
   /** Makes room for later queries, after one has found none. Call it under no window's lock. */

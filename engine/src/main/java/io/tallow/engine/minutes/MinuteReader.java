@@ -163,25 +163,48 @@ public final class MinuteReader {
     into.size = 0;
     synchronized (window) {
       FarmMinutes farm = window.farms.get(MinuteWindow.firstKeyOf(listed.keys.first()));
-      long usable = farm == null || farm.isMixed ? 0 : usableIn(farm);
-      if (farm == null || usable == 0) {
-        return 0;
-      }
-      if (hasPartialMinute && (usable & Minutes.setOf(firstMinute)) != 0) {
-        readPartialMinute(farm, into);
-      }
-      int from = into.size;
-      into.reserve(from + IN_WINDOW);
-      for (long minute = firstWholeMinute; minute <= lastMinute; minute++) {
-        int slot = Minutes.slotOf(minute);
-        if ((usable >>> slot & 1) != 0 && farm.latest[slot] != FarmMinutes.NO_ROW) {
-          into.times[into.size] = minute * MINUTE;
-          into.groups[into.size++] = slot;
-        }
-      }
-      gather(farm, from, into);
-      return usable;
+      return farm == null || farm.isMixed ? 0 : inSnapshot(farm, () -> readWhole(farm, into));
     }
+  }
+
+  /** Reads a farm whose whole minutes are as the query's snapshot has them, as far as is known. */
+  private long inSnapshot(FarmMinutes farm, LongSupplier read) {
+    swapEarlierMinutes(farm);
+    try {
+      return read.getAsLong();
+    } finally {
+      swapEarlierMinutes(farm);
+    }
+  }
+
+  private void swapEarlierMinutes(FarmMinutes farm) {
+    for (int i = 0; i < farm.earlier.size(); i++) {
+      EarlierMinute earlier = farm.earlier.get(i);
+      if (earlier.minute >= firstWholeMinute && earlier.serves(query)) {
+        earlier.swap();
+      }
+    }
+  }
+
+  private long readWhole(FarmMinutes farm, TimedStates into) {
+    long usable = usableIn(farm);
+    if (usable == 0) {
+      return 0;
+    }
+    if (hasPartialMinute && (usable & Minutes.setOf(firstMinute)) != 0) {
+      readPartialMinute(farm, into);
+    }
+    int from = into.size;
+    into.reserve(from + IN_WINDOW);
+    for (long minute = firstWholeMinute; minute <= lastMinute; minute++) {
+      int slot = Minutes.slotOf(minute);
+      if ((usable >>> slot & 1) != 0 && farm.latest[slot] != FarmMinutes.NO_ROW) {
+        into.times[into.size] = minute * MINUTE;
+        into.groups[into.size++] = slot;
+      }
+    }
+    gather(farm, from, into);
+    return usable;
   }
 
   /** Each measure has the same rows from the query's start on, wherever its own began. */
@@ -208,25 +231,28 @@ public final class MinuteReader {
     into.reserve(series.length * (int) (lastMinute - firstMinute + 1));
     synchronized (window) {
       FarmMinutes farm = window.farms.get(MinuteWindow.firstKeyOf(listed.keys.first()));
-      if (farm == null || !hasSameSeries(farm, listed)) {
-        return 0;
-      }
-      long usable = usableIn(farm) & Minutes.setOf(firstWholeMinute, lastMinute);
-      for (int i = 0; usable != 0 && i < series.length; i++) {
-        for (long minute = firstWholeMinute; minute <= lastMinute; minute++) {
-          int slot = Minutes.slotOf(minute);
-          if ((usable >>> slot & 1) != 0 && farm.secondsOf(slot, series[i]) != 0) {
-            into.times[into.size] = minute * MINUTE;
-            into.groups[into.size++] = Totals.groupOf(slot, series[i], farm.capacity);
-          }
-        }
-        ends[i] = into.size;
-      }
-      if (usable != 0) {
-        gather(farm, 0, into);
-      }
-      return usable;
+      return farm == null || !hasSameSeries(farm, listed)
+          ? 0
+          : inSnapshot(farm, () -> readSeries(farm, series, into, ends));
     }
+  }
+
+  private long readSeries(FarmMinutes farm, int[] series, TimedStates into, int[] ends) {
+    long usable = usableIn(farm) & Minutes.setOf(firstWholeMinute, lastMinute);
+    for (int i = 0; usable != 0 && i < series.length; i++) {
+      for (long minute = firstWholeMinute; minute <= lastMinute; minute++) {
+        int slot = Minutes.slotOf(minute);
+        if ((usable >>> slot & 1) != 0 && farm.secondsOf(slot, series[i]) != 0) {
+          into.times[into.size] = minute * MINUTE;
+          into.groups[into.size++] = Totals.groupOf(slot, series[i], farm.capacity);
+        }
+      }
+      ends[i] = into.size;
+    }
+    if (usable != 0) {
+      gather(farm, 0, into);
+    }
+    return usable;
   }
 
   /** The farm may have been forgotten and listed again, with its series in another order. */

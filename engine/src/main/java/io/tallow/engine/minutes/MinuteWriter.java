@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MinuteWriter implements Memtable.Listener {
   private final MinuteWindow window;
+  private final OpenSnapshots snapshots;
   private final Memtable memtable;
   private final long latestElsewhere;
   private final Samples sample = new Samples(Samples.Holds.NUMBERS);
@@ -35,8 +36,10 @@ final class MinuteWriter implements Memtable.Listener {
   private int slot;
 
   /** Takes a time after which the region has rows in no other place than that memtable. */
-  MinuteWriter(MinuteWindow window, Memtable memtable, long latestElsewhere) {
+  MinuteWriter(
+      MinuteWindow window, OpenSnapshots snapshots, Memtable memtable, long latestElsewhere) {
     this.window = window;
+    this.snapshots = snapshots;
     this.memtable = memtable;
     this.latestElsewhere = latestElsewhere;
     sample.reserve(1);
@@ -60,8 +63,11 @@ final class MinuteWriter implements Memtable.Listener {
       window.others.changed(slot, window.position);
       return;
     }
+    if (own.changedAt[slot] != window.position) {
+      snapshots.beforeChange(window, own, Minutes.of(minuteStart));
+      own.changed(slot, window.position);
+    }
     own.latest[slot] = Math.max(own.latest[slot], time);
-    own.changed(slot, window.position);
     if (own.totals.isEmpty()) {
       return;
     }

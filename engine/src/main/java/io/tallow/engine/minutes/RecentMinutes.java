@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * for.
  *
  * <p>A scan must see exactly its snapshot. So each minute of a farm records the position of its
- * last write, and a scan with an earlier snapshot reads that minute's rows.
+ * last write, and a scan with an earlier snapshot reads a copy from before that write, or the
+ * minute's rows if there is none.
  */
 public final class RecentMinutes {
+  private static final int MOST_COUNTS = 128;
+
   private final MinuteMemory memory;
   private final KeyRange range;
   private final Map<List<Measure>, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
-  private final AtomicLong rowsReadInstead = new AtomicLong();
+  private final Map<List<Measure>, AtomicLong> rowsReadInstead = new ConcurrentHashMap<>();
   private final WriteHistory writes;
+  private final OpenSnapshots snapshots;
   private final long startedAt;
   private @Nullable MinuteWindow window;
   private long latestTime;
@@ -40,6 +44,7 @@ public final class RecentMinutes {
     this.memory = memory;
     this.range = range;
     writes = new WriteHistory(position);
+    snapshots = new OpenSnapshots(memory);
     startedAt = memory.now();
     this.latestTime = latestTime;
   }
@@ -65,7 +70,7 @@ public final class RecentMinutes {
     } else {
       synchronized (kept) {
         kept.position = position;
-        MinuteWriter writer = new MinuteWriter(kept, memtable, latestElsewhere);
+        MinuteWriter writer = new MinuteWriter(kept, snapshots, memtable, latestElsewhere);
         earliest = memtable.apply(batch, writer);
         hasGrown = writer.hasGrown();
         if (hasGrown) {
@@ -112,6 +117,10 @@ public final class RecentMinutes {
     }
   }
 
+  public OpenSnapshots snapshots() {
+    return snapshots;
+  }
+
   /** Returns how long queries have had to ask for its measures. */
   public long ageNanos() {
     return memory.now() - startedAt;
@@ -142,10 +151,14 @@ public final class RecentMinutes {
   }
 
   /**
-   * Counts the rows that scans have read where totals could have served, since some were last made.
+   * Counts the rows that scans have read where some totals could have served, since those were last
+   * made.
    */
-  public AtomicLong rowsReadInstead() {
-    return rowsReadInstead;
+  public AtomicLong rowsReadInstead(List<Measure> measures) {
+    if (rowsReadInstead.size() > MOST_COUNTS) {
+      rowsReadInstead.clear();
+    }
+    return rowsReadInstead.computeIfAbsent(measures, _ -> new AtomicLong());
   }
 
   /** Notes that the stored minutes could not be read, so that the next flush replaces them. */

@@ -61,6 +61,25 @@ final class Totals {
     states.clear(groupOf(slot, 0, capacity), capacity);
   }
 
+  /** Returns a copy of one minute's cells: the farm's, and then those of its series. */
+  long[] cellsOf(int slot, int capacity) {
+    int width = states.bytesPerGroup() / Long.BYTES;
+    long[] copy = new long[capacity == 1 ? width : width * (1 + capacity)];
+    System.arraycopy(states.cells(), slot * width, copy, 0, width);
+    System.arraycopy(
+        states.cells(), groupOf(slot, 0, capacity) * width, copy, width, copy.length - width);
+    return copy;
+  }
+
+  void swapCells(int slot, int capacity, long[] others) {
+    int width = states.bytesPerGroup() / Long.BYTES;
+    long[] own = cellsOf(slot, capacity);
+    System.arraycopy(others, 0, states.cells(), slot * width, width);
+    System.arraycopy(
+        others, width, states.cells(), groupOf(slot, 0, capacity) * width, others.length - width);
+    System.arraycopy(own, 0, others, 0, own.length);
+  }
+
   void grow(int capacity, int newCapacity) {
     var grown = new AggregateStates(measure.aggregate(), groupOf(IN_WINDOW, 0, newCapacity));
     grown.copy(0, states, 0, IN_WINDOW);

@@ -60,7 +60,7 @@ final class MinuteRefresh {
   /** Scans that come together wait for the first, and then compute only what it has left stale. */
   CompletableFuture<ScanStatistics> run() {
     if (stale.hasStarted()) {
-      minutes.rowsReadInstead().set(0);
+      minutes.rowsReadInstead(query.measures()).set(0);
     }
     var done = new CompletableFuture<ScanStatistics>();
     CompletableFuture<?> other = minutes.beginRefresh(query.measures(), done);
@@ -71,7 +71,7 @@ final class MinuteRefresh {
         .whenComplete((_, failure) -> {
           if (failure != null || stale.isDropped()) {
             // Totals that fail or do not fit are not started again until that has been paid for.
-            minutes.rowsReadInstead().set(-SCANS_BEFORE_A_RETRY * work.rows());
+            minutes.rowsReadInstead(query.measures()).set(-SCANS_BEFORE_A_RETRY * work.rows());
           }
           minutes.endRefresh(query.measures(), done);
           done.complete(work);

@@ -176,7 +176,7 @@ final class MinuteScan {
             ? density.rows()
             : density.rowsPerSeriesMinute() < AMPLE_ROWS_PER_MINUTE ? 1 : 0;
     if (density.rowsPerSeriesMinute() < FEWEST_ROWS_PER_MINUTE
-        || requireNonNull(view.stamp().minutes()).rowsReadInstead().get() < rowsFirst) {
+        || requireNonNull(view.stamp().minutes()).rowsReadInstead(measures).get() < rowsFirst) {
       return 0;
     }
     return plan.readsEverySeries() || keys.contains(view.range()) ? density.series() : keys.size();
@@ -190,7 +190,7 @@ final class MinuteScan {
             if (view.stamp().minutes() != null) {
               view.stamp()
                   .minutes()
-                  .rowsReadInstead()
+                  .rowsReadInstead(measures)
                   .addAndGet(Math.ceilDiv(result.statistics().rows(), views.size()));
             }
           }

@@ -1,4 +1,6 @@
 package io.tallow.simulation;
+import io.tallow.gateway.security.Authenticator;
+import io.tallow.gateway.catalog.CatalogMirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -272,13 +274,9 @@ final class CatalogSizeTest {
                 node, Layout.of(CatalogDelta.class).encode(delta).totalBytes(), Long::sum);
           }
         });
-    var client =
-        new CoordinatorClient(
-            environment.loop(),
-            environment.network(),
-            coordinators.stream().map(Machine::address).toList());
+    CoordinatorClient client = clientOn(environment);
 
-    CatalogDelta read =
+CatalogDelta read =
         stage.await(
             CompletableFuture.completedFuture(new FetchCatalog(0, false, 0))
                 .thenComposeAsync(
@@ -292,6 +290,36 @@ final class CatalogSizeTest {
     assertThat(bytesSent.values())
         .singleElement()
         .matches(bytes -> bytes < Layout.of(CatalogDelta.class).encode(whole).totalBytes() / 3);
+  }
+
+  @Test
+  void aGatewayThatNeedsTokensFetchesALargeCatalogOnceAndNotFromTheLeader() {
+    makeWideTables(20);
+    Environment environment = stage.world.machine("asker").boot();
+    List<Address> senders = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((node, _, reply, _) -> {
+          if (reply instanceof CatalogDelta delta && delta.page() != null && delta.page().isLast()) {
+            senders.add(node);
+          }
+        });
+    var mirror = new CatalogMirror(environment.loop(), clientOn(environment));
+
+    stage.await(
+        CompletableFuture.runAsync(mirror::start, environment.loop())
+            .thenRun(() -> new Authenticator(mirror, "root").start(environment.loop()))
+            .thenCompose(_ -> mirror.confirmed()));
+
+    assertThat(senders).singleElement().isNotEqualTo(stage.leader().address());
+  }
+
+  private CoordinatorClient clientOn(Environment environment) {
+    return new CoordinatorClient(
+        environment.loop(),
+        environment.network(),
+        stage.cluster.machines(Role.COORDINATOR).stream().map(Machine::address).toList());
   }
 
   @Test

@@ -1,4 +1,6 @@
 package io.tallow.gateway.catalog;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
@@ -113,7 +115,7 @@ public final class CatalogMirror {
   public CompletableFuture<Catalog> reach(long index) {
     return current.index() >= index
         ? CompletableFuture.completedFuture(current)
-        : fetch(new FetchCatalog(current.index(), false, 0), CONFIRM_LIMIT)
+        : fetchNews(false)
             .thenCompose(seen ->
                 seen.index() >= index ? CompletableFuture.completedFuture(seen) : confirmed());
   }
@@ -125,7 +127,7 @@ public final class CatalogMirror {
     }
     confirming = true;
     nextConfirmation = null;
-    fetch(new FetchCatalog(current.index(), true, 0), CONFIRM_LIMIT)
+    fetchNews(true)
         .whenComplete((catalog, failure) -> {
           confirming = false;
           confirmNext();
@@ -146,6 +148,20 @@ public final class CatalogMirror {
             loop.schedule(PAUSE_AFTER_FAILURE, () -> poll(LONG_POLL_LIMIT));
           }
         });
+  }
+
+  /**
+   * Leaves the first catalog to the poll, which can get it from a follower. Hundreds of gateways
+   * start together after a blackout, and the leader would otherwise send each of them all of it.
+   */
+  private CompletableFuture<Catalog> fetchNews(boolean linearizable) {
+    CompletableFuture<Catalog> first = loaded.copy();
+    if (!first.isDone()) {
+      var late = new TallowException(ErrorCode.UNAVAILABLE, "no coordinator answered in time");
+      loop.schedule(CONFIRM_LIMIT, () -> first.completeExceptionally(late));
+    }
+    return first.thenCompose(
+        _ -> fetch(new FetchCatalog(current.index(), linearizable, 0), CONFIRM_LIMIT));
   }
 
   /** The limit is for each page. */

@@ -1,4 +1,5 @@
 package io.tallow.cli.server;
+import io.tallow.model.Backoff;
 
 import io.tallow.client.Pause;
 import io.tallow.wire.Address;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /** Finds out which cluster the coordinators belong to. Its methods block. */
 public final class ClusterIds {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIds.class);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  /** Each try is a handshake, and thousands of nodes may be waiting for the same coordinators. */
+  private static final Backoff RETRY_PAUSE = Backoff.linear(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
   private static final int MOST_TRIES = 4;
 
@@ -65,7 +67,7 @@ public final class ClusterIds {
   String learn(Address self, Path host) throws IOException {
     int position = coordinators.indexOf(self);
     long remindAt = System.nanoTime() + REMINDER_PERIOD.toNanos();
-    while (true) {
+    for (int tries = 1; ; tries++) {
       List<String> answers = answers();
       Optional<String> known = majority(answers, position < 0 ? coordinators.size() / 2 + 1 : 1);
       if (known.isPresent()) {
@@ -88,7 +90,7 @@ public final class ClusterIds {
         LOG.warn("still waiting for the coordinators at {}", coordinators);
         remindAt += REMINDER_PERIOD.toNanos();
       }
-      Pause.sleep(RETRY_PAUSE);
+      Pause.sleep(RETRY_PAUSE.after(tries));
     }
   }
 

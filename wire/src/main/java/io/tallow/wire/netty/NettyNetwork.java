@@ -208,13 +208,15 @@ public final class NettyNetwork implements Network {
     return connections.size();
   }
 
-  /** Asks a node of any cluster, and of any release, what it says of itself. */
+  /**
+   * Asks a node of any cluster, and of any release, what it says of itself. It uses the connection
+   * for calls, so asking again adds no handshake for a node that is slow to answer the first.
+   */
   public CompletableFuture<Hello> greet(Address of) {
-    var connection = new Outbound(transport, loop, of, Traffic.USUAL, () -> {});
-    return connection.open().whenComplete((_, _) -> connection.disconnect());
+    return connection(new Lane(of, Traffic.USUAL)).greeting();
   }
 
-  NettyLoop loop() {
+NettyLoop loop() {
     return loop;
   }
 

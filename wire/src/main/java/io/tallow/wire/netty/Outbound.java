@@ -131,8 +131,7 @@ final class Outbound extends Link {
     this.onClose = onClose;
   }
 
-  /** Connects, and returns what the peer says about itself. */
-  CompletableFuture<Hello> open() {
+  void open() {
     loop.offload(() -> InetAddress.getByName(peer.host()))
         .thenAccept(this::connect)
         .exceptionally(failure -> {
@@ -140,7 +139,11 @@ final class Outbound extends Link {
           close(Kind.UNSENT);
           return null;
         });
-    return greeting;
+    }
+
+  /** What the peer says about itself. */
+  CompletableFuture<Hello> greeting() {
+    return greeting.copy();
   }
 
   <R> Destination.Sent call(
@@ -185,17 +188,9 @@ final class Outbound extends Link {
   void closeUnlessCalling() {
     if (greeted != null && calls.isEmpty()) {
       close(Kind.UNSENT);
-      disconnect();
-    }
-  }
+      greeted.close(); } }
 
-  void disconnect() {
-    if (greeted != null) {
-      greeted.close();
-    }
-  }
-
-  @Override
+@Override
   public void channelActive(ChannelHandlerContext context) {
     context.writeAndFlush(transport.hello(traffic != Traffic.APPENDS).toFrame(context.alloc()));
     Loop.Timer limit = loop.schedule(GREETING_LIMIT, context::close);

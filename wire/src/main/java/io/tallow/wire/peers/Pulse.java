@@ -20,6 +20,8 @@ public final class Pulse {
   private static final long LATE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration CALL_LIMIT = Duration.ofSeconds(1);
 
+  private static final int BEATS_A_CONNECTION = 30;
+
   private final PeerNetwork peers;
   private final Loop own;
   private final Network network;
@@ -29,6 +31,7 @@ public final class Pulse {
   private @Nullable Address listener;
   private long heardAt;
   private long lastBeat;
+ private long beats;
 
   public Pulse(
       PeerNetwork peers, Loop own, Network network, NodeIdentity self, List<Address> coordinators) {
@@ -49,6 +52,9 @@ public final class Pulse {
     boolean punctual = now - lastBeat < PeerNetwork.TICK.toNanos() + LATE_NANOS;
     lastBeat = now;
     Address leader = peers.leader();
+    if (leader != null) {
+      keepConnected(leader);
+    }
     if (leader != null && peers.overdueAt(now) > LATE_NANOS) {
       if (punctual) {
         peers.noteBusy();
@@ -60,6 +66,21 @@ public final class Pulse {
         (peers.missesAProbe(now) ? coordinators : List.of(leader)).forEach(this::tell);
       }
     }
+  }
+
+  /**
+   * A report is needed just when cores are short, and a handshake may then take longer than the
+   * leader waits. So it connects to the leader at once, and then to each coordinator in turn.
+   */
+  private void keepConnected(Address leader) {
+    if (beats == 0) {
+      network.connect(leader);
+    } else if (beats % BEATS_A_CONNECTION == 0) {
+      // The boot id keeps nodes that started together from going to the same one.
+      long turn = beats / BEATS_A_CONNECTION + report.bootId();
+      network.connect(coordinators.get(Math.floorMod(turn, coordinators.size())));
+    }
+    beats++;
   }
 
   private void tell(Address coordinator) {

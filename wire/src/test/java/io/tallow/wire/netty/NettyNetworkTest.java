@@ -1,4 +1,8 @@
 package io.tallow.wire.netty;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.net.SocketTimeoutException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -252,6 +256,21 @@ class NettyNetworkTest {
                 .thenApply(Hello::clusterId)
                 .join())
         .isEqualTo("two");
+  }
+
+  @Test
+  void askingASlowNodeForItsGreetingAgainOpensNoFurtherConnection() throws IOException {
+    try (var slow = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var address = new Address(slow.getInetAddress().getHostAddress(), slow.getLocalPort());
+      for (int tries = 0; tries < 3; tries++) {
+        caller.loop.execute(() -> caller.network.greet(address));
+      }
+
+      try (var _ = slow.accept()) {
+        slow.setSoTimeout(200);
+        assertThatThrownBy(slow::accept).isInstanceOf(SocketTimeoutException.class);
+      }
+    }
   }
 
   @ParameterizedTest

@@ -1,4 +1,7 @@
 package io.tallow.wire.peers;
+import io.tallow.wire.Address;
+import java.util.HashSet;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -222,6 +225,35 @@ class PeerNetworkTest {
     world.runFor(Duration.ofMillis(400));
 
     assertThat(handled).containsOnly(new CoordinatorRequest.Busy("caller", 7));
+  }
+
+  @Test
+  void aPulseConnectsBeforeItHasAnythingToReport() {
+    Set<Address> connected = new HashSet<>();
+    Network recording =
+        new Network() {
+          @Override
+          public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+            return new CompletableFuture<>();
+          }
+
+          @Override
+          public void serve(Handler handler) {}
+
+          @Override
+          public void connect(Address to) {
+            connected.add(to);
+          }
+        };
+    var self = new NodeIdentity("caller", Role.STORAGE, "h", caller.address(), 7);
+    var coordinators = List.of(other.address(), leader.address());
+    new Pulse(network, world.machine("second thread").boot().loop(), recording, self, coordinators)
+        .start();
+
+    world.runFor(Duration.ofMillis(200));
+    assertThat(connected).containsOnly(leader.address());
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(connected).hasSameElementsAs(coordinators);
   }
 
   private int[] countPings() {

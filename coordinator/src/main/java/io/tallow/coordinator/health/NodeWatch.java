@@ -53,6 +53,9 @@ final class NodeWatch {
   /** When its rounds to the disks last did not stand out as slow. */
   long nearDisksAt = NEVER;
 
+  /** When this leader last granted it a lease. */
+  long leasedAt = NEVER;
+
   /** Until when it keeps its lease, since a failover could lately not have finished. */
   long sparedUntil = NEVER;
 

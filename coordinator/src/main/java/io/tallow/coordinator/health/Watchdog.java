@@ -157,7 +157,7 @@ public final class Watchdog {
   private boolean isDoomed(Lease lease) {
     NodeWatch node = health.find(lease.node().name());
     // The prober reports a process that is gone, and sooner.
-    if (!lease.isLive() || node == null || node.gone || !node.isDead()) {
+    if (!lease.isLive() || node == null || node.gone || !node.isDead() || isStarting(lease, node)) {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.
@@ -165,6 +165,16 @@ public final class Watchdog {
         || !health.isUp(node)
         || (state.regions().countOwnedBy(lease.id()) > 0
             && liveness.usable(Role.DISK).size() >= config.fewestCopies());
+  }
+
+  /**
+   * A node that has just taken its lease may be loading its code on a full core. While it has no
+   * region, nobody waits for its failover, and that would only make it start again.
+   */
+  private boolean isStarting(Lease lease, NodeWatch node) {
+    return health.now - node.leasedAt < Review.LONGEST_WAIT
+        && state.regions().countOwnedBy(lease.id()) == 0
+        && state.regions().promisedTo(lease.id()).isEmpty();
   }
 
   /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */

@@ -248,6 +248,22 @@ final class DoubtfulHostTest {
         .allMatch(failover -> failover.subject().startsWith(host.replace("host", "storage")));
   }
 
+  @Test
+  void leadershipStopsMovingWhenLeadingIsWhatMakesAHostSlow() {
+    stage = Stage.onSevenHosts(1);
+    List<Machine> leaders = new ArrayList<>();
+    for (int second = 0; second < 50; second++) {
+      if (leaders.isEmpty() || !leaders.getLast().equals(stage.leader())) {
+        leaders.add(stage.leader());
+        stage.world.links().repair();
+        impair(Impairment.DELAY, stage.cluster.hostOf(stage.leader()));
+      }
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(leaders).hasSizeBetween(2, 4);
+  }
+
   @ParameterizedTest
   @MethodSource("impairments")
   void whenAllAreSlowNobodyIs(Impairment impairment, long seed) {

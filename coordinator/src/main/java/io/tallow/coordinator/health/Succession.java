@@ -9,6 +9,7 @@ import io.tallow.wire.runtime.CoreTimes;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,29 +26,50 @@ public final class Succession {
   /** It outlasts the observers' memory of late answers. */
   private static final Duration WORK_MEMORY = Duration.ofSeconds(8);
 
+  /**
+   * A leader that is chosen again this soon after it stepped down has been handed the role back.
+   */
+  private static final Duration QUICK_RETURN = Duration.ofSeconds(45);
+
+  /** The same for one that is slow again: leading is then the likely cause. */
+  private static final Duration QUICK_RELAPSE = Duration.ofSeconds(20);
+
+  private static final Duration STAY_AFTER_RELAPSE = Duration.ofMinutes(10);
+
   private final Term term;
   private final String self;
   private final ClusterState state;
   private final Liveness liveness;
   private final Consensus consensus;
+  private final LastHandOver last;
   private int periodsCutOff;
   private CoreTimes coreTimes = CoreTimes.UNKNOWN;
   private long windowStart;
   private long busyUntil;
+  private long startedAt;
+  private long stayUntil;
 
   public Succession(
-      Term term, String self, ClusterState state, Liveness liveness, Consensus consensus) {
+      Term term,
+      String self,
+      ClusterState state,
+      Liveness liveness,
+      Consensus consensus,
+      LastHandOver last) {
     this.term = term;
     this.self = self;
     this.state = state;
     this.liveness = liveness;
     this.consensus = consensus;
+    this.last = last;
   }
 
   public void start() {
     coreTimes = term.environment().loop().coreTimes();
     windowStart = term.nanoTime();
     busyUntil = windowStart;
+    startedAt = windowStart;
+    stayUntil = windowStart;
     term.every(PERIOD, this::check);
   }
 
@@ -65,33 +87,56 @@ public final class Succession {
     return now - busyUntil < 0;
   }
 
+  /**
+   * In a large cluster, the leader's traffic can make any host slow or starved. The role would then
+   * go round every few seconds, and each new leader would begin the work again.
+   */
+  private boolean handOversHaveNotHelped() {
+    long now = term.nanoTime();
+    if (last.successor != null
+        && liveness.answersAs(last.successor)
+        && startedAt - last.at >= 0
+        && startedAt - last.at < QUICK_RETURN.toNanos()
+        && now - startedAt < QUICK_RELAPSE.toNanos()) {
+      stayUntil = now + STAY_AFTER_RELAPSE.toNanos();
+    }
+    return now - stayUntil < 0;
+  }
+
   private void check() {
     Node node = state.findNode(self);
     Finding own = liveness.finding(self);
     boolean isExcused = wasJustFullOfWork() && own.verdict() == HealthState.SLOW;
     periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
+    boolean servesLate = own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");
-    } else if (own.verdict() == HealthState.CUT_OFF
-        ? periodsCutOff > PERIODS_CUT_OFF
-        : own.verdict().isImpaired() && !isExcused) {
+    } else if (periodsCutOff > PERIODS_CUT_OFF) {
       handOver(HealthState.PROBATION, own.reason());
+    } else if (servesLate && !handOversHaveNotHelped() && !isExcused) {
+      handOver(HealthState.PROBATION, own.reason())
+          .ifPresent(successor -> {
+            last.successor = successor.identity();
+            last.at = term.nanoTime();
+          });
     }
   }
 
-  private void handOver(HealthState worstHeir, String reason) {
+  private Optional<Node> handOver(HealthState worstHeir, String reason) {
+
     List<Consensus.Member> members = consensus.members();
-    state.nodes(Role.COORDINATOR).stream()
-        .filter(peer -> !peer.draining())
-        .map(Node::name)
-        .filter(peer -> !peer.equals(self) && liveness.isUp(peer))
-        .filter(peer -> members.contains(new Consensus.Member(peer, true)))
-        .min(Comparator.comparing(peer -> liveness.finding(peer).verdict()))
-        .filter(peer -> !liveness.finding(peer).verdict().isWorseThan(worstHeir))
-        .ifPresent(peer -> {
-          LOG.info("handing leadership to {}: {}", peer, reason);
-          consensus.handOver(peer);
-        });
+    Optional<Node> successor =
+        state.nodes(Role.COORDINATOR).stream()
+            .filter(
+                peer -> !peer.draining() && !peer.name().equals(self) && liveness.isUp(peer.name()))
+            .filter(peer -> members.contains(new Consensus.Member(peer.name(), true)))
+            .min(Comparator.comparing(peer -> liveness.finding(peer.name()).verdict()))
+            .filter(peer -> !liveness.finding(peer.name()).verdict().isWorseThan(worstHeir));
+    successor.ifPresent(peer -> {
+      LOG.info("handing leadership to {}: {}", peer.name(), reason);
+      consensus.handOver(peer.name());
+    });
+    return successor;
   }
 }

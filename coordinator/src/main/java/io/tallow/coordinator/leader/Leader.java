@@ -1,4 +1,5 @@
 package io.tallow.coordinator.leader;
+import io.tallow.coordinator.health.LastHandOver;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
@@ -62,8 +63,7 @@ public final class Leader {
       long termNumber,
       Committed committed,
       Committed copy,
-      HostClocks clocks,
-      Runnable restart) {
+      HostClocks clocks, LastHandOver lastHandOver, Runnable restart) {
     term = new Term(environment, restart);
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
     failovers = new FailoverHistory(workspace);
@@ -72,7 +72,7 @@ public final class Leader {
     lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
-            term, config.self().name(), workspace.state(), workspace.liveness(), consensus);
+            term, config.self().name(), workspace.state(), workspace.liveness(), consensus, lastHandOver);
     reconciler = new Reconciler(workspace, membership);
     feed = new CatalogFeed(workspace);
     fatalRewrites = new FatalRewrites(workspace);

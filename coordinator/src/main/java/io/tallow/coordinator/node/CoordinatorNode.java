@@ -1,4 +1,5 @@
 package io.tallow.coordinator.node;
+import io.tallow.coordinator.health.LastHandOver;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
@@ -55,6 +56,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
   private final Relocation relocation;
+private final LastHandOver lastHandOver = new LastHandOver();
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -184,7 +186,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
         spare != null && spare.isReady() ? spare.state() : new Committed(committed.snapshot());
     spare = null;
     Leader elected =
-        new Leader(environment, config, consensus, term, committed, copy, clocks, this::restart);
+        new Leader(environment, config, consensus, term, committed, copy, clocks, lastHandOver, this::restart);
     leader = elected;
     elected.start(vigil.handOver(), probeGaps.unwatched(), relocation);
   }

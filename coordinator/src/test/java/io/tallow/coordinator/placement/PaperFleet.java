@@ -1,4 +1,5 @@
 package io.tallow.coordinator.placement;
+import io.tallow.coordinator.health.LastHandOver;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,7 +109,7 @@ final class PaperFleet implements Network {
             1,
             committed,
             new Committed(committed.snapshot()),
-            new HostClocks(loop),
+            new HostClocks(loop), new LastHandOver(),
             () -> {});
     leader.start(null, Duration.ZERO, new Relocation(config));
     await(new CoordinatorRequest.Register(self));

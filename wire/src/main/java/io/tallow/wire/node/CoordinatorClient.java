@@ -37,6 +37,7 @@ public final class CoordinatorClient {
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
+private long probedAt;
 
   /** Since when every call has been refused, and no probe has come. */
   private @Nullable Long refusedSince;
@@ -77,6 +78,7 @@ public final class CoordinatorClient {
   /** Learns the leader from its probe, and turns calls that wait on another to it. */
   public void heardFrom(Address leader) {
     lastHeard = leader;
+probedAt = loop.nanoTime();
     if (!coordinators.contains(leader)) {
       // A coordinator has moved, and this node's settings do not say so yet.
       coordinators.add(leader);
@@ -170,13 +172,28 @@ public final class CoordinatorClient {
       } else {
         refusals++;
         refusedSince = Objects.requireNonNullElse(refusedSince, loop.nanoTime());
-        // After one quick round, back off, so that an election does not start a stampede.
-        Duration pause = BACKOFF.after(refusals / coordinators.size());
-        sendLater(refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause, target + 1);
+        sendLater(pauseAfterRefusal(), target + 1);
       }
     }
 
-    void sendLater(Duration delay, int first) {
+    Duration pauseAfterRefusal() {
+      // A leader that is only behind with its work would set thousands of nodes on its followers.
+      if (refusals >= coordinators.size() - 1 && isHeldByAProbingLeader()) {
+        return PATIENCE;
+      }
+      // After one quick round, back off, so that an election does not start a stampede.
+      Duration pause = BACKOFF.after(refusals / coordinators.size());
+      return refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause;
+    }
+
+    /** If that leader has just stalled, the next one's probe will send the request on. */
+    boolean isHeldByAProbingLeader() {
+      return lastHeard != null
+          && outstanding.get(coordinators.indexOf(lastHeard))
+          && loop.nanoTime() - probedAt < LONG_ABSENCE.toNanos();
+    }
+
+void sendLater(Duration delay, int first) {
       cancelNext();
       next = loop.schedule(delay, () -> sendFrom(first));
     }

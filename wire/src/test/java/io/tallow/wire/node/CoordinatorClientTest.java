@@ -80,4 +80,33 @@ class CoordinatorClientTest {
     world.runFor(Duration.ofMillis(10));
     assertThat(received).isNotEmpty();
   }
+
+
+  @Test
+  void aRequestThatAProbingLeaderHoldsIsSeldomSentToItsFollowers() {
+    World world = new World(1);
+    Machine leader = world.machine("leader");
+    Machine follower = world.machine("follower");
+    leader.boot().network().serve(_ -> new CompletableFuture<>());
+    List<Request<?>> refused = new ArrayList<>();
+    follower
+        .boot()
+        .network()
+        .serve(request -> {
+          refused.add(request);
+          return CompletableFuture.failedFuture(new TallowException(ErrorCode.NOT_LEADER, "no"));
+        });
+    Environment node = world.machine("caller").boot();
+    var client =
+        new CoordinatorClient(
+            node.loop(), node.network(), List.of(leader.address(), follower.address()));
+
+    client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(3));
+    for (int second = 0; second < 3; second++) {
+      client.heardFrom(leader.address());
+      world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(refused).hasSize(4);
+  }
 }

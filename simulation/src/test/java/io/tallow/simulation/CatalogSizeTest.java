@@ -1,12 +1,12 @@
 package io.tallow.simulation;
-import io.tallow.gateway.security.Authenticator;
-import io.tallow.gateway.catalog.CatalogMirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.gateway.catalog.CatalogMirror;
+import io.tallow.gateway.security.Authenticator;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
@@ -276,7 +276,7 @@ final class CatalogSizeTest {
         });
     CoordinatorClient client = clientOn(environment);
 
-CatalogDelta read =
+    CatalogDelta read =
         stage.await(
             CompletableFuture.completedFuture(new FetchCatalog(0, false, 0))
                 .thenComposeAsync(
@@ -301,7 +301,9 @@ CatalogDelta read =
         .world
         .links()
         .observeWith((node, _, reply, _) -> {
-          if (reply instanceof CatalogDelta delta && delta.page() != null && delta.page().isLast()) {
+          if (reply instanceof CatalogDelta delta
+              && delta.page() != null
+              && delta.page().isLast()) {
             senders.add(node);
           }
         });

@@ -1,7 +1,7 @@
 package io.tallow.cli.server;
-import io.tallow.model.Backoff;
 
 import io.tallow.client.Pause;
+import io.tallow.model.Backoff;
 import io.tallow.wire.Address;
 import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
@@ -22,8 +22,11 @@ import org.slf4j.LoggerFactory;
 /** Finds out which cluster the coordinators belong to. Its methods block. */
 public final class ClusterIds {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIds.class);
+
   /** Each try is a handshake, and thousands of nodes may be waiting for the same coordinators. */
-  private static final Backoff RETRY_PAUSE = Backoff.linear(Duration.ofMillis(50), Duration.ofSeconds(2));
+  private static final Backoff RETRY_PAUSE =
+      Backoff.linear(Duration.ofMillis(50), Duration.ofSeconds(2));
+
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
   private static final int MOST_TRIES = 4;
 

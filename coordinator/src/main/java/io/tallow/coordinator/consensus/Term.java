@@ -1,8 +1,8 @@
 package io.tallow.coordinator.consensus;
 
-import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.Request;
+import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -58,13 +58,31 @@ public final class Term {
   }
 
   public <R> void call(Address to, Request<R> request, Duration timeout, Callback<R> callback) {
-    environment
-        .network()
-        .call(to, request, timeout)
-        .whenComplete((reply, failure) -> {
-          Throwable cause = failure == null ? null : TallowException.unwrap(failure);
-          // As a task of its own, since a future would swallow what the callback throws.
-          soon(() -> callback.ended(reply, cause));
+    call(destination(to), request, timeout, callback);
+  }
+
+  /** For a caller that makes thousands of calls a second. */
+  public Destination destination(Address node) {
+    return environment.network().destination(node);
+  }
+
+  /** The callback runs as a task of its own, so that the network never meets what it throws. */
+  public <R> void call(Destination to, Request<R> request, Duration timeout, Callback<R> callback) {
+    long now = nanoTime();
+    to.send(
+        request,
+        now,
+        Destination.deadline(now, timeout),
+        new Destination.Receiver<R>() {
+          @Override
+          public void answered(R reply) {
+            soon(() -> callback.ended(reply, null));
+          }
+
+          @Override
+          public void failed(Throwable failure) {
+            soon(() -> callback.ended(null, failure));
+          }
         });
   }
 

@@ -50,12 +50,15 @@ final class Advisor {
     this.self = self;
   }
 
-  Probe.Advice adviceFor(NodeIdentity node) {
+  Probe.Advice adviceFor(NodeIdentity node, NodeWatch watch) {
     String name = node.name();
     return switch (node.role()) {
       case STORAGE ->
           relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);
-      case DISK -> new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of());
+      case DISK ->
+          watch.finding.verdict().isImpaired()
+              ? new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of())
+              : Probe.Advice.NONE;
       case GATEWAY ->
           new Probe.Advice(
               liveness.shouldStandAside(name)

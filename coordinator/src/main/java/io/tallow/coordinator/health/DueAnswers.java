@@ -19,8 +19,9 @@ final class DueAnswers {
     bySlot.computeIfAbsent(slotOf(node.dueAt), _ -> new ArrayList<>()).add(node);
   }
 
-  /** Whether a node that is not dead was due before this time, which never goes back. */
-  boolean isAnyDueBefore(long time) {
+  /** The nodes that were due before this time, which never goes back. */
+  List<NodeWatch> dueBefore(long time) {
+
     long slot = slotOf(time);
     reached.removeIf(node -> slotOf(node.dueAt) > slot);
     while (!bySlot.isEmpty() && bySlot.firstKey() <= slot) {
@@ -28,7 +29,7 @@ final class DueAnswers {
           .filter(node -> slotOf(node.dueAt) <= slot)
           .forEach(reached::add);
     }
-    return reached.stream().anyMatch(node -> node.dueAt < time && !node.isDead());
+    return reached.stream().filter(node -> node.dueAt < time).toList();
   }
 
   private static long slotOf(long time) {

@@ -9,9 +9,11 @@ import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,9 +46,11 @@ final class Health {
 
   final DueAnswers dueAnswers = new DueAnswers();
   final Map<Address, NodeWatch> byAddress = new HashMap<>();
-  private final Map<String, NodeWatch> nodes = new LinkedHashMap<>();
+  private final Map<String, NodeWatch> nodes = new HashMap<>();
+  private final List<NodeWatch> inOrder = new ArrayList<>();
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
   long now;
+  long reviewedAt;
 
   /** With the leader's own pauses, for what nodes report of themselves. It may be starved too. */
   long uptime;
@@ -83,7 +87,12 @@ final class Health {
   /** Starts afresh with a node's new life or lease. Only its record stays. */
   NodeWatch expect(NodeIdentity identity, long dueAt) {
     HostWatch host = hosts.computeIfAbsent(identity.host(), HostWatch::new);
-    NodeWatch node = nodes.computeIfAbsent(identity.name(), _ -> new NodeWatch(identity, host));
+    NodeWatch node = nodes.get(identity.name());
+    if (node == null) {
+      node = new NodeWatch(identity, host);
+      nodes.put(identity.name(), node);
+      inOrder.add(node);
+    }
     if (!node.identity.host().equals(identity.host())) {
       leaveHost(node);
       node.host = host;
@@ -127,6 +136,7 @@ final class Health {
     NodeWatch node = nodes.remove(name);
     if (node != null) {
       byAddress.remove(node.identity.address(), node);
+      inOrder.remove(node);
       leaveHost(node);
       node.dueAt = Long.MAX_VALUE / 2;
     }
@@ -193,8 +203,8 @@ final class Health {
     return nodes.get(name);
   }
 
-  Collection<NodeWatch> nodes() {
-    return nodes.values();
+  List<NodeWatch> nodes() {
+    return inOrder;
   }
 
   Collection<HostWatch> hosts() {

@@ -8,6 +8,7 @@ import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,20 +39,21 @@ final class Observers {
     this.self = self;
   }
 
-  void askAboutTheSilent() {
+  void askAboutTheSilent(Collection<NodeWatch> among) {
     long now = health.now;
     // While many hosts are late a verdict waits longer, and asking early would only add load.
     long pause = Math.clamp(health.commonPause, health.inquiry, health.patience / 2);
     askedAt.values().removeIf(time -> now - time >= pause);
-    List<NodeWatch> all = null;
-    for (NodeWatch node : health.nodes()) {
+
+    for (NodeWatch node : among) {
       long silentFrom = Math.min(node.silentFrom, health.hostOf(node).silentFrom + pause / 2);
       if (now - silentFrom > pause
           && !node.isDead()
           && askedAt.size() < Math.max(MOST_INQUIRIES_AT_ONCE, health.nodes().size() / 8)
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
-        all = all == null ? List.copyOf(health.nodes()) : all;
-        choose(node.identity, all).forEach(observer -> ask(observer, node.identity, now));
+
+        choose(node.identity, health.nodes())
+            .forEach(observer -> ask(observer, node.identity, now));
       }
     }
   }

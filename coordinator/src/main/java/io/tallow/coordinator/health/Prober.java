@@ -10,6 +10,7 @@ import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
+import io.tallow.wire.runtime.Destination;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,6 +65,7 @@ public final class Prober {
 
     @Nullable Node known;
     long lease;
+    @Nullable Destination destination;
 
     Line(NodeWatch watch) {
       this.node = watch.identity.name();
@@ -195,11 +197,14 @@ public final class Prober {
             line.lease,
             committed.index(),
             liveness.time().earliest(),
-            advisor.adviceFor(node.identity()),
+            advisor.adviceFor(node.identity(), line.watch),
             committed.version());
     int number = ++line.probes;
+    if (line.destination == null) {
+      line.destination = term.destination(node.identity().address());
+    }
     term.call(
-        node.identity().address(),
+        line.destination,
         probe,
         timeToAnswer(line.watch).plusMillis(holdMillis),
         (reply, failure) -> {
@@ -240,6 +245,7 @@ public final class Prober {
       Node node = committed.findNode(line.node);
       line.topology = committed.topology();
       line.known = node;
+      line.destination = null;
       line.lease =
           node == null || committed.leases().findLive(node.lease()) == null ? 0 : node.lease();
     }
@@ -249,10 +255,10 @@ public final class Prober {
     return !line.ended;
   }
 
-  /** Call it on each tick of the watchdog. */
-  public void hurryLateHosts() {
+  void hurryIfSilent(List<HostWatch> hosts) {
     if (holds.areInTurns()) {
-      for (HostWatch host : List.copyOf(health.hosts())) {
+      for (HostWatch host : hosts) {
+
         if (health.now - host.silentFrom > health.inquiry / 2) {
           List.copyOf(host.nodes).forEach(this::hurry);
         }

@@ -26,7 +26,7 @@ final class Review {
   static final long LONGEST_WAIT = 30 * SECOND;
 
   private static final int TIMES_THE_USUAL = 4;
-  private static final int REVIEWS_AVERAGED = 60;
+  private static final double LOAD_AVERAGED_OVER = 3.0 * SECOND;
 
   /** A loop that lags by this much on average may be the cause of some late answers. */
   private static final int LAG_MILLIS = 10;
@@ -35,6 +35,10 @@ final class Review {
 
   private final Health health;
   private final long now;
+
+  /** A large cluster is reviewed less often, so each of its reviews counts for more. */
+  private final double weightOfLoad;
+
   private final Blame blame;
   private final boolean disksAreToBlame;
   private final List<NodeWatch> up = new ArrayList<>();
@@ -51,6 +55,8 @@ final class Review {
   Review(Health health, NodeIdentity leader) {
     this.health = health;
     now = health.now;
+    weightOfLoad = Math.min(1, (now - health.reviewedAt) / LOAD_AVERAGED_OVER);
+    health.reviewedAt = now;
     List<NodeWatch> complaining = new ArrayList<>();
     List<NodeWatch> far = new ArrayList<>();
     List<String> useless = new ArrayList<>();
@@ -121,7 +127,7 @@ final class Review {
 
   private void noteLoad(NodeWatch node) {
     Probe.Cores cores = node.cores();
-    node.load += (cores.occupied() - node.load) / REVIEWS_AVERAGED;
+    node.load += (cores.occupied() - node.load) * weightOfLoad;
     if (cores.occupied() > SATURATED
         || (cores.areScarce() && cores.waiting() > 2 * cores.running())
         || (node.reply != null && node.reply.busy())) {

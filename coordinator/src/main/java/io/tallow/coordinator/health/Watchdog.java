@@ -51,13 +51,8 @@ public final class Watchdog {
     observers = new Observers(term, state, health, config.self());
   }
 
-  public void start(Runnable afterEachTick) {
-    term.every(
-        Health.REVIEW_PERIOD,
-        () -> {
-          tick();
-          afterEachTick.run();
-        });
+  public void start(Prober prober) {
+    term.every(Health.REVIEW_PERIOD, () -> tick(prober));
   }
 
   /** The last leader's host has waited for an election, and should not wait for a review too. */
@@ -74,21 +69,32 @@ public final class Watchdog {
     review();
   }
 
-  /** While every node is on time, a large cluster is reviewed only as often as its nodes answer. */
-  private void tick() {
+  /**
+   * A large cluster is reviewed only as often as its hosts answer, unless a verdict of death may be
+   * near. Some of its nodes are always late, so that takes an observer that has missed one too.
+   */
+  private void tick(Prober prober) {
     liveness.advanceClock();
-    boolean anyLate = health.dueAnswers.isAnyDueBefore(health.now - health.inquiry / 2);
+    List<HostWatch> lateHosts =
+        health.dueAnswers.dueBefore(health.now - health.inquiry / 2).stream()
+            .map(health::hostOf)
+            .distinct()
+            .toList();
+    List<NodeWatch> doubted = lateHosts.stream().flatMap(host -> host.nodes.stream()).toList();
     if (++ticksSinceReview > Math.min(MOST_TICKS_SKIPPED, health.nodes().size() / NODES_A_TICK)
         || anyDoomed
-        || anyLate) {
+        || doubted.stream().anyMatch(node -> node.isMissed() && !node.isDead())) {
       review();
+    } else {
+      observers.askAboutTheSilent(doubted);
     }
+    prober.hurryIfSilent(lateHosts);
   }
 
   private void review() {
     ticksSinceReview = 0;
     liveness.review();
-    observers.askAboutTheSilent();
+    observers.askAboutTheSilent(health.nodes());
     health.nodes().forEach(this::log);
     List<Lease> doomed =
         health.nodes().stream()
@@ -157,7 +163,7 @@ public final class Watchdog {
   private boolean isDoomed(Lease lease) {
     NodeWatch node = health.find(lease.node().name());
     // The prober reports a process that is gone, and sooner.
-    if (!lease.isLive() || node == null || node.gone || !node.isDead() || isStarting(lease, node)) {
+    if (!lease.isLive() || node == null || node.gone || !node.isDead() || isOnlyStarting(node)) {
       return false;
     }
     // One that answers but cannot write keeps its lease if no other node would do better.
@@ -168,13 +174,17 @@ public final class Watchdog {
   }
 
   /**
-   * A node that has just taken its lease may be loading its code on a full core. While it has no
-   * region, nobody waits for its failover, and that would only make it start again.
+   * A node that has just taken its lease may be loading its code on a full core. While no silent
+   * node of its host has a region, a failover would help nobody, and only make it start again.
    */
-  private boolean isStarting(Lease lease, NodeWatch node) {
+  private boolean isOnlyStarting(NodeWatch node) {
     return health.now - node.leasedAt < Review.LONGEST_WAIT
-        && state.regions().countOwnedBy(lease.id()) == 0
-        && state.regions().promisedTo(lease.id()).isEmpty();
+        && node.host.nodes.stream()
+            .filter(NodeWatch::isDead)
+            .flatMap(this::leaseOf)
+            .allMatch(lease ->
+                state.regions().countOwnedBy(lease.id()) == 0
+                    && state.regions().promisedTo(lease.id()).isEmpty());
   }
 
   /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.leader;
-import io.tallow.coordinator.health.LastHandOver;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.balance.Balancer;
@@ -10,6 +9,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.SegmentDisks;
 import io.tallow.coordinator.health.HostClocks;
+import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
 import io.tallow.coordinator.replica.Committed;
@@ -63,7 +63,9 @@ public final class Leader {
       long termNumber,
       Committed committed,
       Committed copy,
-      HostClocks clocks, LastHandOver lastHandOver, Runnable restart) {
+      HostClocks clocks,
+      LastHandOver lastHandOver,
+      Runnable restart) {
     term = new Term(environment, restart);
     workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
     failovers = new FailoverHistory(workspace);
@@ -72,7 +74,12 @@ public final class Leader {
     lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
-            term, config.self().name(), workspace.state(), workspace.liveness(), consensus, lastHandOver);
+            term,
+            config.self().name(),
+            workspace.state(),
+            workspace.liveness(),
+            consensus,
+            lastHandOver);
     reconciler = new Reconciler(workspace, membership);
     feed = new CatalogFeed(workspace);
     fatalRewrites = new FatalRewrites(workspace);

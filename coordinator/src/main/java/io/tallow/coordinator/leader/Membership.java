@@ -63,7 +63,7 @@ final class Membership implements Prober.Listener {
 
   void start(@Nullable Predecessor predecessor) {
     prober.start(predecessor);
-    watchdog.start(prober::hurryLateHosts);
+    watchdog.start(prober);
     if (predecessor != null) {
       watchdog.checkOnceSilentEnough(predecessor);
       predecessor.missed().thenRun(workspace.priorities()::failoverBegins);

@@ -2,22 +2,27 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.IdTable;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.TableShare;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.coordinator.state.TopologyMemo;
 import io.tallow.wire.StorageRequest.ApplyTables;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.TableOrders;
 import io.tallow.wire.TableRevision;
+import io.tallow.wire.runtime.Chain;
+import io.tallow.wire.runtime.Destination;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a table's owners of its new mark or version, at a cost for each owner rather than for each
@@ -40,18 +45,23 @@ final class TableRounds {
     }
   }
 
+  /** A live lease, and the way to its node. */
+  private record Owner(long lease, Destination destination) {}
+
   private record Part(Round round, TableShare share) {}
 
   /** One message, which may serve the rounds of many tables. */
   private static final class Call {
-    final Lease lease;
+    final Owner owner;
     final List<Part> parts = new ArrayList<>(1);
     final List<TableOrders> orders = new ArrayList<>(1);
+    final Chain.Link<Call> waiting;
     int regions;
     int columns;
 
-    Call(Lease lease) {
-      this.lease = lease;
+    Call(Owner owner, Chain<Call> unanswered) {
+      this.owner = owner;
+      waiting = unanswered.add(this);
     }
 
     boolean isFull() {
@@ -62,12 +72,14 @@ final class TableRounds {
   private final Workspace workspace;
   private final ClusterState committed;
   private final Set<Long> due = new LinkedHashSet<>();
-  private final Set<Call> calls = new LinkedHashSet<>();
+  private final Chain<Call> calls = new Chain<>();
+  private final TopologyMemo<IdTable<Owner>> owners;
   private boolean anyLeaseEnded;
 
   TableRounds(Workspace workspace) {
     this.workspace = workspace;
     committed = workspace.committed().cluster();
+    owners = new TopologyMemo<>(committed, IdTable::new);
   }
 
   void start() {
@@ -87,9 +99,8 @@ final class TableRounds {
   void sendOrders() {
     if (anyLeaseEnded) {
       anyLeaseEnded = false;
-      calls.stream()
-          .filter(call -> committed.leases().findLive(call.lease.id()) == null)
-          .toList()
+      calls.toList().stream()
+          .filter(call -> committed.leases().findLive(call.owner.lease()) == null)
           .forEach(call -> ended(call, List.of()));
     }
     Map<Long, Call> gathering = new LinkedHashMap<>();
@@ -109,12 +120,12 @@ final class TableRounds {
     List<TableShare> shares = committed.regions().confirmedSharesOf(tableId);
     round.unanswered = shares.size() + 1;
     for (TableShare share : shares) {
-      Lease lease = committed.leases().findLive(share.lease());
-      if (lease == null) {
+      Owner owner = ownerOf(share.lease());
+      if (owner == null) {
         answered(round, share.regionIds());
         continue;
       }
-      Call call = gathering.computeIfAbsent(lease.id(), _ -> new Call(lease));
+      Call call = gathering.computeIfAbsent(share.lease(), _ -> new Call(owner, calls));
       call.parts.add(new Part(round, share));
       call.orders.add(
           new TableOrders(
@@ -122,27 +133,36 @@ final class TableRounds {
       call.regions += share.regionIds().size();
       call.columns += revision.outline().columns().size();
       if (call.isFull()) {
-        gathering.remove(lease.id());
+        gathering.remove(share.lease());
         send(call);
       }
     }
     answered(round, List.of());
   }
 
+  private @Nullable Owner ownerOf(long leaseId) {
+    Owner owner = owners.get().get(leaseId);
+    Lease lease = owner == null ? committed.leases().findLive(leaseId) : null;
+    if (lease != null) {
+      owner = new Owner(leaseId, workspace.term().destination(lease.node().address()));
+      owners.get().put(leaseId, owner);
+    }
+    return owner;
+  }
+
   private void send(Call call) {
-    calls.add(call);
     workspace
         .term()
         .call(
-            call.lease.node().address(),
-            new ApplyTables(call.lease.id(), committed.index(), call.orders),
+            call.owner.destination(),
+            new ApplyTables(call.owner.lease(), committed.index(), call.orders),
             Reconciler.CALL_TIMEOUT,
             (reply, _) -> ended(call, reply == null ? List.of() : reply.regions()));
   }
 
   /** The statuses are in the order in which the regions were named, unless some are missing. */
   private void ended(Call call, List<RegionStatus> statuses) {
-    if (!calls.remove(call)) {
+    if (!call.waiting.remove()) {
       return;
     }
     int next = 0;

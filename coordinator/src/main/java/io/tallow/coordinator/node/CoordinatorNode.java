@@ -1,10 +1,10 @@
 package io.tallow.coordinator.node;
-import io.tallow.coordinator.health.LastHandOver;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
 import io.tallow.coordinator.health.HostClocks;
+import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.LeaderHostWatch;
 import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.ProbeGaps;
@@ -56,7 +56,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final @Nullable LoneGuard loneGuard;
   private final HostClocks clocks;
   private final Relocation relocation;
-private final LastHandOver lastHandOver = new LastHandOver();
+  private final LastHandOver lastHandOver = new LastHandOver();
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -186,7 +186,16 @@ private final LastHandOver lastHandOver = new LastHandOver();
         spare != null && spare.isReady() ? spare.state() : new Committed(committed.snapshot());
     spare = null;
     Leader elected =
-        new Leader(environment, config, consensus, term, committed, copy, clocks, lastHandOver, this::restart);
+        new Leader(
+            environment,
+            config,
+            consensus,
+            term,
+            committed,
+            copy,
+            clocks,
+            lastHandOver,
+            this::restart);
     leader = elected;
     elected.start(vigil.handOver(), probeGaps.unwatched(), relocation);
   }

@@ -10,24 +10,24 @@ import org.jspecify.annotations.Nullable;
  * Values by id, in pages of neighbouring ids. A table's regions are mostly numbered in a row, so
  * looking all of them up misses the cache once for each page, and not three times for each region.
  */
-final class IdTable<V> {
+public final class IdTable<V> {
   private static final int PAGE_BITS = 4;
   private static final int PAGE_SIZE = 1 << PAGE_BITS;
 
   private final Map<Long, @Nullable Object[]> pages = new HashMap<>();
 
   @SuppressWarnings("unchecked") // Only put fills the pages.
-  @Nullable V get(long id) {
+  public @Nullable V get(long id) {
     @Nullable Object[] page = pages.get(id >> PAGE_BITS);
     return page == null ? null : (V) page[placeOf(id)];
   }
 
-  void put(long id, V value) {
+  public void put(long id, V value) {
     pages.computeIfAbsent(id >> PAGE_BITS, _ -> new @Nullable Object[PAGE_SIZE])[placeOf(id)] =
         value;
   }
 
-  void remove(long id) {
+  public void remove(long id) {
     @Nullable Object[] page = pages.get(id >> PAGE_BITS);
     if (page != null) {
       page[placeOf(id)] = null;

@@ -135,6 +135,21 @@ class HealthTest {
   }
 
   @Test
+  void loadIsAveragedOverTheSameTimeHoweverSeldomItIsReviewed() {
+    NodeWatch node = Objects.requireNonNull(health.find("s2"));
+    var full = new Probe.Reply(1, 0, true, List.of()).at(0, new Probe.Cores(100, 0, 100, 0));
+    for (int tenth = 1; tenth <= 60; tenth++) {
+      health.advance(Health.SECOND / 10);
+      health.answered(node, full, Health.SECOND / 10);
+      if (tenth % 4 == 0) {
+        new Review(health, node.identity).run(_ -> false);
+      }
+    }
+
+    assertThat(node.load).isBetween(85.0, 90.0);
+  }
+
+  @Test
   void whenHalfAreSlowNobodyIs() {
     findSlow("s2", "s3", "s4");
 

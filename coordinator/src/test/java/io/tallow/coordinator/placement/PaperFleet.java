@@ -1,11 +1,11 @@
 package io.tallow.coordinator.placement;
-import io.tallow.coordinator.health.LastHandOver;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.HostClocks;
+import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.Committed;
@@ -109,7 +109,8 @@ final class PaperFleet implements Network {
             1,
             committed,
             new Committed(committed.snapshot()),
-            new HostClocks(loop), new LastHandOver(),
+            new HostClocks(loop),
+            new LastHandOver(),
             () -> {});
     leader.start(null, Duration.ZERO, new Relocation(config));
     await(new CoordinatorRequest.Register(self));

@@ -1,7 +1,7 @@
 package io.tallow.gateway.catalog;
+
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;

@@ -216,7 +216,7 @@ public final class NettyNetwork implements Network {
     return connection(new Lane(of, Traffic.USUAL)).greeting();
   }
 
-NettyLoop loop() {
+  NettyLoop loop() {
     return loop;
   }
 

@@ -139,7 +139,7 @@ final class Outbound extends Link {
           close(Kind.UNSENT);
           return null;
         });
-    }
+  }
 
   /** What the peer says about itself. */
   CompletableFuture<Hello> greeting() {
@@ -188,9 +188,11 @@ final class Outbound extends Link {
   void closeUnlessCalling() {
     if (greeted != null && calls.isEmpty()) {
       close(Kind.UNSENT);
-      greeted.close(); } }
+      greeted.close();
+    }
+  }
 
-@Override
+  @Override
   public void channelActive(ChannelHandlerContext context) {
     context.writeAndFlush(transport.hello(traffic != Traffic.APPENDS).toFrame(context.alloc()));
     Loop.Timer limit = loop.schedule(GREETING_LIMIT, context::close);

@@ -37,7 +37,7 @@ public final class CoordinatorClient {
   private final List<Address> coordinators;
   private final Set<Call<?>> unanswered = new LinkedHashSet<>();
   private int favourite;
-private long probedAt;
+  private long probedAt;
 
   /** Since when every call has been refused, and no probe has come. */
   private @Nullable Long refusedSince;
@@ -78,7 +78,7 @@ private long probedAt;
   /** Learns the leader from its probe, and turns calls that wait on another to it. */
   public void heardFrom(Address leader) {
     lastHeard = leader;
-probedAt = loop.nanoTime();
+    probedAt = loop.nanoTime();
     if (!coordinators.contains(leader)) {
       // A coordinator has moved, and this node's settings do not say so yet.
       coordinators.add(leader);
@@ -193,7 +193,7 @@ probedAt = loop.nanoTime();
           && loop.nanoTime() - probedAt < LONG_ABSENCE.toNanos();
     }
 
-void sendLater(Duration delay, int first) {
+    void sendLater(Duration delay, int first) {
       cancelNext();
       next = loop.schedule(delay, () -> sendFrom(first));
     }

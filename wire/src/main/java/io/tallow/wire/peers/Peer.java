@@ -59,6 +59,10 @@ final class Peer implements Destination {
   private long heardAt;
   private long silentSince;
   private long neededAt;
+
+  /** No waiting call is due before this. It spares most ticks a look at the calls. */
+  private long firstDueAt;
+
   private boolean failing;
   private boolean forgotten;
 
@@ -76,6 +80,7 @@ final class Peer implements Destination {
     destination = direct.destination(address);
     neededAt = loop.nanoTime();
     heardAt = neededAt - LATELY_NANOS;
+    firstDueAt = neededAt;
   }
 
   <R> CompletableFuture<R> call(Request<R> request, Duration timeout) {
@@ -119,7 +124,7 @@ final class Peer implements Destination {
   boolean forgetIfIdle(long now) {
     boolean inTrouble = relay != null || punctuality.isSlow();
     forgotten =
-        calls.isEmpty() && now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS);
+        now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS) && calls.isEmpty();
     return forgotten;
   }
 
@@ -181,8 +186,17 @@ final class Peer implements Destination {
     if (now - heardAt < patience) {
       return false;
     }
-    return calls.anyMatch(call -> now - call.dueAt >= patience)
-        || (failing && now - neededAt < LATELY_NANOS);
+    if (now - firstDueAt >= patience) {
+      firstDueAt = now + IDLE_NANOS;
+      calls.toList().forEach(call -> noteDue(call.dueAt));
+    }
+    return now - firstDueAt >= patience || (failing && now - neededAt < LATELY_NANOS);
+  }
+
+  private void noteDue(long dueAt) {
+    if (calls.isEmpty() || dueAt - firstDueAt < 0) {
+      firstDueAt = dueAt;
+    }
   }
 
   private void ping(@Nullable Address through) {
@@ -269,8 +283,9 @@ final class Peer implements Destination {
     Call(Request<R> request, long now, long deadline, Receiver<R> receiver) {
       this.request = request;
       this.receiver = receiver;
-      waiting = calls.add(this);
       dueAt = now + NANOS_PER_MILLI * holdMillis(request);
+      noteDue(dueAt);
+      waiting = calls.add(this);
       endsAt = deadline;
     }
 

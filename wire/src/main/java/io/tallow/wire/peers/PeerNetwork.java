@@ -9,14 +9,14 @@ import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,11 @@ public final class PeerNetwork implements Network {
   private final Network direct;
 
   private final AtomicBoolean busy = new AtomicBoolean();
-  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+  private final Map<Address, Peer> byAddress = new HashMap<>();
+
+  /** A leader has thousands, and the processor can fetch many of an array's elements at once. */
+  private final List<Peer> peers = new ArrayList<>();
+
   private final List<Address> silentPeers = new ArrayList<>();
   private List<Probe.Complaint> complaints = List.of();
   private List<Address> watched = List.of();
@@ -120,13 +124,13 @@ public final class PeerNetwork implements Network {
 
   @Override
   public boolean isSilent(Address node) {
-    Peer peer = peers.get(node);
+    Peer peer = byAddress.get(node);
     return peer != null && peer.hasMissedPing();
   }
 
   @Override
   public boolean isUnreachable(Address node) {
-    Peer peer = peers.get(node);
+    Peer peer = byAddress.get(node);
     return peer != null && peer.isUnreachable(loop.nanoTime());
   }
 
@@ -145,10 +149,11 @@ public final class PeerNetwork implements Network {
   }
 
   private Peer peer(Address address) {
-    Peer peer = peers.get(address);
+    Peer peer = byAddress.get(address);
     if (peer == null) {
       peer = new Peer(loop, direct, address);
-      peers.put(address, peer);
+      byAddress.put(address, peer);
+      peers.add(peer);
     }
     return peer;
   }
@@ -161,13 +166,16 @@ public final class PeerNetwork implements Network {
     lastTick = now;
     possibleRelays = null;
     silentPeers.clear();
-    peers.values().removeIf(peer -> peer.forgetIfIdle(now));
+    peers.removeIf(peer -> peer.forgetIfIdle(now) && byAddress.remove(peer.address, peer));
     watched.forEach(address -> peer(address).sample(true));
     int allowance = attentive ? MOST_TENDED_A_TICK : 0;
     boolean troubled = false;
     int late = 0;
+    int known = 0;
+    List<Peer> notable = new ArrayList<>();
     List<Peer> doubted = new ArrayList<>();
-    for (Peer peer : peers.values()) {
+    for (int i = 0; i < peers.size(); i++) {
+      Peer peer = peers.get(i);
       peer.punctuality.tick();
       if (allowance > 0 && peer.tend(now, () -> chooseRelays(peer))) {
         allowance--;
@@ -182,27 +190,43 @@ public final class PeerNetwork implements Network {
       if (peer.punctuality.isWorthPinging()) {
         doubted.add(peer);
       }
+      known += peer.punctuality.isKnown() ? 1 : 0;
+      if (peer.relay() != null || !peer.punctuality.isAlwaysOnTime()) {
+        notable.add(peer);
+      }
       troubled |= peer.relay() != null || peer.punctuality.mayBeSlow();
     }
-    if (late > 1 && late > known().count() / 2) {
+    if (late > 1 && late > known / 2) {
       manyLateUntil = now + MANY_LATE_MEMORY.toNanos();
     }
-    complaints = troubled ? complain(now, manyLateUntil - now > 0) : List.of();
+    complaints = troubled ? complain(notable, usualLateShare(notable, known), now) : List.of();
     // When many peers are late, or cores are scarce, pings only add load.
     if (!shortOfCores && doubted.size() <= Math.clamp(peers.size() / 2, 1, MOST_EXAMINED)) {
       doubted.forEach(Peer::sampleNow);
     }
   }
 
-  private Stream<Punctuality> known() {
-    return peers.values().stream().map(peer -> peer.punctuality).filter(Punctuality::isKnown);
+  /** The median of all known peers. Those that are not notable were never late. */
+  private static double usualLateShare(List<Peer> notable, int known) {
+    double[] shares =
+        notable.stream()
+            .map(peer -> peer.punctuality)
+            .filter(Punctuality::isKnown)
+            .mapToDouble(Punctuality::lateShare)
+            .toArray();
+    int middle = (known - 1) / 2 - (known - shares.length);
+    if (known == 0 || middle < 0) {
+      return known == 0 ? 1 : 0;
+    }
+    Arrays.sort(shares);
+    return shares[middle];
   }
 
-  private List<Probe.Complaint> complain(long now, boolean manyAreLate) {
-    double[] shares = known().mapToDouble(Punctuality::lateShare).sorted().toArray();
-    double usual = shares.length == 0 ? 1 : shares[(shares.length - 1) / 2];
+  private List<Probe.Complaint> complain(List<Peer> notable, double usual, long now) {
+    boolean manyAreLate = manyLateUntil - now > 0;
     List<Probe.Complaint> found = new ArrayList<>();
-    for (Peer peer : peers.values()) {
+    for (Peer peer : notable) {
+
       peer.punctuality.compareWith(usual, manyAreLate);
       boolean cut = peer.isCut(now, manyAreLate);
       if (found.size() < MOST_COMPLAINTS && (cut || peer.punctuality.isSlow())) {
@@ -218,7 +242,7 @@ public final class PeerNetwork implements Network {
   private List<Address> chooseRelays(Peer silent) {
     if (possibleRelays == null) {
       possibleRelays =
-          peers.values().stream()
+          peers.stream()
               .filter(peer -> peer.couldRelay(lastTick))
               .map(peer -> peer.address)
               .toList();

@@ -31,7 +31,7 @@ public final class Pulse {
   private @Nullable Address listener;
   private long heardAt;
   private long lastBeat;
- private long beats;
+  private long beats;
 
   public Pulse(
       PeerNetwork peers, Loop own, Network network, NodeIdentity self, List<Address> coordinators) {

@@ -65,6 +65,10 @@ final class Punctuality {
     return (double) Long.bitCount(late) / Math.max(1, Long.bitCount(sampled));
   }
 
+  boolean isAlwaysOnTime() {
+    return late == 0 && !slow;
+  }
+
   boolean mayBeSlow() {
     return slow || Long.bitCount(late) >= FEWEST_LATE;
   }

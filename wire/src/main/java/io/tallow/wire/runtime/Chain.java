@@ -2,7 +2,6 @@ package io.tallow.wire.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,16 +52,6 @@ public final class Chain<T> {
 
   public boolean isEmpty() {
     return ends.next.element == null;
-  }
-
-  /** The test must not change the chain. */
-  public boolean anyMatch(Predicate<T> test) {
-    for (Link<T> link = ends.next; link.element != null; link = link.next) {
-      if (test.test(link.element)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   public List<T> toList() {

@@ -1,11 +1,8 @@
 package io.tallow.wire.netty;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.SocketTimeoutException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallow.model.Column;
@@ -26,7 +23,10 @@ import io.tallow.wire.RaftRequest.Delivered;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.runtime.Network.Handler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -81,7 +81,6 @@ class CoordinatorClientTest {
     assertThat(received).isNotEmpty();
   }
 
-
   @Test
   void aRequestThatAProbingLeaderHoldsIsSeldomSentToItsFollowers() {
     World world = new World(1);

@@ -1,11 +1,9 @@
 package io.tallow.wire.peers;
-import io.tallow.wire.Address;
-import java.util.HashSet;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.TallowException;
+import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -23,8 +21,10 @@ import io.tallow.wire.simulated.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -19,7 +19,18 @@ the withdrawn entries as part of an open segment, and a disk that has them would
 
 **What we did miss,** until a second reading. At first the writer skipped the numbers on the disks too. A lone coordinator that goes on from an older folder knows nothing of the withdrawal,
 and takes a gap as proof that everything before it was trimmed. It would have dropped acknowledged rows. Disks that lack a withdrawn entry now get an empty one in its place.
-Such a coordinator can still replay a withdrawn write from a disk that had stored it.
+
+**Such a coordinator still replayed a withdrawn write** from a disk that had stored it, as the simulator then showed. The withdrawal had to be on the disks too.
+
+| Option | Verdict |
+|---|---|
+| A later log entry names the withdrawn ones | Full disks would refuse that entry as well |
+| The salvage drops entries that lack a quorum | The old folder does not know the later quorum, and with one copy there is nothing to count |
+| **An empty file whose name is the note** | Chosen. It needs no block, and the withdrawal commits only once one replica has synced it. |
+
+Our first salvage cut only open segments, and changed nothing: the leader fails dead owners over before it has surveyed the disks. It now cuts any segment.
+We also meant to delete a note once its entries were trimmed. But a disk node that restarts finds trimmed entries again in journal files that other logs have kept.
+The price is that a lone coordinator withdraws nothing while no replica can even create a file.
 
 **The reserve stays,** because it works without the coordinators. The writer also asks whether a leader answers before it proposes a withdrawal. It can acknowledge nothing while
 that is in doubt, so without the question, writes would wait for the coordinators even once there is room.

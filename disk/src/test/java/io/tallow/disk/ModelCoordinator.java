@@ -116,6 +116,6 @@ final class ModelCoordinator implements Network.Handler {
       }
     });
     return new DiskDuties(
-        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null);
+        draining.contains(request.disk()), logDuties, regionDuties, stampGiven, null, 0);
   }
 }

@@ -38,6 +38,7 @@ final class IdealConsensus {
   private Participant leader;
   private Duration commitDelay = Duration.ZERO;
   private boolean respectsCuts;
+  private int majority = 2;
   private long term;
   private int leaderlessTicks;
 
@@ -70,6 +71,23 @@ final class IdealConsensus {
     var all = new Snapshot(entries.size(), mirror.snapshot().get());
     members.forEach(member -> fork.savedSnapshots.put(member, all));
     return fork;
+  }
+
+  void shrinkToOneMember() {
+    majority = 1;
+  }
+
+  /** Returns an action that loses all entries from now on. Run it while every member is down. */
+  Runnable rollBackLater() {
+    int kept = entries.size();
+    byte[] state = mirror.snapshot().get();
+    return () -> {
+      entries.subList(kept, entries.size()).clear();
+      undecided.clear();
+      savedSnapshots.clear();
+      expectedSnapshots.clear();
+      mirror.restore(state);
+    };
   }
 
   void delayCommits(Duration delay) {
@@ -167,7 +185,7 @@ final class IdealConsensus {
     }
 
     boolean hasMajority() {
-      return participants.values().stream().filter(this::hears).count() >= 2;
+      return participants.values().stream().filter(this::hears).count() >= majority;
     }
 
     /** Passes on what this member could know by now. */

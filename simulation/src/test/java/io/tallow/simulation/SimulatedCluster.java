@@ -95,7 +95,7 @@ final class SimulatedCluster {
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
   private final Map<Machine, HttpPort> ports = new LinkedHashMap<>();
   private final Map<String, Cores> cores = new LinkedHashMap<>();
-  private final List<Address> coordinators;
+  private List<Address> coordinators;
   private final CoordinatorNode mirror;
   private Duration flushAge;
   private UnaryOperator<RegionStatus> distortion = UnaryOperator.identity();
@@ -137,6 +137,13 @@ final class SimulatedCluster {
     cores.putAll(hosts);
     List.of(Role.DISK, Role.STORAGE, Role.GATEWAY).forEach(role -> add(role, hosts.size()));
     nodes.forEach((machine, node) -> machine.runOn(hosts.get(node.host())));
+  }
+
+  /** Call it before any node boots. */
+  void keepOneCoordinator() {
+    machines(Role.COORDINATOR).stream().skip(1).forEach(nodes::remove);
+    coordinators = coordinators.subList(0, 1);
+    consensus.shrinkToOneMember();
   }
 
   void deployOnAmpleCores() {
@@ -365,7 +372,7 @@ final class SimulatedCluster {
                     mostRegions),
                 client,
                 log,
-                new ReplicatedObjects(loop, network, log::syncsNeeded),
+                new ReplicatedObjects(loop, network, log, client),
                 own == null
                     ? engines.apply(
                         new ColumnarEngine(loop.workers(), 2, engineMemory, loop::nanoTime))

@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
@@ -11,6 +12,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,6 +76,29 @@ final class WithdrawnWritesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneCoordinatorOnAnOlderFolderDoesNotBringItBack(boolean allRestart) throws IOException {
+    startWithOneRow(SimulatedCluster::keepOneCoordinator);
+    Machine coordinator = stage.leader();
+    SimulatedVolume older = coordinator.volume().copy();
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    failAWriteThatOneDiskStores();
+    assertThatTheSumIs(1);
+
+    (allRestart ? stage.cluster.machines() : List.of(coordinator)).forEach(Machine::losePower);
+    makeRoom();
+    // The catalog goes back, which the usual checks would report.
+    stage.consensus.afterEachCommit(() -> {});
+    loseLaterEntries.run();
+    older.create(Consensus.ACCEPT_LOSS).close();
+    older.syncFolder("");
+    coordinator.replaceVolume(older);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThatTheSumIs(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void everyAnswerIsRightWhileDisksFillAndNodesFail(int seed) {
     stage = new Stage(seed);
@@ -116,12 +141,20 @@ final class WithdrawnWritesTest {
   }
 
   private void failAWriteThatOneDiskStores(Consumer<SimulatedCluster> beforeBoot) {
+    startWithOneRow(beforeBoot);
+    failAWriteThatOneDiskStores();
+  }
+
+  private void startWithOneRow(Consumer<SimulatedCluster> beforeBoot) {
     stage = new Stage(1, Duration.ofMinutes(3), beforeBoot);
     client = new TextClient(stage.world, stage.cluster);
     stage.stopLoad();
     client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
     assertThat(client.untilDecided(() -> client.write(DATABASE, "t v=1i 1")).error()).isEmpty();
     stage.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private void failAWriteThatOneDiskStores() {
     Segment open = stage.state().leases().get(region().lease()).lastSegment();
     fillAllBut(stage.world.machine(open.replicas().getFirst().name()));
     assertThat(stage.await(client.write(DATABASE, "t v=10i 2")).status()).isEqualTo(503);

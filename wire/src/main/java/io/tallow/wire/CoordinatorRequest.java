@@ -181,6 +181,12 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   record TrimLog(long lease, long beforeEntry) implements CoordinatorRequest<Done> {}
 
+  /** Records that these disk nodes have not confirmed an object that they should hold (S14). */
+  @Since(NoteMissedCopies.SINCE)
+  record NoteMissedCopies(List<String> disks) implements CoordinatorRequest<Done> {
+    public static final int SINCE = 5;
+  }
+
   /** Asks whether these versions are still their tables' current ones, linearizably (S6). */
   record CheckVersions(List<TableVersion> known) implements CoordinatorRequest<Versions> {}
 

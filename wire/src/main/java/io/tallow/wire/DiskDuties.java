@@ -10,20 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stamp for the node to keep, if the coordinator is alone
  * @param unchanged the regions whose placements the node knows, which {@code regions} then lacks
+ * @param latestMiss rises when the node has missed an object or log entries, and must look for them
  */
 public record DiskDuties(
     boolean draining,
     List<LogDuty> logs,
     List<RegionDuty> regions,
     @Since(value = 4, hint = true) @Nullable CatalogStamp stamp,
-    @Since(value = 5, hint = true) @Nullable List<Long> unchanged)
+    @Since(value = 5, hint = true) @Nullable List<Long> unchanged,
+    @Since(value = 5, hint = true) long latestMiss)
     implements SharedReply {
   public DiskDuties(boolean draining, List<LogDuty> logs, List<RegionDuty> regions) {
-    this(draining, logs, regions, null, null);
+    this(draining, logs, regions, null, null, 0);
   }
 
   public DiskDuties stamped(CatalogStamp with) {
-    return new DiskDuties(draining, logs, regions, with, unchanged);
+    return new DiskDuties(draining, logs, regions, with, unchanged, latestMiss);
   }
 
   /**

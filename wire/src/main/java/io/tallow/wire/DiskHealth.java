@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingCopies the objects and log segments that it knows it lacks, or holds damaged
  * @param regionFolders how many regions it holds objects of; a drained node has none
  * @param awaitingRoom some of the regions whose third copies it has no room for
+ * @param repairedMiss the latest {@link DiskDuties#latestMiss} since which it has checked its
+ *     copies
  */
 public record DiskHealth(
     boolean slow,
@@ -19,9 +21,10 @@ public record DiskHealth(
     int missingCopies,
     int regionFolders,
     long freeBytes,
-    @Since(value = 5, hint = true) @Nullable List<Long> awaitingRoom) {
+    @Since(value = 5, hint = true) @Nullable List<Long> awaitingRoom,
+    @Since(value = 5, hint = true) long repairedMiss) {
   public DiskHealth(
       boolean slow, boolean caughtUp, int missingCopies, int regionFolders, long freeBytes) {
-    this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null);
+    this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null, Long.MAX_VALUE);
   }
 }

@@ -219,7 +219,18 @@ public sealed interface DiskRequest<R> extends Request<R> {
   @Since(4)
   record TakeStock(@Nullable String to) implements DiskRequest<Stock>, Addressed {}
 
-  record Stock(List<HeldLog> logs, List<Listing> folders) {}
+  record Stock(
+      List<HeldLog> logs,
+      List<Listing> folders,
+      @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals) {}
+
+  /** Makes the node remember, for its {@link Stock}, that a lone coordinator withdrew entries. */
+  @Since(Segment.WITHDRAWAL_SINCE)
+  record NoteWithdrawal(Withdrawal withdrawal, @Nullable String to)
+      implements DiskRequest<Done>, Addressed {}
+
+  @Since(Segment.WITHDRAWAL_SINCE)
+  record Withdrawal(long lease, long firstEntry, long endEntry) {}
 
   /**
    * {@code endEntry} is one past the last entry that the node knows of, even if that is trimmed.

@@ -51,6 +51,10 @@ public record Segment(
     return new Segment(id, lease, firstEntry, end, replicas, quorum, withdrawn);
   }
 
+  public Segment part(long partId, long first, long end) {
+    return new Segment(partId, lease, first, end, replicas, quorum, withdrawn);
+  }
+
   public Segment withReplicas(List<NodeIdentity> disks) {
     return new Segment(id, lease, firstEntry, endEntry, disks, quorum, withdrawn);
   }

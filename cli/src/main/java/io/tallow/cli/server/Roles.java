@@ -193,7 +193,7 @@ final class Roles {
             config,
             leader,
             log,
-            new ReplicatedObjects(loop, network, log::syncsNeeded),
+            new ReplicatedObjects(loop, network, log, leader),
             engine,
             workers);
     begin(loop, node::start);

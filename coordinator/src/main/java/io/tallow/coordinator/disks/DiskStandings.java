@@ -65,7 +65,7 @@ final class DiskStandings {
       }
       if (standing == Standing.USABLE) {
         usable.add(disk);
-        caughtUp = health != null && health.caughtUp();
+        caughtUp = CatchingUp.isDone(context, disk.name(), health);
         atEase = health != null && !health.slow() && liveness.isTrusted(disk.name());
         if ((health == null || !health.slow()) && !liveness.shouldStandAside(disk.name())) {
           takingObjects.add(disk.name());

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -18,7 +19,10 @@ public final class Duties {
   private Duties() {}
 
   public static DiskDuties of(
-      ClusterState state, SegmentDisks segments, CoordinatorRequest.FetchDuties request) {
+      Context context,
+      ClusterState state,
+      SegmentDisks segments,
+      CoordinatorRequest.FetchDuties request) {
     Map<Long, Lease> leases = new TreeMap<>();
     state.leases().onDisk(request.disk()).forEach(lease -> leases.put(lease.id(), lease));
     request.leases().forEach(id -> leases.computeIfAbsent(id, state.leases()::find));
@@ -32,8 +36,9 @@ public final class Duties {
 
     Node disk = state.findNode(request.disk());
     boolean draining = disk != null && disk.draining();
+    long miss = CatchingUp.missToRepair(context, state, request.disk());
     if (request.regionIds() == null) {
-      return new DiskDuties(draining, logs, List.of());
+      return new DiskDuties(draining, logs, List.of(), null, null, miss);
     }
     RegionDuties.Known known = stillValid(state, request.known());
     List<Long> news = new ArrayList<>();
@@ -62,7 +67,7 @@ public final class Duties {
             .map(region -> new DiskDuties.RegionDuty(region.id(), state.placement(region)))
             .toList();
 
-    return new DiskDuties(draining, logs, changed, null, unchanged);
+    return new DiskDuties(draining, logs, changed, null, unchanged, miss);
   }
 
   /** A placement keeps its version when one of its disk nodes restarts or moves. */

@@ -12,13 +12,14 @@ import java.util.stream.Stream;
 public final class LoneSegments {
   private LoneSegments() {}
 
-  public static Stream<String> holders(Context context) {
+  /** The disk nodes of the segments that have fewer replicas than these. */
+  public static Stream<String> holders(Context context, int copies) {
     return context.state().leases().all().stream()
         .flatMap(lease ->
             Stream.concat(
                 SealedSegments.retained(context.state(), lease).stream(),
                 lease.segments().stream().filter(segment -> segment.endEntry() == Segment.OPEN)))
-        .filter(segment -> isLone(context, segment))
+        .filter(segment -> segment.replicas().size() < copies)
         .flatMap(segment -> segment.replicas().stream().map(NodeIdentity::name));
   }
 

@@ -14,6 +14,7 @@ import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CallFailure;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
@@ -135,12 +136,26 @@ public sealed interface RestoreCopies extends Task {
       }
       Map<NodeIdentity, List<RegionDuty>> work = work(context);
       if (work.isEmpty()) {
-        return context.done();
+        return context.done(missesOfSilentTargets(context));
       }
       return context.call(
           "objects of " + transfers.size() + " regions to be copied",
           environment -> restore(environment.network(), work),
           whole -> after(context, whole));
+    }
+
+    /** A disk that was only silent would otherwise return without knowing what it was given. */
+    private List<Change> missesOfSilentTargets(Context context) {
+      List<String> silent =
+          transfers.stream()
+              .map(Transfer::target)
+              .distinct()
+              .filter(disk -> !context.liveness().isUp(disk))
+              .toList();
+      return silent.isEmpty()
+              || context.state().version() < CoordinatorRequest.NoteMissedCopies.SINCE
+          ? List.of()
+          : List.of(new Change.CopiesMissed(silent));
     }
 
     /** {@code whole} says, for each disk that has answered, whether it now lacks nothing. */

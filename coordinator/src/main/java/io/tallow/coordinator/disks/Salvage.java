@@ -72,6 +72,7 @@ public final class Salvage {
     for (Lease lease : state.leases().all()) {
       long first = firstReadable(lease);
       firstEntries.put(lease.id(), first);
+      changes.addAll(Withdrawals.repeat(lease, stocks));
       if (first > lease.flushedBefore()) {
         changes.add(new Change.LogFlushed(lease.id(), first));
       }

@@ -225,6 +225,7 @@ public final class Leader {
       case CoordinatorRequest.BeginRewrite r -> storage.beginRewrite(r);
       case CoordinatorRequest.DiscardStage r -> storage.discardStage(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
+      case CoordinatorRequest.NoteMissedCopies r -> storage.noteMissedCopies(r);
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);
@@ -235,8 +236,8 @@ public final class Leader {
       case CoordinatorRequest.SetLocks r -> locks.set(r);
       case CoordinatorRequest.NoteTry r -> tries.note(r);
       case CoordinatorRequest.FetchDuties r ->
-          workspace.answerAtLeisure(
-              () -> Duties.of(workspace.committed().cluster(), segmentDisks, r));
+          workspace.answerAtLeisure(() ->
+              Duties.of(workspace.context(), workspace.committed().cluster(), segmentDisks, r));
       case CoordinatorRequest.Busy r -> membership.busy(r);
       case AdminRequest<?> r -> admin.handle(r);
     };

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.Role;
+import io.tallow.wire.Segment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -86,17 +87,22 @@ public final class LostHistory {
               }
               // The folder's own version tells the salvage whether every lost split left notes.
               List<Change> salvaged = salvage.changes();
-              raiseVersion();
+              raiseVersion(salvaged);
               salvaged.forEach(workspace::change);
               skip();
             }));
   }
 
   /** An earlier version cannot record a skip, and its builds would not keep to one. */
-  private void raiseVersion() {
-    if (workspace.state().version() < Change.HistorySkipped.SINCE) {
-      LOG.warn("turning on cluster version {}", Change.HistorySkipped.SINCE);
-      workspace.change(new Change.VersionRaised(Change.HistorySkipped.SINCE));
+  private void raiseVersion(List<Change> salvaged) {
+    // A withdrawal shows that the lost history had turned its version on.
+    int needed =
+        salvaged.stream().anyMatch(Change.SegmentsSet.class::isInstance)
+            ? Segment.WITHDRAWAL_SINCE
+            : Change.HistorySkipped.SINCE;
+    if (workspace.state().version() < needed) {
+      LOG.warn("turning on cluster version {}", needed);
+      workspace.change(new Change.VersionRaised(needed));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.disks.CatchingUp;
 import io.tallow.coordinator.disks.LoneSegments;
 import io.tallow.coordinator.disks.SecondFailureRisks;
 import io.tallow.coordinator.health.Finding;
@@ -167,19 +168,17 @@ final class Reporter {
     return Math.max(0, (long) workspace.config().copies() * state.regions().all().size() - placed);
   }
 
-  /**
-   * The disk nodes with the only copy of a region or a log that should have more. They cannot be
-   * spared, so are not up.
-   */
+  /** The disk nodes of a region or a log that has too few. They cannot be spared, so are not up. */
   private Set<String> soleHolders() {
+    int copies = CatchingUp.copiesWhenHealthy(workspace.context());
     Stream<String> ofRegions =
         unplacedCopies() == 0
             ? Stream.empty()
             : state.regions().all().stream()
                 .map(region -> region.contents().disks())
-                .filter(disks -> disks.size() < workspace.config().fewestCopies())
+                .filter(disks -> disks.size() < copies)
                 .flatMap(List::stream);
-    return Stream.concat(ofRegions, LoneSegments.holders(workspace.context()))
+    return Stream.concat(ofRegions, LoneSegments.holders(workspace.context(), copies))
         .collect(Collectors.toSet());
   }
 
@@ -233,7 +232,8 @@ final class Reporter {
               case COORDINATOR, ARBITER ->
                   consensus.members().contains(new Consensus.Member(node.name(), true));
               case STORAGE -> lease != null && liveness.canServe(lease);
-              case DISK -> reply.disk() != null && reply.disk().caughtUp() && !soleHolder;
+              case DISK ->
+                  CatchingUp.isDone(workspace.context(), node.name(), reply.disk()) && !soleHolder;
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.disks.Withdrawals;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -8,7 +10,9 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
@@ -32,18 +36,42 @@ final class StorageRequests {
     state = workspace.state();
   }
 
-  /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */
   CompletableFuture<CoordinatorRequest.Rolled> roll(CoordinatorRequest.RollSegment request) {
+    Segment withdrawn = request.withdrawn();
+    if (withdrawn == null
+        || workspace.config().coordinators().size() > 1
+        || !isNew(request.next())) {
+      return open(request);
+    }
+    Term term = workspace.term();
+    CompletableFuture<Boolean> noted = workspace.promise();
+    Withdrawals.note(
+            term.environment().network(), withdrawn, state.readdressed(request.next()).replicas())
+        .thenAccept(isNoted -> term.soon(() -> noted.complete(isNoted)));
+    return noted.thenCompose(isNoted -> {
+      if (!isNoted) {
+        throw new TallowException(ErrorCode.UNAVAILABLE, "no disk node could note a withdrawal");
+      }
+      return open(request);
+    });
+  }
+
+  /** A revoked lease can open no further segment, so fencing its last one is enough (S11). */
+  private boolean isNew(Segment next) {
+    Lease lease = state.leases().findLive(next.lease());
+    Segment last = lease == null ? null : lease.lastSegment();
+    return lease != null && (last == null || last.id() < next.id());
+  }
+
+  private CompletableFuture<CoordinatorRequest.Rolled> open(
+      CoordinatorRequest.RollSegment request) {
     Segment next = request.next();
     Lease lease = state.leases().findLive(next.lease());
-    if (lease != null) {
-      Segment last = lease.lastSegment();
-      if (last == null || last.id() < next.id()) {
-        for (Segment segment : request.segments()) {
-          workspace.change(new Change.SegmentOpened(state.readdressed(segment)));
-        }
-        workspace.mayBeUsable(lease.node().name());
+    if (lease != null && isNew(next)) {
+      for (Segment segment : request.segments()) {
+        workspace.change(new Change.SegmentOpened(state.readdressed(segment)));
       }
+      workspace.mayBeUsable(lease.node().name());
     }
     return workspace.answer(() -> new CoordinatorRequest.Rolled(lease != null));
   }
@@ -115,6 +143,11 @@ final class StorageRequests {
             && workspace.ledger().unfinished().stream()
                 .noneMatch(each -> database.name().equals(each.tenant()));
     return workspace.answer(() -> new CoordinatorRequest.Permit(isIdle));
+  }
+
+  CompletableFuture<Done> noteMissedCopies(CoordinatorRequest.NoteMissedCopies request) {
+    workspace.change(new Change.CopiesMissed(request.disks()));
+    return workspace.answer(() -> Done.DONE);
   }
 
   CompletableFuture<Done> trim(CoordinatorRequest.TrimLog request) {

@@ -8,6 +8,7 @@ import io.tallow.model.ObjectName;
 import io.tallow.model.StatementTry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.version.Since;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RecordedChange;
 import io.tallow.wire.RegionSpec;
@@ -72,9 +73,17 @@ public sealed interface Change {
 
   record NodeRemoved(String node) implements Change {}
 
+  /** See {@link MissedCopies}. */
+  @Since(CoordinatorRequest.NoteMissedCopies.SINCE)
+  record CopiesMissed(List<String> disks) implements Change {}
+
   record LeaseGranted(long id, String node, long attempt, int mostRegions) implements Change {}
 
   record LeaseRevoked(long id) implements Change {}
+
+  /** Gives a log the withdrawn segments that a lone coordinator's older folder did not know. */
+  @Since(Segment.WITHDRAWAL_SINCE)
+  record SegmentsSet(long lease, List<Segment> segments) implements Change {}
 
   /** Adds a failover to the history, or replaces the one of the same lease. */
   record FailoverNoted(Reports.Failover failover) implements Change {}

@@ -48,11 +48,12 @@ public final class ClusterState {
       @Since(5) @Nullable List<SpentKeys.Image> spentKeys,
       @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
       @Since(5) @Nullable List<RecordedChange> history,
-      @Since(5) @Nullable List<PendingTables.Pending> pendingTables) {
+      @Since(5) @Nullable List<PendingTables.Pending> pendingTables,
+      @Since(5) @Nullable List<MissedCopies.Miss> missedCopies) {
     public static final Image EMPTY =
         new Image(
             0, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
-            List.of(), List.of(), null, false, null, null, null, null);
+            List.of(), List.of(), null, false, null, null, null, null, null);
 
     public Image with(List<Table> otherTables, List<Region> otherRegions) {
       return new Image(
@@ -73,7 +74,8 @@ public final class ClusterState {
           spentKeys,
           sessionLocks,
           history,
-          pendingTables);
+          pendingTables,
+          missedCopies);
     }
   }
 
@@ -94,6 +96,7 @@ public final class ClusterState {
   private final LockTable sessionLocks;
   private final ChangeHistory history;
   private final PendingTables pendingTables;
+  private final MissedCopies missedCopies;
   private final Sites sites = new Sites();
   private final TopologyMemo<LongSummaryStatistics> capacities =
       new TopologyMemo<>(
@@ -115,6 +118,7 @@ public final class ClusterState {
     sessionLocks = new LockTable(image.sessionLocks());
     history = new ChangeHistory(image.history());
     pendingTables = new PendingTables(image.pendingTables());
+    missedCopies = new MissedCopies(image.missedCopies());
     image.nodes().forEach(this::put);
     Objects.requireNonNullElse(image.builds(), List.<Build>of()).forEach(this::put);
     Objects.requireNonNullElse(image.failovers(), List.<Reports.Failover>of()).forEach(this::put);
@@ -146,7 +150,8 @@ public final class ClusterState {
         spentKeys.image(),
         sessionLocks.image(),
         history.image(),
-        pendingTables.image());
+        pendingTables.image(),
+        missedCopies.image());
   }
 
   public void apply(Change change, Observer observer) {
@@ -246,6 +251,10 @@ public final class ClusterState {
 
   public Regions regions() {
     return regions;
+  }
+
+  public MissedCopies missedCopies() {
+    return missedCopies;
   }
 
   public Sites sites() {
@@ -474,6 +483,7 @@ public final class ClusterState {
   void removeNode(String name) {
     nodesChanged();
     builds.remove(name);
+    missedCopies.forget(name);
     sites.refile(nodes.remove(name), null);
     nodesByRole.values().forEach(ofRole -> ofRole.remove(name));
   }

@@ -3,6 +3,7 @@ package io.tallow.coordinator.state;
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
@@ -50,6 +51,7 @@ final class Transition {
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
       case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));
       case Change.NodeRemoved c -> state.removeNode(c.node());
+      case Change.CopiesMissed c -> c.disks().forEach(this::noteMiss);
       case Change.LeaseGranted c -> grant(c);
       case Change.LeaseRevoked c -> {
         put(leases.get(c.id()).with(Lease.Phase.REVOKED));
@@ -58,9 +60,14 @@ final class Transition {
       case Change.FailoverNoted c -> state.put(c.failover());
       case Change.LeaseSealed c -> seal(leases.get(c.id()), c.last());
       case Change.SegmentOpened c -> roll(leases.get(c.segment().lease()), c.segment());
-      case Change.SegmentReplicasSet c ->
-          setReplicas(
-              leases.get(c.lease()), s -> s.id() == c.segmentId() ? c.replicas() : s.replicas());
+      case Change.SegmentReplicasSet c -> {
+        setReplicas(
+            leases.get(c.lease()), s -> s.id() == c.segmentId() ? c.replicas() : s.replicas());
+        leases.get(c.lease()).segments().stream()
+            .filter(s -> s.id() == c.segmentId())
+            .forEach(this::noteMisses);
+      }
+      case Change.SegmentsSet c -> put(leases.get(c.lease()).with(c.segments()));
       case Change.LogFlushed c -> {
         put(leases.get(c.lease()).flushed(c.beforeEntry()));
         prune(c.lease());
@@ -208,6 +215,7 @@ final class Transition {
     if (!segments.isEmpty()) {
       Segment last = segments.removeLast();
       segments.add(last.endingAt(next.firstEntry()));
+      noteMisses(segments.getLast());
     }
     segments.add(next);
     put(lease.with(segments));
@@ -217,11 +225,29 @@ final class Transition {
   private void seal(Lease lease, @Nullable Segment last) {
     List<Segment> segments = new ArrayList<>(lease.segments());
     if (last != null) {
-      segments.set(segments.size() - 1, last);
+      // A salvage may have cut the segment while it was being sealed.
+      Segment open = segments.removeLast();
+      long first = open.firstEntry();
+      segments.add(last.part(open.id(), first, Math.max(first, last.endEntry())));
+      noteMisses(last);
     }
     put(lease.with(segments).with(Lease.Phase.SEALED));
     regions.ownedBy(lease.id()).forEach(this::keepPromise);
     prune(lease.id());
+  }
+
+  /** If two syncs acknowledged a segment's entries, any of its replicas may lack a third copy. */
+  private void noteMisses(Segment sealed) {
+    if (sealed.syncsNeeded() < 3 && sealed.endEntry() > sealed.firstEntry()) {
+      sealed.replicas().forEach(replica -> noteMiss(replica.name()));
+    }
+  }
+
+  private void noteMiss(String disk) {
+    if (state.version() >= CoordinatorRequest.NoteMissedCopies.SINCE
+        && state.findNode(disk) != null) {
+      state.missedCopies().note(disk, state.index());
+    }
   }
 
   private void setReplicas(Lease lease, Function<Segment, List<NodeIdentity>> replicas) {

@@ -51,8 +51,13 @@ public final class QuorumLog implements SharedLog {
     return writer;
   }
 
+  /** Whether the cluster has the hosts and the settings to survive the loss of two. */
+  boolean wantsFourReplicas() {
+    return latest != null && latest.wantedReplicas() >= 4;
+  }
+
   /** The syncs that the latest log needs for each entry now. */
-  public int syncsNeeded() {
+  int syncsNeeded() {
     return latest == null ? 2 : latest.syncsNeeded();
   }
 

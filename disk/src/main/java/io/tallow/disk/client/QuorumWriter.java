@@ -185,6 +185,10 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     return segments.syncsNeeded();
   }
 
+  int wantedReplicas() {
+    return segments.wantedReplicas();
+  }
+
   private void awaitOldest() {
     if (!rounds.isEmpty()) {
       spare.awaitUntil(rounds.element().since() + roundDelay.limitNanos());

@@ -13,6 +13,7 @@ import io.tallow.wire.DiskRequest.RetainObjects;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
+import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -34,14 +35,33 @@ public final class ReplicatedObjects implements ObjectStore {
   private final HedgedReads reads;
 
   private final IntSupplier copiesNeeded;
+  private final AfterQuorum afterQuorum;
+
+  /** What remains to be done for a new object, given the calls that store it. */
+  private interface AfterQuorum {
+    AfterQuorum NOTHING = (_, _) -> CompletableFuture.completedFuture(Done.DONE);
+
+    CompletableFuture<Done> run(Placement placement, List<CompletableFuture<Done>> calls);
+  }
 
   /** For objects that hold no rows, which count with two copies. */
   public ReplicatedObjects(Loop loop, Network network) {
-    this(loop, network, () -> 2);
+    this(loop, network, () -> 2, AfterQuorum.NOTHING);
   }
 
   /** An object takes the place of log entries, so it needs as many copies as they did (S14). */
-  public ReplicatedObjects(Loop loop, Network network, IntSupplier copiesNeeded) {
+  public ReplicatedObjects(
+      Loop loop, Network network, QuorumLog log, CoordinatorClient coordinator) {
+    this(
+        loop,
+        network,
+        log::syncsNeeded,
+        new MissedObjects(loop, coordinator, log::wantsFourReplicas)::report);
+  }
+
+  private ReplicatedObjects(
+      Loop loop, Network network, IntSupplier copiesNeeded, AfterQuorum afterQuorum) {
+    this.afterQuorum = afterQuorum;
     this.copiesNeeded = copiesNeeded;
     this.network = network;
     this.reads = new HedgedReads(loop, network);
@@ -56,11 +76,7 @@ public final class ReplicatedObjects implements ObjectStore {
               ErrorCode.TOO_LARGE,
               "an object of " + bytes.length + " bytes is over the limit of " + MAX_OBJECT_BYTES));
     }
-    return askQuorum(
-        placement,
-        copiesNeeded.getAsInt(),
-        to -> new PutObject(regionId, name, bytes, to),
-        "store an object");
+    return store(placement, to -> new PutObject(regionId, name, bytes, to), "store an object");
   }
 
   @Override
@@ -77,31 +93,36 @@ public final class ReplicatedObjects implements ObjectStore {
   public CompletableFuture<Done> retain(
       Placement placement, long regionId, List<ObjectName> live, ObjectName bound) {
     Retention retention = new Retention(List.copyOf(live), bound);
-    return askQuorum(
-        placement, 2, _ -> new RetainObjects(regionId, retention), "delete old objects");
+    return awaitQuorum(
+        askAll(placement, _ -> new RetainObjects(regionId, retention)), 2, "delete old objects");
   }
 
   @Override
   public CompletableFuture<Done> link(
       Placement placement, long parentId, long childId, List<ObjectName> names) {
     List<Address> sources = Replicas.addresses(placement.disks());
-    return askQuorum(
+    return store(
         placement,
-        copiesNeeded.getAsInt(),
         to -> new LinkObjects(parentId, childId, List.copyOf(names), sources, to),
         "link objects");
   }
 
-  private CompletableFuture<Done> askQuorum(
-      Placement placement,
-      int needed,
-      Function<String, DiskRequest<Done>> requestFor,
-      String what) {
-    return Quorum.await(
-        placement.disks().stream()
-            .map(disk -> network.call(disk.address(), requestFor.apply(disk.name()), TIMEOUT))
-            .toList(),
-        Math.clamp(placement.disks().size(), 1, needed),
-        what);
+  private CompletableFuture<Done> store(
+      Placement placement, Function<String, DiskRequest<Done>> requestFor, String what) {
+    List<CompletableFuture<Done>> calls = askAll(placement, requestFor);
+    return awaitQuorum(calls, copiesNeeded.getAsInt(), what)
+        .thenCompose(_ -> afterQuorum.run(placement, calls));
+  }
+
+  private List<CompletableFuture<Done>> askAll(
+      Placement placement, Function<String, DiskRequest<Done>> requestFor) {
+    return placement.disks().stream()
+        .map(disk -> network.call(disk.address(), requestFor.apply(disk.name()), TIMEOUT))
+        .toList();
+  }
+
+  private static CompletableFuture<Done> awaitQuorum(
+      List<CompletableFuture<Done>> calls, int needed, String what) {
+    return Quorum.await(calls, Math.clamp(calls.size(), 1, needed), what);
   }
 }

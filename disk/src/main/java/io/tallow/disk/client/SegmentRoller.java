@@ -123,6 +123,10 @@ final class SegmentRoller {
     return committed.segment().syncsNeeded();
   }
 
+  int wantedReplicas() {
+    return wantedCopies;
+  }
+
   boolean reachesDisks() {
     return committed.streams().isEmpty() ? !searchFailed : committed.hasWorkingQuorum();
   }

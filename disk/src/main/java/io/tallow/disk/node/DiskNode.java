@@ -9,6 +9,7 @@ import io.tallow.disk.upkeep.EarlierBoots;
 import io.tallow.disk.upkeep.StampFile;
 import io.tallow.disk.upkeep.Upkeep;
 import io.tallow.disk.upkeep.VoidPacts;
+import io.tallow.disk.upkeep.WithdrawalNotes;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.DiskHealth;
@@ -123,6 +124,7 @@ public final class DiskNode {
     final LogStore logs;
     final ObjectFolders objects;
     final VoidPacts pacts;
+    final WithdrawalNotes withdrawals;
     final WriterGate gate;
     final Upkeep upkeep;
     final Presence presence;
@@ -134,6 +136,7 @@ public final class DiskNode {
       try {
         // These are tiny, and nothing is served yet.
         pacts = new VoidPacts(environment.loop(), environment.volume());
+        withdrawals = new WithdrawalNotes(environment.loop(), environment.volume());
         stamp = new StampFile(environment.loop(), environment.volume());
         boots = EarlierBoots.readAndAdd(environment.loop(), environment.volume(), self.bootId());
       } catch (IOException unreadable) {
@@ -185,7 +188,8 @@ public final class DiskNode {
               upkeep.missingCopies(),
               objects.regionCount(),
               condition.freeBytes(),
-              upkeep.objectRepair().awaitingRoom());
+              upkeep.objectRepair().awaitingRoom(),
+              upkeep.repairedMiss());
       return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health)
           .withSyncMillis(syncTimer.usualMillis());
     }
@@ -267,11 +271,13 @@ public final class DiskNode {
         case CompareFolders compare ->
             CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
         case DiskRequest.WitnessPact witness -> pacts.witness(witness);
+        case DiskRequest.NoteWithdrawal note -> withdrawals.add(note.withdrawal());
         case DiskRequest.TakeStock _ ->
             CompletableFuture.completedFuture(
                 new DiskRequest.Stock(
                     logs.leases().stream().map(logs::held).toList(),
-                    objects.regionIds().stream().map(objects::list).toList()));
+                    objects.regionIds().stream().map(objects::list).toList(),
+                    withdrawals.all()));
         case RestoreRegions restore -> upkeep.restore(restore.regions());
       };
     }

@@ -63,6 +63,12 @@ public final class Upkeep {
   private boolean askingForRegions;
   private Loop.Timer nextComparison = () -> {};
 
+  // The leader's latest miss when logs were last found whole, when objects were, and when the
+  // latest comparison of objects began.
+  private long missOfWholeLogs;
+  private long missOfWholeObjects;
+  private long missOfComparison;
+
   public Upkeep(
       Environment environment,
       NodeIdentity self,
@@ -121,6 +127,10 @@ public final class Upkeep {
     return logsChecked && objectsChecked && restores == 0 && missingCopies() == 0;
   }
 
+  public long repairedMiss() {
+    return Math.min(missOfWholeLogs, missOfWholeObjects);
+  }
+
   public int missingCopies() {
     int objects = Math.max(missingObjects, folders.damagedObjects());
     boolean filling = !objectsChecked || restores > 0;
@@ -163,7 +173,9 @@ public final class Upkeep {
             .filter(LogDuty::misplaced)
             .map(LogDuty::lease)
             .collect(Collectors.toSet()));
-    if (duties.draining() || folders.damagedObjects() > missingObjects) {
+    if (duties.draining()
+        || folders.damagedObjects() > missingObjects
+        || (duties.latestMiss() > missOfComparison && !comparing)) {
       tendObjects();
     }
     if (!restoringLogs) {
@@ -173,7 +185,10 @@ public final class Upkeep {
           .whenComplete((missing, failure) -> {
             restoringLogs = false;
             missingSegments = failure == null ? missing : missingSegments;
-            logsChecked |= failure == null && missing == 0;
+            if (failure == null && missing == 0) {
+              logsChecked = true;
+              missOfWholeLogs = duties.latestMiss();
+            }
           });
     }
   }
@@ -188,16 +203,15 @@ public final class Upkeep {
     Set<Long> fetched = objectRepair.regionsBeingFetched();
     long moment = folders.now();
     fetchDuties(List.of(), held)
-        .thenApply(regionDuties::after)
         .whenComplete((duties, failure) -> {
           askingForRegions = false;
           if (failure != null) {
             tendObjectsAgain(false);
             return;
           }
-          regionDuties = duties;
+          regionDuties = regionDuties.after(duties);
           tendObjectsAfter(settings.comparisonPeriod());
-          applyRegionDuties(held, fetched, moment);
+          applyRegionDuties(held, fetched, moment, duties.latestMiss());
         });
   }
 
@@ -214,7 +228,7 @@ public final class Upkeep {
   /**
    * The regions that were held or being fetched are those from before the duties were asked for.
    */
-  private void applyRegionDuties(List<Long> held, Set<Long> fetched, long moment) {
+  private void applyRegionDuties(List<Long> held, Set<Long> fetched, long moment, long miss) {
     Set<Long> dropped = new TreeSet<>(held);
     List<RegionDuty> own = new ArrayList<>();
     List<RegionDuty> former = new ArrayList<>();
@@ -227,6 +241,7 @@ public final class Upkeep {
     objectRepair.stopFetching(fetched);
     if (!comparing) {
       comparing = true;
+      missOfComparison = miss;
       compare(own, former, moment)
           .whenComplete((settled, failure) -> {
             comparing = false;
@@ -256,7 +271,10 @@ public final class Upkeep {
   private boolean note(ObjectRepair.Shortfall shortfall, int failedHandovers) {
     missingObjects = Math.max(shortfall.missingObjects, folders.damagedObjects()) + failedHandovers;
     boolean settled = missingObjects == 0 && shortfall.silentPeers.isEmpty();
-    objectsChecked |= settled;
+    if (settled) {
+      objectsChecked = true;
+      missOfWholeObjects = missOfComparison;
+    }
     return settled;
   }
 }

@@ -1,0 +1,71 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Operation;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A cluster of four or more hosts looks healthy only once everything has three copies (S14). It
+ * takes {@code -Dtallow.seeds}.
+ */
+final class ThreeCopiesTest {
+  private static final long ROOMY = 1L << 40;
+
+  @Test
+  void twoDisksThatWereFullHaveCaughtUpBeforeTheOtherTwoFail() {
+    Stage stage = new Stage(1, Duration.ofSeconds(1));
+    fillForAWhile(stage, List.of("disk-1", "disk-3"));
+    CopyCount.checkOnceHealthy(stage);
+
+    stage.cluster.machines().forEach(Machine::losePower);
+    stage.cluster.onHost("host-4").forEach(stage.cluster::destroy);
+    stage.world.machine("disk-2").replaceVolume(new SimulatedVolume());
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.awaitService();
+  }
+
+  @Test
+  void rowsThatWereLoggedOnTwoDisksGetAThirdCopy() {
+    Stage stage = new Stage(1, Duration.ofMinutes(3));
+    fillForAWhile(stage, List.of("disk-1", "disk-3"));
+    CopyCount.checkOnceHealthy(stage);
+  }
+
+  @Test
+  void soDoesEverythingAfterAnyFaults() {
+    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-12"), ThreeCopiesTest::strike))
+        .isEmpty();
+  }
+
+  private static Stage strike(long seed) {
+    Stage stage = new Stage(seed);
+    stage.slowLoad(Duration.ofMillis(400));
+    RandomGenerator random = stage.world.random();
+    var faults = new Faults(stage.world, stage.cluster, stage.consensus, _ -> {});
+    for (int round = random.nextInt(1, 4); round > 0; round--) {
+      var _ = stage.start(new Operation.SplitRegion(stage.region().id()));
+      for (int fault = random.nextInt(3); fault > 0; fault--) {
+        stage.world.schedule(Duration.ofMillis(random.nextInt(4000)), faults::inject);
+      }
+      fillForAWhile(
+          stage, random.ints(random.nextInt(3), 1, 5).mapToObj(disk -> "disk-" + disk).toList());
+    }
+    faults.stop();
+    // The leader needs a probe to learn of the latest fault.
+    stage.world.runFor(Duration.ofSeconds(1));
+    CopyCount.checkOnceHealthy(stage);
+    return stage;
+  }
+
+  private static void fillForAWhile(Stage stage, List<String> disks) {
+    disks.forEach(disk -> stage.world.machine(disk).volume().setFreeBytes(1));
+    stage.world.runFor(Duration.ofSeconds(5));
+    disks.forEach(disk -> stage.world.machine(disk).volume().setFreeBytes(ROOMY));
+  }
+}

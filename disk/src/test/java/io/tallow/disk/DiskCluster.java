@@ -50,6 +50,7 @@ final class DiskCluster {
   private final Map<Integer, CompletableFuture<Done>> starts = new HashMap<>();
   private final Map<Integer, NodeIdentity> identities = new HashMap<>();
 
+  private final List<CoordinatorClient> clients = new ArrayList<>();
   private final DiskSettings settings;
 
   DiskCluster(long seed, int disks) {
@@ -258,8 +259,15 @@ final class DiskCluster {
     return new QuorumLog(environment.loop(), environment.network(), clientOn(environment));
   }
 
+  /** Tells the nodes and writers that exist by now, as the leader's probes would. */
+  void turnOnVersion(int version) {
+    clients.forEach(each -> each.learnVersion(version));
+  }
+
   private CoordinatorClient clientOn(Environment environment) {
-    return new CoordinatorClient(
-        environment.loop(), environment.network(), List.of(coordinatorMachine.address()));
+    clients.add(
+        new CoordinatorClient(
+            environment.loop(), environment.network(), List.of(coordinatorMachine.address())));
+    return clients.getLast();
   }
 }

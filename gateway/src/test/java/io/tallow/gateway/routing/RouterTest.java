@@ -83,8 +83,23 @@ class RouterTest {
 
     var tries = cluster.owner.received;
     assertThat(tries).hasSize(4).allMatch(batch -> batch.id().equals(tries.getFirst().id()));
+    assertThat(tries).noneMatch(batch -> batch.firstInEpoch());
     assertThat(tries.get(1).unanswered()).isNull();
     assertThat(tries.get(3).unanswered()).isNotNull().isEqualTo(tries.get(2).unanswered());
+  }
+
+  @Test
+  void onlyTheFirstResendInAnEpochSaysThatItIs() {
+    cluster.ownerMachine.pause();
+    cluster.spare.answers.add(Outcome.UNKNOWN);
+    var write = cluster.send("north", "m v=1 1");
+    cluster.world.runFor(MOMENT);
+    cluster.coordinator.assign(region, 2, cluster.spareNode);
+    cluster.world.await(write);
+
+    assertThat(cluster.spare.received)
+        .extracting(batch -> batch.firstInEpoch())
+        .containsExactly(true, false);
   }
 
   @Test

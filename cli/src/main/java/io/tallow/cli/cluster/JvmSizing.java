@@ -89,11 +89,6 @@ final class JvmSizing {
                 "-XX:MaxHeapFreeRatio=35",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     flags.addAll(collector(cores, heap));
-    if (kind == NodeKind.COORDINATOR) {
-      // On a virtual machine, the first touch of a huge page can stall a leader until it is
-      // replaced.
-      flags.add("-XX:-UseTransparentHugePages");
-    }
     // A storage node with less than a core never earns back what the optimizing compiler costs.
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);

@@ -39,9 +39,7 @@ record Release(Path launcher, Path jar) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + launcher.resolveSibling("jvm.options"));
-    if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
-      // A node that wakes for one request at a time misses the address cache far less.
-      command.add("-XX:+UseTransparentHugePages");
+    if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:TrimNativeHeapInterval=20000");
     }
     command.addAll(flags);

@@ -163,6 +163,11 @@ public final class ColumnarEngine implements Engine {
   }
 
   @Override
+  public boolean mayKeepTotals(ScanPlan plan, long nowNanos) {
+    return plan.minTime() >= nowNanos - CompactionPolicy.HOT_NANOS && Scanner.canUseMinutes(plan);
+  }
+
+  @Override
   public long oldestTime(ObjectName manifest, byte[] contents) {
     return Manifest.decode(manifest, contents, RegionObjects.NONE, resources.cache()).minTime();
   }

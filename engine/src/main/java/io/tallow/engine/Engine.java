@@ -39,6 +39,9 @@ public interface Engine {
   /** Returns the codes of the fields that a plan reads. */
   int[] fieldsOf(ScanPlan plan);
 
+  /** Whether a scan may compute totals by minute, which later ones then use in place of rows. */
+  boolean mayKeepTotals(ScanPlan plan, long nowNanos);
+
   /** Gives the earliest time in the objects that a manifest lists, or {@code Long.MAX_VALUE}. */
   long oldestTime(ObjectName manifest, byte[] contents);
 

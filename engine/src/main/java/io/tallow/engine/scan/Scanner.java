@@ -40,6 +40,10 @@ public final class Scanner {
     return new ScanColumns(plan).fields;
   }
 
+  public static boolean canUseMinutes(ScanPlan plan) {
+    return plan.output() instanceof ScanPlan.Groups && new ScanColumns(plan).measures() != null;
+  }
+
   int parallelism() {
     return parallelism;
   }

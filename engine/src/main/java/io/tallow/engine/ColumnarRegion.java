@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.codec.Effort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -268,12 +269,12 @@ final class ColumnarRegion implements RegionStore {
             RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
             nowNanos);
     if (!withMinutes) {
-      return new Replacement(plan);
+      return new Replacement(plan, Effort.QUICK);
     }
     RegionView flushed = viewWith(frozen, false);
     endFlushOfMinutes();
     flushOfMinutes = minutes.snapshots().open(active.position());
-    return new Replacement(plan) {
+    return new Replacement(plan, Effort.QUICK) {
       @Override
       CompletableFuture<Manifest> contents() {
         return super.contents()
@@ -313,7 +314,7 @@ final class ColumnarRegion implements RegionStore {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
-    return plan == null ? null : new Replacement(plan);
+    return plan == null ? null : new Replacement(plan, !full && plan.mergesRecentRows() ? Effort.QUICK : Effort.THOROUGH);
   }
 
   @Override
@@ -363,7 +364,7 @@ final class ColumnarRegion implements RegionStore {
     TableSchema kept = RollupKeeper.sparingUnsealed(schema, readable(), nowNanos);
     return new Replacement(
         new RewritePlan(
-            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos));
+            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos), Effort.QUICK);
   }
 
   @Override
@@ -393,7 +394,7 @@ final class ColumnarRegion implements RegionStore {
                     List.of(rows),
                     request.table(),
                     request.nowNanos());
-            RunRewriter work = RunRewriter.of(resources, folder, plan);
+            RunRewriter work = RunRewriter.of(resources, folder, plan, Effort.THOROUGH);
             rewriter = work;
             return new Revision() {
               @Override
@@ -635,9 +636,9 @@ final class ColumnarRegion implements RegionStore {
     private final RewritePlan plan;
     private final RunRewriter work;
 
-    Replacement(RewritePlan plan) {
+    Replacement(RewritePlan plan, Effort effort) {
       this.plan = plan;
-      work = RunRewriter.of(resources, folder, plan);
+      work = RunRewriter.of(resources, folder, plan, effort);
       rewriter = work;
     }
 

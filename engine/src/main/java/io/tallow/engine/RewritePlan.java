@@ -44,8 +44,7 @@ record RewritePlan(
     FLUSH,
     COMPACTION,
     DIGEST,
-    CORRECTION,
-    BUCKETS
+    CORRECTION
   }
 
   RewritePlan(
@@ -76,6 +75,12 @@ record RewritePlan(
   long lastFlush() {
     long earlier = end == 0 ? 0 : manifest.runs().get(end - 1).lastFlush();
     return start < end ? earlier : Math.max(nowNanos, earlier);
+  }
+
+  /** Whether it merges recent rows, which are read often and will be merged again. */
+  boolean mergesRecentRows() {
+    return kind == Kind.COMPACTION && input().stream().anyMatch(each -> each.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS)
+        && input().stream().allMatch(each -> each.extent().minTime() >= nowNanos - 2 * CompactionPolicy.HOT_NANOS);
   }
 
   /** Returns the region's manifest once these objects have been written. */

@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.codec.Effort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -269,7 +270,7 @@ final class RollupKeeper {
           new CompactionPolicy(range, stored.buckets(), table, nowNanos, MOST_RUNS, 0).plan(false);
       return plan == null
           ? null
-          : () -> write(plan).thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
+          : () -> write(plan, Effort.THOROUGH).thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
     CompletableFuture<StoredRollup> refreshBlock(RegionView rows) {
@@ -361,19 +362,18 @@ final class RollupKeeper {
           .thenCompose(rows ->
               write(
                   new RewritePlan(
-                      RewritePlan.Kind.BUCKETS,
+                      RewritePlan.Kind.CORRECTION,
                       range,
                       Manifest.EMPTY,
                       0,
                       0,
                       List.of(rows),
-                      table,
-                      nowNanos)))
-          .whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
+                      table, nowNanos), Effort.HASTY))
+.whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
     }
 
-    private CompletableFuture<List<StoredObject>> write(RewritePlan plan) {
-      RunRewriter work = RunRewriter.of(resources, folder, plan);
+    private CompletableFuture<List<StoredObject>> write(RewritePlan plan, Effort effort) {
+      RunRewriter work = RunRewriter.of(resources, folder, plan, effort);
       rewriter = work;
       if (isStopped) {
         stop();

@@ -58,25 +58,19 @@ final class RunRewriter {
   private RunRewriter(
       ColumnarEngine.Resources resources,
       RegionObjects folder,
-      RewritePlan.Kind kind,
-      boolean isHot) {
+      RewritePlan.Kind kind, Effort effort, boolean isHot) {
     this.resources = resources;
     this.folder = folder;
     this.isHot = isHot;
-    effort =
-        switch (kind) {
-          case FLUSH -> Effort.QUICK;
-          case BUCKETS -> Effort.HASTY;
-          case COMPACTION, DIGEST, CORRECTION -> Effort.THOROUGH;
-        };
+    this.effort = effort;
     memory = resources.rewriteMemory().open(kind.name());
   }
 
   static RunRewriter of(
-      ColumnarEngine.Resources resources, RegionObjects folder, RewritePlan plan) {
+      ColumnarEngine.Resources resources, RegionObjects folder, RewritePlan plan, Effort effort) {
     // Rows that arrived lately are the ones that queries ask for.
     boolean isHot = plan.lastFlush() >= plan.nowNanos() - CompactionPolicy.HOT_NANOS;
-    return new RunRewriter(resources, folder, plan.kind(), isHot);
+    return new RunRewriter(resources, folder, plan.kind(), effort, isHot);
   }
 
   CompletableFuture<List<StoredObject>> run(RewritePlan plan) {

@@ -103,8 +103,7 @@ public final class ColumnarEngine implements Engine {
   ColumnarEngine(Resources resources, int parallelism) {
     this.resources = resources;
     EngineMemory limits = resources.limits();
-    scanner =
-        new Scanner(parallelism, resources.scanMemory(), resources.caches(), limits.lastValues());
+    scanner = new Scanner(parallelism, resources.caches(), limits.lastValues());
   }
 
   @Override

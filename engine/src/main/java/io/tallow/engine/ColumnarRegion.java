@@ -1,9 +1,9 @@
 package io.tallow.engine;
 
-import io.tallow.engine.codec.Effort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.engine.codec.Effort;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.minutes.OpenSnapshots;
@@ -314,7 +314,9 @@ final class ColumnarRegion implements RegionStore {
       // Nothing was written since the last flush, so other regions need the room more.
       replaceActive();
     }
-    return plan == null ? null : new Replacement(plan, !full && plan.mergesRecentRows() ? Effort.QUICK : Effort.THOROUGH);
+    return plan == null
+        ? null
+        : new Replacement(plan, !full && plan.mergesRecentRows() ? Effort.QUICK : Effort.THOROUGH);
   }
 
   @Override
@@ -364,7 +366,8 @@ final class ColumnarRegion implements RegionStore {
     TableSchema kept = RollupKeeper.sparingUnsealed(schema, readable(), nowNanos);
     return new Replacement(
         new RewritePlan(
-            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos), Effort.QUICK);
+            RewritePlan.Kind.COMPACTION, range, readable(), 0, 0, List.of(), kept, nowNanos),
+        Effort.QUICK);
   }
 
   @Override

@@ -79,8 +79,11 @@ record RewritePlan(
 
   /** Whether it merges recent rows, which are read often and will be merged again. */
   boolean mergesRecentRows() {
-    return kind == Kind.COMPACTION && input().stream().anyMatch(each -> each.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS)
-        && input().stream().allMatch(each -> each.extent().minTime() >= nowNanos - 2 * CompactionPolicy.HOT_NANOS);
+    return kind == Kind.COMPACTION
+        && input().stream()
+            .anyMatch(each -> each.extent().maxTime() >= nowNanos - CompactionPolicy.HOT_NANOS)
+        && input().stream()
+            .allMatch(each -> each.extent().minTime() >= nowNanos - 2 * CompactionPolicy.HOT_NANOS);
   }
 
   /** Returns the region's manifest once these objects have been written. */

@@ -1,10 +1,10 @@
 package io.tallow.engine;
 
-import io.tallow.engine.codec.Effort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.engine.codec.Effort;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
@@ -270,7 +270,9 @@ final class RollupKeeper {
           new CompactionPolicy(range, stored.buckets(), table, nowNanos, MOST_RUNS, 0).plan(false);
       return plan == null
           ? null
-          : () -> write(plan, Effort.THOROUGH).thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
+          : () ->
+              write(plan, Effort.THOROUGH)
+                  .thenApply(objects -> stored.withBuckets(plan.manifestWith(objects)));
     }
 
     CompletableFuture<StoredRollup> refreshBlock(RegionView rows) {
@@ -368,8 +370,10 @@ final class RollupKeeper {
                       0,
                       0,
                       List.of(rows),
-                      table, nowNanos), Effort.HASTY))
-.whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
+                      table,
+                      nowNanos),
+                  Effort.HASTY))
+          .whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
     }
 
     private CompletableFuture<List<StoredObject>> write(RewritePlan plan, Effort effort) {

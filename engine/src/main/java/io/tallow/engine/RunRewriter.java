@@ -58,7 +58,9 @@ final class RunRewriter {
   private RunRewriter(
       ColumnarEngine.Resources resources,
       RegionObjects folder,
-      RewritePlan.Kind kind, Effort effort, boolean isHot) {
+      RewritePlan.Kind kind,
+      Effort effort,
+      boolean isHot) {
     this.resources = resources;
     this.folder = folder;
     this.isHot = isHot;

@@ -68,7 +68,7 @@ final class TestRegion {
     folder = new MemoryFolder(workers);
     resources = ColumnarEngine.Resources.of(workers, limits, clock, objectBytes);
     engine = new ColumnarEngine(resources, 3);
-    scanner = new Scanner(3, resources.scanMemory(), new CacheRoom(), 16 << 20);
+    scanner = new Scanner(3, new CacheRoom(), 16 << 20);
     store = engine.open(KeyRange.ALL, null, folder).join();
   }
 

@@ -66,7 +66,10 @@ final class MinuteRefresh {
     CompletableFuture<?> other = minutes.beginRefresh(query.measures(), done);
     (other == null
             ? completedFuture(stale)
-            : other.thenApplyAsync(_ -> stale.again(), allotment.turns()))
+            : allotment
+                .memory()
+                .waitingFor(other)
+                .thenApplyAsync(_ -> stale.again(), allotment.turns()))
         .thenCompose(this::refresh)
         .whenComplete((_, failure) -> {
           if (failure != null || stale.isDropped()) {

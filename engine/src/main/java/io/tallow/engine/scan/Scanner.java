@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.minutes.Measure;
 import io.tallow.engine.object.CacheRoom;
-import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
@@ -27,12 +26,12 @@ public final class Scanner {
   private static final int MOST_TAG_VALUES_ON_CALLER = 256;
 
   private final int parallelism;
-  private final MemoryBudget scanMemory;
+
   private final LatestIndex latest;
 
-  public Scanner(int parallelism, MemoryBudget scanMemory, CacheRoom room, long lastValueBytes) {
+  public Scanner(int parallelism, CacheRoom room, long lastValueBytes) {
     latest = new LatestIndex(room, lastValueBytes);
-    this.scanMemory = scanMemory;
+
     this.parallelism = parallelism;
   }
 
@@ -52,7 +51,7 @@ public final class Scanner {
   Allotment withOwnAccount(Allotment scan) {
     return new Allotment(
         scan.turns(),
-        scanMemory.open(scan.memory().tenant()),
+        scan.memory().openPart(),
         scan.nanoClock(),
         scan.pieceBytes(),
         scan.sieveBytes());

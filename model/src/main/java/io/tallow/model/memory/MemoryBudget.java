@@ -79,7 +79,7 @@ public final class MemoryBudget {
 
   /** Opens an empty reservation. */
   public Reservation open(String tenant) {
-    return new Reservation(tenant);
+    return new Reservation(tenant, null);
   }
 
   /** Returns the most that one reservation can hold. */
@@ -139,7 +139,8 @@ public final class MemoryBudget {
   private void endDeadlock(List<Runnable> answers) {
     List<Waiter> all = waitersByTenant.values().stream().flatMap(Set::stream).toList();
     all.stream().filter(waiter -> answer(waiter, answers)).forEach(this::forget);
-    if (answers.isEmpty() && all.stream().allMatch(waiter -> waiter.reservation.borrowed == 0)) {
+    if (answers.isEmpty()
+        && all.stream().allMatch(waiter -> waiter.reservation.whole.borrowedInAll == 0)) {
       Waiter largest =
           Collections.max(all, Comparator.comparingLong(waiter -> waiter.reservation.amount));
       forget(largest);
@@ -152,16 +153,16 @@ public final class MemoryBudget {
     waitersByTenant
         .computeIfAbsent(owner.tenant, _ -> new TreeSet<>(Waiter.SMALLEST_FIRST))
         .add(waiter);
-    heldByWaiters += owner.waiters.isEmpty() ? owner.amount : 0;
-    owner.waiters.add(waiter);
+    owner.whole.countWaits(1);
+    owner.whole.waiters.add(waiter);
   }
 
   private void forget(Waiter waiter) {
     Reservation owner = waiter.reservation;
     waitersByTenant.computeIfPresent(
         owner.tenant, (_, line) -> line.remove(waiter) && line.isEmpty() ? null : line);
-    owner.waiters.remove(waiter);
-    heldByWaiters -= owner.waiters.isEmpty() ? owner.amount : 0;
+    owner.whole.waiters.remove(waiter);
+    owner.whole.countWaits(-1);
   }
 
   private boolean answer(Waiter waiter, List<Runnable> answers) {
@@ -176,7 +177,15 @@ public final class MemoryBudget {
   /** What one piece of work holds. Whoever opens it closes it, once that work has ended. */
   public final class Reservation implements AutoCloseable {
     private final String tenant;
+
+    /** The reservation that it is a part of, or itself. Only that keeps the next four fields. */
+    private final Reservation whole;
+
     private final List<Waiter> waiters = new ArrayList<>(0);
+    private int waitsInAll;
+    private long amountInAll;
+    private long borrowedInAll;
+
     private @Nullable Account account;
     private long amount;
     private long borrowed;
@@ -187,8 +196,36 @@ public final class MemoryBudget {
 
     private boolean hasOtherReasonToStop;
 
-    private Reservation(String tenant) {
+    private Reservation(String tenant, @Nullable Reservation whole) {
       this.tenant = tenant;
+      this.whole = whole == null ? this : whole;
+    }
+
+    /**
+     * Opens a reservation for a part of this work, which can fail or end alone. Once this one is
+     * stopped, the part may go on but not wait.
+     */
+    public Reservation openPart() {
+      return new Reservation(tenant, whole);
+    }
+
+    /** Notes a wait for other work, which may itself be waiting for memory that this one holds. */
+    public <T> CompletableFuture<T> waitingFor(CompletableFuture<T> other) {
+      synchronized (MemoryBudget.this) {
+        whole.countWaits(1);
+      }
+      wakeWaiters();
+      return other.whenComplete((_, _) -> {
+        synchronized (MemoryBudget.this) {
+          whole.countWaits(-1);
+        }
+      });
+    }
+
+    private void countWaits(int more) {
+      heldByWaiters -= waitsInAll > 0 ? amountInAll : 0;
+      waitsInAll += more;
+      heldByWaiters += waitsInAll > 0 ? amountInAll : 0;
     }
 
     public String tenant() {
@@ -228,6 +265,7 @@ public final class MemoryBudget {
       if (bytes > 0) {
         synchronized (MemoryBudget.this) {
           borrowed -= bytes;
+          whole.borrowedInAll -= bytes;
         }
         release(bytes);
       }
@@ -255,7 +293,12 @@ public final class MemoryBudget {
       boolean fitsOnceRepaid = bytes > largest() - amount && bytes <= largest() - amount + borrowed;
       boolean granted =
           !fitsOnceRepaid && tryTake(bytes, Math.max(bytes / 2, capacity / KEPT_BY_WAITERS));
-      borrowed += granted && isLoan ? bytes : 0;
+      if (!granted) {
+        whole.check();
+      } else if (isLoan) {
+        borrowed += bytes;
+        whole.borrowedInAll += bytes;
+      }
       return granted;
     }
 
@@ -309,7 +352,8 @@ public final class MemoryBudget {
         }
         own.small += ifSmall(amount + bytes) - ifSmall(amount);
         amount += bytes;
-        heldByWaiters += waiters.isEmpty() ? 0 : bytes;
+        whole.amountInAll += bytes;
+        heldByWaiters += whole.waitsInAll > 0 ? bytes : 0;
         free -= bytes;
         mostHeld = Math.max(mostHeld, capacity - free);
         own.held += bytes;
@@ -352,8 +396,11 @@ public final class MemoryBudget {
       synchronized (MemoryBudget.this) {
         stopped = stopped == null ? reason : stopped;
         hasOtherReasonToStop |= !reason.equals(excess);
-        while (!waiters.isEmpty() && answer(waiters.getFirst(), answers)) {
-          forget(waiters.getFirst());
+        for (int i = whole.waiters.size() - 1; i >= 0; i--) {
+          Waiter waiter = whole.waiters.get(i);
+          if (answer(waiter, answers)) {
+            forget(waiter);
+          }
         }
       }
       answers.forEach(Runnable::run);

@@ -23,6 +23,20 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aPartOfStoppedWorkGoesOnButNeverWaits() {
+    budget.open("a").charge(40);
+    Reservation whole = budget.open("a");
+    Reservation part = whole.openPart();
+    CompletableFuture<Long> waiting = part.borrow(30);
+    assertThat(waiting).isNotDone();
+
+    whole.stop(MemoryBudget.ended());
+    assertThat(waiting).isCompletedExceptionally();
+    assertThat(part.borrow(30)).isCompletedExceptionally();
+    assertThat(part.borrow(1)).isCompletedWithValue(1L);
+  }
+
+  @Test
   void aBusyTenantGetsHalfAndANewcomerFindsRoom() {
     for (int i = 0; i < 5; i++) {
       budget.open("a").charge(10);

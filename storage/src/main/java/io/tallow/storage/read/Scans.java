@@ -230,7 +230,8 @@ public final class Scans {
       }
       ScanPlan plan = request.plan().liveAt(schema, pinnedAt).withoutSeriesOfLostTags(schema);
       // A dashboard's first scan reads an hour of rows, and small scans wait for its totals.
-      boolean isWide = request.plan().readsEverySeries() && !services.engine().mayKeepTotals(plan, pinnedAt);
+      boolean isWide =
+          request.plan().readsEverySeries() && !services.engine().mayKeepTotals(plan, pinnedAt);
       Executor workers = pacer.of(job, isWide);
       // A small scan is quickest on the loop, as long as the loop has time for it.
       rows =

@@ -66,7 +66,12 @@ final class NodeProcess {
     if (!whole && stored.isPresent() && ids.isAnsweredBy(options.address(), stored.get())) {
       throw OwnAddress.taken(options.address());
     }
-    network.listen(options.network.listen());
+    // Thousands of nodes may be calling a coordinator, and each would cost it a handshake to
+    // refuse.
+    boolean listensLast = options.role == NodeKind.COORDINATOR && stored.isPresent();
+    if (!listensLast) {
+      network.listen(options.network.listen());
+    }
     String clusterId =
         stored.isPresent()
             ? stored.get()
@@ -99,6 +104,9 @@ final class NodeProcess {
     } else {
       NodeIdentity self = identity(name, Role.valueOf(options.role.name()), options.address());
       monitoring.watch(List.of(roles.start(self, loop, network, options.folder)));
+      if (listensLast) {
+        network.listen(options.network.listen());
+      }
       OwnAddress.leadsElsewhere(self, clusterId, options.shared.nodeCredentials())
           .thenAccept(taken -> {
             if (taken) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -250,19 +251,28 @@ public final class Liveness {
 
   /** The disk nodes that answer and are not being drained. */
   public List<Node> disksFullOrNot() {
-    return state.nodes(Role.DISK).stream()
-        .filter(disk -> !disk.draining() && isUp(disk.name()))
-        .toList();
+    return state.nodes(Role.DISK).stream().filter(this::isUsableButMayBeFull).toList();
   }
 
   /** Whether enough disk nodes answer, but too few of them take writes. */
   public boolean areDisksFull() {
-    return !areEnough(usable(Role.DISK)) && areEnough(disksFullOrNot());
+    return !areEnoughDisks(this::isUsable) && areEnoughDisks(this::isUsableButMayBeFull);
   }
 
-  private boolean areEnough(List<Node> disks) {
-    return disks.stream().map(disk -> disk.identity().host()).distinct().count()
-        >= config.fewestCopies();
+  /** Thousands of waiting failovers may ask, so it stops as soon as it has seen enough. */
+  private boolean areEnoughDisks(Predicate<Node> counts) {
+    int needed = config.fewestCopies();
+    return state.nodes(Role.DISK).stream()
+            .filter(counts)
+            .map(disk -> disk.identity().host())
+            .distinct()
+            .limit(needed)
+            .count()
+        == needed;
+  }
+
+  private boolean isUsableButMayBeFull(Node disk) {
+    return !disk.draining() && isUp(disk.name());
   }
 
   public boolean isUsable(Node node) {

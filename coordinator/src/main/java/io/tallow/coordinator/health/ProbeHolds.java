@@ -1,6 +1,7 @@
 package io.tallow.coordinator.health;
 
 import io.tallow.wire.Role;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,7 @@ final class ProbeHolds {
   static final int HOST_MILLIS = 250;
 
   private static final int LONGEST_MILLIS = 1000;
+  private static final int GONE_MILLIS = 3000;
 
   /** A follower times the leader's silence by its probes, so a hold adds to blind time. */
   private static final int FOLLOWER_MILLIS = 148;
@@ -58,6 +60,14 @@ final class ProbeHolds {
             node.host.nodes.size() * FIRST_MILLIS, health.nodes().size() / NODES_A_MILLISECOND);
     // The random part keeps a host's nodes from answering together.
     return Math.clamp(hold, SHORTEST_MILLIS, HOST_MILLIS) - random.nextInt(FIRST_MILLIS);
+  }
+
+  /**
+   * A process that starts calls the leader by itself. So after a blackout, the leader of a large
+   * cluster need not try thousands of closed ports several times a second.
+   */
+  Duration pauseAfterFailure(boolean isGone) {
+    return Duration.ofMillis(isGone && areInTurns() ? GONE_MILLIS : HOST_MILLIS);
   }
 
   private int untilTurnOf(NodeWatch node) {

@@ -334,7 +334,7 @@ public final class Prober {
     Duration pause =
         !gone && line.failuresInARow <= QUICK_RETRIES
             ? QUICK_RETRY.multipliedBy(line.failuresInARow - 1)
-            : Duration.ofMillis(ProbeHolds.HOST_MILLIS);
+            : holds.pauseAfterFailure(line.watch.gone);
     term.schedule(pause, () -> probe(line, 0));
   }
 

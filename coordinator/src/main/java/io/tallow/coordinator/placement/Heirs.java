@@ -30,24 +30,28 @@ public final class Heirs {
 
   /** Gives a lease for each region's id, or null if no wanted lease can serve. */
   public @Nullable Map<Long, Long> choose(List<Region> regions, Predicate<Lease> wanted) {
-    OwnerChooser chooser = chooser(regions.size(), wanted);
-    if (chooser == null) {
-      return null;
-    }
     Map<Long, Long> heirs = new LinkedHashMap<>();
     List<Region> others = new ArrayList<>();
     Map<Long, Integer> offered = new HashMap<>();
     int most = mostRegionsOfAnHeir(wanted);
     for (Region region : regions) {
       Lease heir = nextFor(region, wanted);
-      if (heir != null
-          && !isSwamped(heir, offered.merge(heir.id(), 1, Integer::sum), most)
-          && chooser.claim(heir.id(), region.group())) {
+      if (heir != null && takes(heir, offered.merge(heir.id(), 1, Integer::sum), most)) {
         heirs.put(region.id(), heir.id());
       } else {
         others.add(region);
       }
     }
+    // A chooser looks at every empty lease, and after a blackout there are thousands.
+    if (others.isEmpty()) {
+      return heirs;
+    }
+    OwnerChooser chooser = chooser(regions.size(), wanted);
+    if (chooser == null) {
+      return null;
+    }
+    heirs.forEach((region, heir) -> chooser.noteGiven(heir, state.regions().get(region).group()));
+
     others.forEach(region -> heirs.put(region.id(), chooser.choose(region)));
     return heirs;
   }
@@ -70,8 +74,9 @@ public final class Heirs {
     return Integer.MAX_VALUE;
   }
 
-  private boolean isSwamped(Lease heir, int offered, int most) {
-    return state.regions().countOwnedBy(heir.id()) + offered > most;
+  private boolean takes(Lease heir, int offered, int most) {
+    return offered <= state.roomOf(heir)
+        && state.regions().countOwnedBy(heir.id()) + offered <= most;
   }
 
   /**

@@ -57,7 +57,7 @@ public final class OwnerChooser {
   private final Set<Long> looked = new HashSet<>();
   private final Map<Long, Candidate> seen = new LinkedHashMap<>();
   private final NavigableSet<Candidate> emptiestFirst = new TreeSet<>(BY_EMPTINESS);
-  private final Map<Long, Integer> unwantedClaims = new HashMap<>();
+
   private final TenantSpread spread;
   private final Map<Region.Group, Candidate> lastChoice = new HashMap<>();
   private final Map<Integer, Set<Long>> cells = new HashMap<>();
@@ -135,18 +135,12 @@ public final class OwnerChooser {
     return chosen == null ? choose(region.group()) : give(chosen, region.group());
   }
 
-  /** Counts one of the regions as the lease's, if that has room. It need not be a wanted one. */
-  boolean claim(long lease, Region.Group group) {
+  /** Counts one of the regions as the lease's, which has room. It need not be a wanted one. */
+  void noteGiven(long lease, Region.Group group) {
     Candidate candidate = see(lease);
-    if (candidate == null) {
-      return unwantedClaims.merge(lease, 1, Integer::sum)
-          <= state.roomOf(state.leases().get(lease));
-    }
-    boolean hasRoom = candidate.room > 0;
-    if (hasRoom) {
+    if (candidate != null) {
       give(candidate, group);
     }
-    return hasRoom;
   }
 
   private long give(Candidate chosen, Region.Group group) {

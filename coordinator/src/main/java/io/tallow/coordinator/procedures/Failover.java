@@ -43,10 +43,15 @@ public sealed interface Failover extends Task {
       if (lease == null || open == null || lease.phase() == Lease.Phase.SEALED) {
         return sealed(context, null);
       }
+      String fence = "fence on " + open.replicas().stream().map(NodeIdentity::name).toList();
+      // Every node has a failover then, and their tries would swamp the disk nodes as they start.
+      if (context.liveness().isAfterBlackout() && !context.liveness().canSeal(lease)) {
+        return new Outcome.Wait<>(leaseId, fence);
+      }
       long retainedFrom = context.state().retainedFrom(lease);
       List<NodeIdentity> spares = context.spareFor(open);
       return context.call(
-          "fence on " + open.replicas().stream().map(NodeIdentity::name).toList(),
+          fence,
           io ->
               new LogSealer(io.loop(), io.network(), context.state()::findIdentity)
                   .seal(open, retainedFrom, spares),

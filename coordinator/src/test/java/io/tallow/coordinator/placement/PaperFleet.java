@@ -70,6 +70,7 @@ final class PaperFleet implements Network {
     long lease;
     long surveyedAt;
     boolean silent;
+    boolean killed;
     boolean diskIsSilent;
     boolean storageIsSilent;
     int regionsThatSaturate = Integer.MAX_VALUE;
@@ -86,6 +87,7 @@ final class PaperFleet implements Network {
   boolean copiesNeverEnd;
   long storedBytesARegion;
   long probes;
+  long refusedCalls;
   private final Loop loop;
   private final Committed committed = new Committed();
   private final Leader leader;
@@ -173,6 +175,11 @@ final class PaperFleet implements Network {
     hosts.get(host).storageIsSilent = true;
   }
 
+  void kill(int host) {
+    silence(host);
+    hosts.get(host).killed = true;
+  }
+
   void silenceDisk(int host) {
     hosts.get(host).diskIsSilent = true;
   }
@@ -184,6 +191,7 @@ final class PaperFleet implements Network {
   void restart(int number) {
     Host host = hosts.get(number);
     host.silent = false;
+    host.killed = false;
     host.bootId++;
     host.lease = 0;
     ask(new CoordinatorRequest.Register(identity(Role.DISK, host)));
@@ -225,6 +233,12 @@ final class PaperFleet implements Network {
   @SuppressWarnings("unchecked") // The request's type determines its reply's.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
     Host host = hostAt(to);
+    if (host.killed) {
+      refusedCalls++;
+      return loop.sleep(Duration.ofMillis(1))
+          .thenCompose(
+              _ -> CompletableFuture.failedFuture(new CallFailure(CallFailure.Kind.REFUSED, to)));
+    }
     probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->

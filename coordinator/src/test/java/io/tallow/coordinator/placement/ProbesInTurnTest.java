@@ -3,7 +3,9 @@ package io.tallow.coordinator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** In a large cluster a host's nodes answer in turn, and silence is still found in time. */
@@ -22,6 +24,31 @@ class ProbesInTurnTest {
     assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(850));
     assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1100));
     assertThat(fleet.state().regions().countOwners()).isEqualTo(HOSTS - 2 * FAULTS);
+  }
+
+  @Test
+  void afterABlackoutTheLeaderSeldomCallsNodesThatHaveYetToStart() {
+    fleet.addTenants(2);
+    List<String> owners = owners();
+    IntStream.range(0, HOSTS).forEach(fleet::kill);
+    fleet.run(3);
+
+    long before = fleet.refusedCalls;
+    fleet.run(6);
+    assertThat((fleet.refusedCalls - before) / 6.0 / HOSTS).isLessThan(1);
+
+    IntStream.range(0, HOSTS).forEach(fleet::restart);
+    fleet.run(1);
+    assertThat(owners()).isEqualTo(owners);
+    assertThat(fleet.state().regions().all())
+        .noneMatch(fleet.state()::isFailingOver)
+        .allMatch(region -> region.epoch() > 1);
+  }
+
+  private List<String> owners() {
+    return fleet.state().regions().all().stream()
+        .map(region -> fleet.state().leases().get(region.lease()).node().name())
+        .toList();
   }
 
   private Duration longestUntilRevoked(int firstHost, IntConsumer fault) {

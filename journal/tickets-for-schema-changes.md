@@ -18,3 +18,9 @@ The price is that a script which uses one fixed key every night is now refused o
 
 With tickets and blocks, 200 single `ALTER`s took a median of 225 ms, against 154 ms for 0.4.0, sent in turn on a machine with a load average of about 140.
 That needs a quiet run. If the gap stays, take the ticket while the catalog is being confirmed, and not afterwards.
+
+## Operators' requests
+
+An outside test then brought a dropped token back, with a late copy of its creation. Our first plan was to keep the hashes of dropped tokens in Raft.
+That would have left a late drop free to remove the next token of its name, and a late hold to follow its release. So all those requests now take tickets.
+They get no second ticket, since they have no key that would show whether an earlier copy has run.

@@ -48,6 +48,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param reaches the peers that answer it
    * @param fourVoters whether it has applied the entry that made the arbiter a voter
    * @param reachedAt the addresses of the peers that answer it, in the same order
+   * @param refilling whether it has started on an empty disk, and not been admitted since
    */
   record Standing(
       long bootId,
@@ -63,7 +64,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
       List<String> reaches,
       @Since(value = 5, hint = true) boolean fourVoters,
       @Since(value = 5, hint = true) boolean isArbiter,
-      @Since(value = 5, hint = true) @Nullable List<Address> reachedAt) {
+      @Since(value = 5, hint = true) @Nullable List<Address> reachedAt,
+      @Since(value = 5, hint = true) boolean refilling) {
     /** Where a peer answers this member, if it does. */
     public Optional<Address> addressOf(String peer) {
       int index = reaches.indexOf(peer);

@@ -38,7 +38,12 @@ final class ArbiterSeat {
     if (busy) {
       return;
     }
-    if (config.isArbiter() && self.info().isLeaderReady() && self.hasFourVoters()) {
+    if (self.isRefilling() && self.isAdmitted()) {
+      run(() -> {
+        self.recordRefilled();
+        return CompletableFuture.completedFuture(true);
+      });
+    } else if (config.isArbiter() && self.info().isLeaderReady() && self.hasFourVoters()) {
       present.entrySet().stream()
           .filter(peer -> peer.getValue().admitted())
           .max(Comparator.comparing(peer -> OldDiskGuard.lastEntry(peer.getValue())))

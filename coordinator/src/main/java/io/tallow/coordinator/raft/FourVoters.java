@@ -26,10 +26,6 @@ final class FourVoters {
    */
   static boolean areEnough(Standing self, Collection<Standing> peers) {
     return peers.size() == PEERS
-        || peers.stream().filter(peer -> !(isEmpty(self) && isEmpty(peer))).count() >= 2;
-  }
-
-  private static boolean isEmpty(Standing member) {
-    return member.lastIndex() < 0;
+        || peers.stream().filter(peer -> !(self.refilling() && peer.refilling())).count() >= 2;
   }
 }

@@ -44,6 +44,7 @@ final class LocalMember {
   private final ClientId client = ClientId.randomId();
 
   private volatile boolean fourVoters;
+  private volatile boolean refilling;
 
   LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
     this.config = config;
@@ -52,6 +53,24 @@ final class LocalMember {
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
     this.inbox = new RatisInbox(division, feed);
+    if (!isAdmitted() && lastEntry().getIndex() < 0) {
+      DurableFiles.replace(refillingFile(), "");
+    }
+    this.refilling = Files.exists(refillingFile());
+  }
+
+  /** A log that was empty may lack acknowledged entries until it is whole, across restarts too. */
+  private Path refillingFile() {
+    return config.folder().resolve("refilling");
+  }
+
+  boolean isRefilling() {
+    return refilling;
+  }
+
+  void recordRefilled() throws IOException {
+    DurableFiles.delete(refillingFile());
+    refilling = false;
   }
 
   RaftServer server() {
@@ -133,6 +152,7 @@ final class LocalMember {
       List<String> reaches,
       @Nullable List<Address> reachedAt) {
     boolean four = fourVoters;
+    boolean partial = refilling;
     TermIndex last = lastEntry();
     return new Standing(
         feed.bootId(),
@@ -149,7 +169,8 @@ final class LocalMember {
         reaches,
         four,
         config.isArbiter(),
-        reachedAt);
+        reachedAt,
+        partial);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

@@ -188,6 +188,7 @@ final class PeerWatch {
       boolean caughtUp =
           standing != null
               && standing.admitted()
+              && !standing.refilling()
               && standing.fourVoters() == self.listsArbiter()
               && standing.appliedIndex() + CAUGHT_UP_ENTRIES >= own.appliedIndex();
       members.add(new Member(name, caughtUp));

@@ -119,7 +119,8 @@ class AbsencesTest {
     long promise = own == null || !admitted ? 0 : own.id();
     var partner =
         new Standing(
-            1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of(), false, false, null);
+            1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of(), false, false, null,
+            false);
     guard.reported("partner", partner, partner, false);
     absences.answered("partner", partner, true, Set.of("partner"));
     world.runFor(POLL);

@@ -94,6 +94,31 @@ class ArbiterTest {
   }
 
   @Test
+  void anEmptyMemberThatHasOnlyPartlyCaughtUpStillCountsAsEmpty() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      Node laggard = group.nodes.getFirst();
+      laggard.stop();
+      Path firstEntries = laggard.backUp();
+      List<String> words = group.commit("word", 20);
+      group.stopAll();
+      group.nodes.get(2).wipe();
+
+      group.nodes.get(1).refillFrom(firstEntries);
+      for (Node node : group.followersOf(arbiter)) {
+        node.start();
+      }
+
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+
+      arbiter.start();
+      await(() -> group.nodes.stream().allMatch(node -> node.words.equals(words)));
+    }
+  }
+
+  @Test
   void membersRestartInTurnWhileOneIsAbsentAndTheArbiterMoves() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       Node arbiter = group.addArbiter();

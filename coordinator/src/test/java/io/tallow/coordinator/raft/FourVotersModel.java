@@ -280,7 +280,8 @@ final class FourVotersModel {
         List.of(),
         applied && (claimsFourAtOnce || (log & state.committed & state.arbiterEntries) != 0),
         index == ARBITER,
-        null);
+        null,
+        log == 0);
   }
 
   private static OldDiskGuard guardOf(int index) {

@@ -63,7 +63,8 @@ record GuardModel(
           List.of(),
           false,
           false,
-          null);
+          null,
+          false);
     }
   }
 

@@ -19,6 +19,7 @@ import io.tallow.wire.netty.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -261,6 +263,21 @@ final class RaftGroupFixture implements AutoCloseable {
     void rollBackTo(Path backup) throws IOException {
       wipe();
       Files.move(backup, config.folder());
+    }
+
+    /** Starts it empty, and leaves it as if a leader had then sent only that backup's entries. */
+    void refillFrom(Path backup) throws IOException, InterruptedException {
+      wipe();
+      start();
+      await(() -> consensus.member().state() == Future.State.SUCCESS);
+      stop();
+      try (Stream<Path> walk = Files.walk(backup)) {
+        for (Path file : walk.filter(Files::isRegularFile).toList()) {
+          Path target = folder().resolve(backup.relativize(file));
+          Files.createDirectories(target.getParent());
+          Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
     }
 
     /** Rolls back all but the file of the term and the vote. */

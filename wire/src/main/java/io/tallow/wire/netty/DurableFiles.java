@@ -14,10 +14,19 @@ public final class DurableFiles {
     rename(Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text), file);
   }
 
+  public static void delete(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    syncFolderOf(file);
+  }
+
   /** After a loss of power, the name holds what it held before or all of the draft. */
   public static void rename(Path draft, Path file) throws IOException {
     FileVolume.sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    syncFolderOf(file);
+  }
+
+  private static void syncFolderOf(Path file) throws IOException {
     FileVolume.sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tallow.engine.scan;
 
+import io.tallow.model.expression.PartnerMemos;
+import org.jspecify.annotations.Nullable;
 import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.object.RunWriter;
@@ -32,7 +34,7 @@ abstract sealed class SeriesCollector extends Collector
 
   final SeriesTags tags;
   final Samples[] buffers;
-  private boolean isInSlice;
+  private @Nullable PartnerMemos partnerMemos; private boolean isInSlice;
   private boolean isInSeries;
   private int longestWindow;
   private long windowTextBytes;
@@ -114,7 +116,9 @@ abstract sealed class SeriesCollector extends Collector
     return longestWindow * (1L + buffers.length) * BYTES_PER_CELL;
   }
 
-  final WindowRows window(SeriesMerger series) {
+  final PartnerMemos partnerMemos() { partnerMemos = partnerMemos == null ? new PartnerMemos() : partnerMemos; return partnerMemos; }
+
+final WindowRows window(SeriesMerger series) {
     return new WindowRows(this, series);
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.engine.scan;
 
+import io.tallow.model.expression.PartnerMemos;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -50,7 +51,9 @@ final class WindowRows implements Rows {
     return vector;
   }
 
-  private Vector tag(int id, int count) {
+  @Override public PartnerMemos partnerMemos() { return collector.partnerMemos(); }
+
+ private Vector tag(int id, int count) {
     return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0]).repeat(count);
   }
 

@@ -49,7 +49,7 @@ public final class Evaluator {
 
   /** The rows at which a condition is true. Lookups over them reuse the condition's search. */
   public static Rows filter(Expression condition, Rows rows) {
-    SearchedRows searched = new SearchedRows(rows);
+    SearchedRows searched = new SearchedRows(rows, rows.partnerMemos());
     return searched.subset(select(condition, searched));
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import java.util.function.Function;
 import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +37,16 @@ final class Lookups {
     if (known != null) {
       return valuesAt(lookup, known);
     }
-    Vector[] keys = keysOf(lookup, rows);
     if (lookup.sorted().getFirst().size() == 0) {
       return Expression.Constant.nullOf(lookup.type()).repeat(rows.size());
     }
-    Runs runs =
-        keys[keys.length - 1] instanceof Vector.Texts ? Runs.inColumns(keys, rows.size()) : null;
+    if (lookup.keys().getLast().type().storage() != ValueType.Storage.TEXTS) {
+      return valuesAt(lookup, partnersOfNumbers(lookup, rows));
+    }
+    Vector[] keys = keysOf(lookup, rows);
+    Runs runs = Runs.inColumns(keys, rows.size());
     if (runs == null) {
-      int[] found = new Lookups(lookup, keys, rows.size()).partners();
-      if (rows instanceof SearchedRows searched) {
-        searched.remember(lookup, found);
-      }
-      return valuesAt(lookup, found);
+      return valuesAt(lookup, noted(lookup, rows, new Lookups(lookup, keys, rows.size()).partners()));
     }
     Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
     return runs.spread(valuesAt(lookup, new Lookups(lookup, keys, runs.count()).partners()));
@@ -71,8 +70,7 @@ final class Lookups {
       return null;
     }
     Scratch.work(rows.size());
-    int[] found = new Lookups(lookup, keysOf(lookup, rows), rows.size()).partners();
-    rows.remember(lookup, found);
+    int[] found = partnersOfNumbers(lookup, rows);
     int[] selected = new int[found.length];
     int count = 0;
     for (int row = 0; row < found.length; row++) {
@@ -80,6 +78,20 @@ final class Lookups {
       count += ~found[row] >>> 31;
     }
     return count == selected.length ? selected : Arrays.copyOf(selected, count);
+  }
+
+  private static int[] partnersOfNumbers(Expression.Lookup lookup, Rows rows) {
+    Function<Rows, int[]> search = some -> new Lookups(lookup, keysOf(lookup, some), some.size()).partners();
+    PartnerMemos memos = rows.partnerMemos();
+    ReadingMemo memo = memos == null ? null : memos.of(lookup);
+    return noted(lookup, rows, memo == null ? search.apply(rows) : memo.numbersOf(rows, search));
+  }
+
+  private static int[] noted(Expression.Lookup lookup, Rows rows, int[] partners) {
+    if (rows instanceof SearchedRows searched) {
+      searched.remember(lookup, partners);
+    }
+    return partners;
   }
 
   private static Vector[] keysOf(Expression.Lookup lookup, Rows rows) {

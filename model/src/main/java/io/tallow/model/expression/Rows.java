@@ -1,5 +1,6 @@
 package io.tallow.model.expression;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -9,6 +10,9 @@ public interface Rows {
 
   /** A vector of exactly {@link #size()} rows. It may be asked for more than once. */
   Vector column(int id);
+
+  /** Is there if these rows are one of many stretches that a worker reads in turn. */
+  default @Nullable PartnerMemos partnerMemos() { return null; }
 
   /** Rows whose column ids are positions in the list. */
   static Rows of(int size, List<Vector> columns) {

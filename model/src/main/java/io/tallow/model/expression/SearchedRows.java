@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchedRows implements Rows {
 
-  private final Rows rows;
+  private final Rows rows; private final @Nullable PartnerMemos memos;
   private Expression.@Nullable Lookup searched;
   private int[] partners = {};
 
-  SearchedRows(Rows rows) {
-    this.rows = rows;
-  }
+  SearchedRows(Rows rows, @Nullable PartnerMemos memos) { this.rows = rows; this.memos = memos; }
+
+@Override public @Nullable PartnerMemos partnerMemos() { return memos; }
 
   /** Returns null unless the last search was the same as this lookup's. */
   int @Nullable [] partnersFor(Expression.Lookup lookup) {
@@ -45,7 +45,7 @@ final class SearchedRows implements Rows {
     if (chosen.length == size()) {
       return this;
     }
-    SearchedRows some = new SearchedRows(rows.subset(chosen));
+    SearchedRows some = new SearchedRows(rows.subset(chosen), memos);
     if (searched != null) {
       int[] kept = new int[chosen.length];
       for (int i = 0; i < kept.length; i++) {

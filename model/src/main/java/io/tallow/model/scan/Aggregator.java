@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.ReadingMemo;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.TallowException;
@@ -31,7 +32,7 @@ public final class Aggregator {
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
   private final long bytesPerGroup;
-  private int reservedGroups;
+  private @Nullable ReadingMemo keysOfReadings; private int reservedGroups;
   private int firstWholeGroup;
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
@@ -247,7 +248,7 @@ public final class Aggregator {
   }
 
   private int[] groupsOf(Rows rows) {
-    int[] numbers = keys.numbersOf(keysOf(rows), rows.size());
+    keysOfReadings = keysOfReadings == null ? new ReadingMemo(plainKeys) : keysOfReadings; int[] numbers = keysOfReadings.numbersOf(rows, some -> keys.numbersOf(keysOf(some), some.size()));
     if (bucket == null) {
       groups.holdKeys(keys.size());
       return numbers;

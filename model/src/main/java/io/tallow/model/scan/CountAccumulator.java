@@ -1,5 +1,7 @@
 package io.tallow.model.scan;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 
 /** COUNT. */
@@ -14,7 +16,15 @@ final class CountAccumulator extends Accumulator {
   }
 
   @Override
-  void merge(int group, ScanResult.State other, int otherGroup) {
+  void add(int[] groupOfRow, Vector values, @Nullable Vector times) {
+    long[] own = cells;
+    boolean[] nulls = values.nulls();
+    for (int row = 0; row < groupOfRow.length; row++) {
+      own[groupOfRow[row]] += nulls != null && nulls[row] ? 0 : 1;
+    }
+  }
+
+  @Override void merge(int group, ScanResult.State other, int otherGroup) {
     cells[group] += other.cells()[otherGroup];
   }
 

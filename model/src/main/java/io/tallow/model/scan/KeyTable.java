@@ -1,5 +1,6 @@
 package io.tallow.model.scan;
 
+import io.tallow.model.expression.FewNumericKeys;
 import io.tallow.model.bytes.HashSlots;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Runs;

@@ -13,6 +13,9 @@ abstract sealed class ListAccumulator extends Accumulator
     permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
 
+/** Longer lists grow by half, which wastes less room and copies more. */
+private static final int LONGEST_DOUBLED = 256;
+
   private long[][] lists = {};
   private long heapBytes;
 
@@ -38,7 +41,7 @@ abstract sealed class ListAccumulator extends Accumulator
     long[] list = lists[group];
     int length = lengthOf(group);
     if (length + more > list.length) {
-      lists[group] = Arrays.copyOf(list, Math.max(length + more, length + length / 2));
+      lists[group] = Arrays.copyOf(list, Math.max(length + more, length + Math.max(length / 2, Math.min(length, LONGEST_DOUBLED))));
       heapBytes += (long) Long.BYTES * (lists[group].length - list.length);
     }
     return lists[group];
@@ -52,8 +55,9 @@ abstract sealed class ListAccumulator extends Accumulator
   }
 
   final void append(int group, long number) {
-    listOf(group, 1)[lengthOf(group)] = number;
-    setLength(group, lengthOf(group) + 1);
+    int length = lengthOf(group);
+long[] list = group < lists.length && length < lists[group].length ? lists[group] : listOf(group, 1);
+list[length] = number; setLength(group, length + 1);
   }
 
   final void append(int group, long[] numbers, int from, int count) {

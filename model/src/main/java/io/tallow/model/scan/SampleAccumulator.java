@@ -178,10 +178,11 @@ final class SampleAccumulator extends ListAccumulator {
       return to;
     }
     int kept = from;
+    long mask = (1L << halvings) - 1;
     for (int i = from; i < to; i++) {
-      if ((random.nextLong() & ((1L << halvings) - 1)) == 0) {
-        list[kept++] = list[i];
-      }
+      // A branch here would be mispredicted half of the time.
+      list[kept] = list[i];
+      kept += (int) (((random.nextLong() & mask) - 1) >>> 63);
     }
     return kept;
   }

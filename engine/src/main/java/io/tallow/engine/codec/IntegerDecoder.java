@@ -71,13 +71,26 @@ public final class IntegerDecoder {
     byte[] bytes = source.array();
     int start = source.position();
     long base = reconstruction.anchor();
+    long center = reconstruction.center();
+    long factor = reconstruction.factor();
+    long chainMask = reconstruction.chainMask();
     int position = 0;
-    for (int i = to - 1; i >= from; i--) {
-      long difference =
-          (Bits.get(bytes, start, position, width) + reconstruction.center())
-              * reconstruction.factor();
+    int i = to - 1;
+    if (chainMask != 0 && width <= Bits.WIDEST_AT_ONCE / 4) {
+      // A sensor's usual steps are so small that one read has four of them.
+      long mask = (1L << width) - 1;
+      for (; i - 3 >= from; i -= 4, position += 4 * width) {
+        long bits = Bits.peek(bytes, start, position);
+        values[i] = base -= ((bits & mask) + center) * factor;
+        values[i - 1] = base -= (((bits >>>= width) & mask) + center) * factor;
+        values[i - 2] = base -= (((bits >>>= width) & mask) + center) * factor;
+        values[i - 3] = base -= (((bits >>> width) & mask) + center) * factor;
+      }
+    }
+    for (; i >= from; i--) {
+      long difference = (Bits.get(bytes, start, position, width) + center) * factor;
       values[i] = base - difference;
-      base -= difference & reconstruction.chainMask();
+      base -= difference & chainMask;
       position += width;
     }
   }
@@ -91,11 +104,17 @@ public final class IntegerDecoder {
     }
     nested().decodeSized(source, runCount, runLengths, 0, needed);
     nested().decode(source, runCount, runValues, 0, needed);
-    int end = to;
-    for (int run = needed - 1; end > from; run--) {
-      int start = Math.max(from, end - (int) runLengths[run]);
-      Arrays.fill(values, start, end, runValues[run]);
-      end = start;
+    // Filling each run would mispredict its end, so the changes are marked and then added up.
+    Arrays.fill(values, from, to, 0);
+    long later = 0;
+    for (int run = needed - 1, last = to - 1; last >= from; last -= (int) runLengths[run--]) {
+      values[last] = runValues[run] - later;
+      later = runValues[run];
+    }
+    long value = 0;
+    for (int i = to - 1; i >= from; i--) {
+      value += values[i];
+      values[i] = value;
     }
   }
 

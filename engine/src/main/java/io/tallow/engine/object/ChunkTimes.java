@@ -112,15 +112,19 @@ final class ChunkTimes {
 
   /** Appends the times of listed rows, within the reserved room. */
   void appendTimes(long[] rows, int from, int to, Samples into) {
+    long[] times = into.times;
+    int shift = into.size - from;
+    into.size += to - from;
     if (isEvenlySpaced()) {
+      long first = minTimes[chosen];
       long step = step();
       for (int i = from; i < to; i++) {
-        into.times[into.size++] = minTimes[chosen] + rows[i] * step;
+        times[shift + i] = first + rows[i] * step;
       }
     } else {
       long[] all = decode().times;
       for (int i = from; i < to; i++) {
-        into.times[into.size++] = all[(int) rows[i]];
+        times[shift + i] = all[(int) rows[i]];
       }
     }
   }

@@ -1,19 +1,19 @@
 package io.tallow.engine.scan;
 
-import io.tallow.model.expression.PartnerMemos;
-import org.jspecify.annotations.Nullable;
 import static io.tallow.engine.memtable.MemtableView.ORDINARY_ROW_BYTES;
 
 import io.tallow.engine.object.RunWriter;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.PartnerMemos;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A collector that takes one series at a time, and each in windows of time. */
 abstract sealed class SeriesCollector extends Collector
@@ -34,7 +34,8 @@ abstract sealed class SeriesCollector extends Collector
 
   final SeriesTags tags;
   final Samples[] buffers;
-  private @Nullable PartnerMemos partnerMemos; private boolean isInSlice;
+  private @Nullable PartnerMemos partnerMemos;
+  private boolean isInSlice;
   private boolean isInSeries;
   private int longestWindow;
   private long windowTextBytes;
@@ -116,9 +117,12 @@ abstract sealed class SeriesCollector extends Collector
     return longestWindow * (1L + buffers.length) * BYTES_PER_CELL;
   }
 
-  final PartnerMemos partnerMemos() { partnerMemos = partnerMemos == null ? new PartnerMemos() : partnerMemos; return partnerMemos; }
+  final PartnerMemos partnerMemos() {
+    partnerMemos = partnerMemos == null ? new PartnerMemos() : partnerMemos;
+    return partnerMemos;
+  }
 
-final WindowRows window(SeriesMerger series) {
+  final WindowRows window(SeriesMerger series) {
     return new WindowRows(this, series);
   }
 

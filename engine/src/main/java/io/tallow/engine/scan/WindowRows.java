@@ -1,9 +1,9 @@
 package io.tallow.engine.scan;
 
-import io.tallow.model.expression.PartnerMemos;
 import io.tallow.engine.series.SeriesMerger;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.PartnerMemos;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
@@ -51,9 +51,12 @@ final class WindowRows implements Rows {
     return vector;
   }
 
-  @Override public PartnerMemos partnerMemos() { return collector.partnerMemos(); }
+  @Override
+  public PartnerMemos partnerMemos() {
+    return collector.partnerMemos();
+  }
 
- private Vector tag(int id, int count) {
+  private Vector tag(int id, int count) {
     return new Expression.Constant(ValueType.TEXT, null, tags.column(id).values()[0]).repeat(count);
   }
 

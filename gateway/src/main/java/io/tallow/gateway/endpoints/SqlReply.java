@@ -59,7 +59,8 @@ final class SqlReply implements Response.Rest {
               new JsonResult(
                   result.command(), result.columns(), "bits".equals(call.header("Tallow-NaN")));
           case CSV -> new CsvResult(result.columns(), !"keep".equals(call.parameter("formulas")));
-          case PARQUET -> new ParquetResult(result.columns(), call.parameter("note"));
+          case PARQUET ->
+              new ParquetResult(result.columns(), call.parameter("note"), backend.mostHeld());
           case ARROW -> new ArrowResult(result.columns());
         };
     page = result.first();

@@ -39,17 +39,29 @@ public final class ParquetResult extends ColumnarResult {
   private static final int FOOTER_BYTES_A_CHUNK = 600;
   private static final int DEFERRED_BYTES = 8 << 20;
   private static final int MOST_PARTS = 16;
+  private static final long VALUES_FOR_FULL_SIZES = 8 << 20;
+  private static final int MOST_TIMES_SMALLER = 8;
 
   private final FileMetaData footer = new FileMetaData(1, new ArrayList<>(), 0, new ArrayList<>());
   private final List<ParquetChunk> chunks = new ArrayList<>();
+
+  /** By how many times the sizes in bytes are cut, to fit a small gateway. */
+  private final int smaller;
+
   private long position = MAGIC.length;
   private int groupRows;
   private int openRows;
   private long openBytes;
   private long deferredBytes;
 
-  public ParquetResult(List<ResultColumn> named, @Nullable String note) {
+  /** Takes the most values that the statement can hold, of which its sorts may want many. */
+  public ParquetResult(List<ResultColumn> named, @Nullable String note, long mostValuesHeld) {
     super(named);
+    smaller =
+        Math.clamp(
+            Math.ceilDiv(VALUES_FOR_FULL_SIZES, Math.max(1, mostValuesHeld)),
+            1,
+            MOST_TIMES_SMALLER);
     footer.setCreated_by(CREATOR);
     footer.addToSchema(new SchemaElement("result").setNum_children(columns.size()));
     for (ResultColumn column : columns) {
@@ -67,12 +79,13 @@ public final class ParquetResult extends ColumnarResult {
     if (hasDeferredEnough()) {
       catchUp();
     }
-    if (deferredBytes == 0 && (groupRows >= GROUP_ROWS || compressedBytes() >= GROUP_BYTES)) {
+    if (deferredBytes == 0
+        && (groupRows >= GROUP_ROWS || compressedBytes() >= GROUP_BYTES / smaller)) {
       endGroup();
     }
     for (int i = 0; i < columns.size(); i++) {
       if (groupRows == 0) {
-        chunks.add(new ParquetChunk(columns.get(i), DICTIONARIES_BYTES / columns.size()));
+        chunks.add(new ParquetChunk(columns.get(i), DICTIONARIES_BYTES / smaller / columns.size()));
       }
       chunks.get(i).add(page.column(i), row, end);
     }
@@ -80,14 +93,14 @@ public final class ParquetResult extends ColumnarResult {
     openRows += end - row;
     openBytes += bytes;
     deferredBytes += bytes;
-    if (openRows >= PAGE_ROWS || openBytes >= OPEN_PAGES_BYTES) {
+    if (openRows >= PAGE_ROWS || openBytes >= OPEN_PAGES_BYTES / smaller) {
       endPages();
     }
   }
 
   @Override
   boolean hasDeferredEnough() {
-    return deferredBytes >= DEFERRED_BYTES;
+    return deferredBytes >= DEFERRED_BYTES / smaller;
   }
 
   /** Encoding and compressing are most of the work, and no column needs another for them. */

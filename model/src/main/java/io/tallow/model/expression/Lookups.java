@@ -1,8 +1,8 @@
 package io.tallow.model.expression;
 
-import java.util.function.Function;
 import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,8 @@ final class Lookups {
     Vector[] keys = keysOf(lookup, rows);
     Runs runs = Runs.inColumns(keys, rows.size());
     if (runs == null) {
-      return valuesAt(lookup, noted(lookup, rows, new Lookups(lookup, keys, rows.size()).partners()));
+      return valuesAt(
+          lookup, noted(lookup, rows, new Lookups(lookup, keys, rows.size()).partners()));
     }
     Arrays.setAll(keys, key -> keys[key].take(runs.firstRows()));
     return runs.spread(valuesAt(lookup, new Lookups(lookup, keys, runs.count()).partners()));
@@ -81,7 +82,8 @@ final class Lookups {
   }
 
   private static int[] partnersOfNumbers(Expression.Lookup lookup, Rows rows) {
-    Function<Rows, int[]> search = some -> new Lookups(lookup, keysOf(lookup, some), some.size()).partners();
+    Function<Rows, int[]> search =
+        some -> new Lookups(lookup, keysOf(lookup, some), some.size()).partners();
     PartnerMemos memos = rows.partnerMemos();
     ReadingMemo memo = memos == null ? null : memos.of(lookup);
     return noted(lookup, rows, memo == null ? search.apply(rows) : memo.numbersOf(rows, search));

@@ -8,7 +8,8 @@ public final class PartnerMemos {
   /** Each may take 100 kB, which no scan is charged for. */
   private static final int MOST_MEMOS = 4;
 
-  private final IdentityHashMap<Expression.Lookup, ReadingMemo> memos = new IdentityHashMap<>(MOST_MEMOS);
+  private final IdentityHashMap<Expression.Lookup, ReadingMemo> memos =
+      new IdentityHashMap<>(MOST_MEMOS);
 
   @Nullable ReadingMemo of(Expression.Lookup lookup) {
     return memos.size() < MOST_MEMOS

@@ -1,9 +1,8 @@
 package io.tallow.model.expression;
 
-import io.tallow.model.Column;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +45,14 @@ public final class ReadingMemo {
       }
       known = new FewNumericKeys();
     }
-    int[] numbers = known.numbersOf(rows.column(reading.id()), rows.size(), unknown -> {
-      missed += unknown.size();
-      return search.apply(Rows.of(unknown.size(), _ -> unknown));
-    });
+    int[] numbers =
+        known.numbersOf(
+            rows.column(reading.id()),
+            rows.size(),
+            unknown -> {
+              missed += unknown.size();
+              return search.apply(Rows.of(unknown.size(), _ -> unknown));
+            });
     tried += rows.size();
     if (tried >= ROWS_IN_A_TRIAL) {
       rowsToPass = missed > tried / 3 ? ROWS_BETWEEN_TRIALS : 0;
@@ -60,11 +63,16 @@ public final class ReadingMemo {
   }
 
   private Expression.@Nullable Column onlyReading() {
-    List<Expression.Column> read = keys.stream().flatMap(ReadingMemo::columnsIn).distinct().toList();
-    return read.size() == 1 && read.getFirst().type().storage() == ValueType.Storage.DOUBLES ? read.getFirst() : null;
+    List<Expression.Column> read =
+        keys.stream().flatMap(ReadingMemo::columnsIn).distinct().toList();
+    return read.size() == 1 && read.getFirst().type().storage() == ValueType.Storage.DOUBLES
+        ? read.getFirst()
+        : null;
   }
 
   private static Stream<Expression.Column> columnsIn(Expression expression) {
-    return expression instanceof Expression.Column column ? Stream.of(column) : expression.children().stream().flatMap(ReadingMemo::columnsIn);
+    return expression instanceof Expression.Column column
+        ? Stream.of(column)
+        : expression.children().stream().flatMap(ReadingMemo::columnsIn);
   }
 }

@@ -1,8 +1,8 @@
 package io.tallow.model.expression;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What an expression is evaluated over: equally long columns, found by id. */
 public interface Rows {
@@ -12,7 +12,9 @@ public interface Rows {
   Vector column(int id);
 
   /** Is there if these rows are one of many stretches that a worker reads in turn. */
-  default @Nullable PartnerMemos partnerMemos() { return null; }
+  default @Nullable PartnerMemos partnerMemos() {
+    return null;
+  }
 
   /** Rows whose column ids are positions in the list. */
   static Rows of(int size, List<Vector> columns) {

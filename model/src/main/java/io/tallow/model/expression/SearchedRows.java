@@ -8,13 +8,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchedRows implements Rows {
 
-  private final Rows rows; private final @Nullable PartnerMemos memos;
+  private final Rows rows;
+  private final @Nullable PartnerMemos memos;
   private Expression.@Nullable Lookup searched;
   private int[] partners = {};
 
-  SearchedRows(Rows rows, @Nullable PartnerMemos memos) { this.rows = rows; this.memos = memos; }
+  SearchedRows(Rows rows, @Nullable PartnerMemos memos) {
+    this.rows = rows;
+    this.memos = memos;
+  }
 
-@Override public @Nullable PartnerMemos partnerMemos() { return memos; }
+  @Override
+  public @Nullable PartnerMemos partnerMemos() {
+    return memos;
+  }
 
   /** Returns null unless the last search was the same as this lookup's. */
   int @Nullable [] partnersFor(Expression.Lookup lookup) {

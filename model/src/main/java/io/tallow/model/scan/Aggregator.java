@@ -1,11 +1,11 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.expression.ReadingMemo;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ReadingMemo;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
@@ -32,7 +32,8 @@ public final class Aggregator {
   private final Accumulator[] accumulators;
   private final BucketRuns runs;
   private final long bytesPerGroup;
-  private @Nullable ReadingMemo keysOfReadings; private int reservedGroups;
+  private @Nullable ReadingMemo keysOfReadings;
+  private int reservedGroups;
   private int firstWholeGroup;
 
   /** Takes the id of a time column that is never null, or {@link #NO_TIME}. */
@@ -248,7 +249,9 @@ public final class Aggregator {
   }
 
   private int[] groupsOf(Rows rows) {
-    keysOfReadings = keysOfReadings == null ? new ReadingMemo(plainKeys) : keysOfReadings; int[] numbers = keysOfReadings.numbersOf(rows, some -> keys.numbersOf(keysOf(some), some.size()));
+    keysOfReadings = keysOfReadings == null ? new ReadingMemo(plainKeys) : keysOfReadings;
+    int[] numbers =
+        keysOfReadings.numbersOf(rows, some -> keys.numbersOf(keysOf(some), some.size()));
     if (bucket == null) {
       groups.holdKeys(keys.size());
       return numbers;

@@ -1,8 +1,8 @@
 package io.tallow.model.scan;
 
-import org.jspecify.annotations.Nullable;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** COUNT. */
 final class CountAccumulator extends Accumulator {
@@ -24,7 +24,8 @@ final class CountAccumulator extends Accumulator {
     }
   }
 
-  @Override void merge(int group, ScanResult.State other, int otherGroup) {
+  @Override
+  void merge(int group, ScanResult.State other, int otherGroup) {
     cells[group] += other.cells()[otherGroup];
   }
 

@@ -1,8 +1,8 @@
 package io.tallow.model.scan;
 
-import io.tallow.model.expression.FewNumericKeys;
 import io.tallow.model.bytes.HashSlots;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.FewNumericKeys;
 import io.tallow.model.expression.Runs;
 import io.tallow.model.expression.ValueOrder;
 import io.tallow.model.expression.ValueType;

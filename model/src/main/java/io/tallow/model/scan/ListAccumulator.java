@@ -13,8 +13,8 @@ abstract sealed class ListAccumulator extends Accumulator
     permits ValuesAccumulator, SampleAccumulator, BracketAccumulator {
   private static final long[] EMPTY = {};
 
-/** Longer lists grow by half, which wastes less room and copies more. */
-private static final int LONGEST_DOUBLED = 256;
+  /** Longer lists grow by half, which wastes less room and copies more. */
+  private static final int LONGEST_DOUBLED = 256;
 
   private long[][] lists = {};
   private long heapBytes;
@@ -41,7 +41,11 @@ private static final int LONGEST_DOUBLED = 256;
     long[] list = lists[group];
     int length = lengthOf(group);
     if (length + more > list.length) {
-      lists[group] = Arrays.copyOf(list, Math.max(length + more, length + Math.max(length / 2, Math.min(length, LONGEST_DOUBLED))));
+      lists[group] =
+          Arrays.copyOf(
+              list,
+              Math.max(
+                  length + more, length + Math.max(length / 2, Math.min(length, LONGEST_DOUBLED))));
       heapBytes += (long) Long.BYTES * (lists[group].length - list.length);
     }
     return lists[group];
@@ -56,8 +60,10 @@ private static final int LONGEST_DOUBLED = 256;
 
   final void append(int group, long number) {
     int length = lengthOf(group);
-long[] list = group < lists.length && length < lists[group].length ? lists[group] : listOf(group, 1);
-list[length] = number; setLength(group, length + 1);
+    long[] list =
+        group < lists.length && length < lists[group].length ? lists[group] : listOf(group, 1);
+    list[length] = number;
+    setLength(group, length + 1);
   }
 
   final void append(int group, long[] numbers, int from, int count) {

@@ -40,10 +40,13 @@ class ReadingMemoTest {
     int[] searched = {0};
     for (int stretch = 0; stretch < STRETCHES; stretch++) {
       Rows rows = Rows.of(ROWS, List.of(columnOf(readings), columnOf(readings)));
-      int[] numbers = memo.numbersOf(rows, some -> {
-        searched[0] += some.size();
-        return search(key, some);
-      });
+      int[] numbers =
+          memo.numbersOf(
+              rows,
+              some -> {
+                searched[0] += some.size();
+                return search(key, some);
+              });
       assertThat(numbers).isEqualTo(search(key, rows));
     }
     return (double) searched[0] / STRETCHES / ROWS;
@@ -62,7 +65,8 @@ class ReadingMemoTest {
   private static int[] search(Expression key, Rows rows) {
     var keys = (Vector.Doubles) Evaluator.evaluate(key, rows);
     return IntStream.range(0, rows.size())
-        .map(row -> keys.isNull(row) ? 99 : Math.floorMod(Double.hashCode(keys.values()[row]), 7) - 1)
+        .map(row ->
+            keys.isNull(row) ? 99 : Math.floorMod(Double.hashCode(keys.values()[row]), 7) - 1)
         .toArray();
   }
 }

@@ -191,7 +191,8 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <!-- 1.6 links all its functions at the first call, which holds a node up for 0.25 s. -->
+        <version>1.5.7-9</version>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

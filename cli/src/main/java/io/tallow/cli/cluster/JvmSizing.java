@@ -66,7 +66,7 @@ final class JvmSizing {
     long heaps = layout.memoryMegabytes() - OVERHEAD_MEGABYTES * layout.nodes().size();
     long floor = Math.max(MIN_HEAP_MEGABYTES, kind.leastHeapMegabytes());
     long heap = Math.clamp((long) (heaps * share), floor, maxHeapMegabytes(kind));
-    long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : 64);
+    long least = Math.min(heap, kind == NodeKind.GATEWAY ? 256 : MIN_HEAP_MEGABYTES);
     boolean small = kind == NodeKind.STORAGE && layout.withRole(kind).size() > cores;
     // G1 frees old garbage only along with young collections, which a small node seldom needs.
     long young = small ? Math.clamp(heap / 24, 24, 1024) : Math.clamp(heap / 12, 40, 1024);
@@ -89,6 +89,12 @@ final class JvmSizing {
                 "-XX:MaxHeapFreeRatio=35",
                 "-XX:MaxGCPauseMillis=" + Math.clamp(heap / 100, 10, 200)));
     flags.addAll(collector(cores, heap));
+    boolean passesBuffers = kind == NodeKind.GATEWAY || kind == NodeKind.DISK;
+    if (cores > 1 && passesBuffers && heap >= 2 * MIN_HEAP_MEGABYTES) {
+      // A buffer of over half a region starts a marking cycle, and after each cycle the first call
+      // of every compiled method is slow.
+      flags.add("-XX:G1HeapRegionSize=4m");
+    }
     // A storage node with less than a core never earns back what the optimizing compiler costs.
     if (small || layout.nodes().size() >= CROWDED_NODES_PER_CORE * cores) {
       flags.addAll(QUICK_COMPILER_ONLY);
@@ -96,6 +102,8 @@ final class JvmSizing {
       if (cores > 1 && heap <= MODEST_HEAP_MEGABYTES) {
         // G1 takes waits for a core for work, and would collect ever more often on a full host.
         flags.addAll(List.of("-XX:NewSize=" + young + "m", "-XX:ParallelGCThreads=1"));
+        // It would also double the heap, which gains nothing once the young generation is fixed.
+        flags.add("-XX:GCTimeRatio=1");
         flags.addAll(
             kind == NodeKind.STORAGE ? SHORT_PAUSES : List.of("-XX:MaxTenuringThreshold=2"));
       }

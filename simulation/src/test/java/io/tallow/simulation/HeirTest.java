@@ -3,10 +3,12 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Briefing;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,27 @@ final class HeirTest {
     assertThat(stage.now(region).lease()).isEqualTo(heir);
     assertThat(stage.now(region).contents().replay()).isNotEmpty();
     assertThat(stage.cells(Stage.DATABASE, "fleet")).isEqualTo(cells);
+    assertThat(reads).isEmpty();
+  }
+
+  @Test
+  void anIdleRegionIsBriefedHalfAsOftenAndItsHeirStaysReady() {
+    storeObjectsAndLog();
+    List<Briefing> briefings = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof StorageRequest.Brief brief) {
+            briefings.addAll(brief.briefings());
+          }
+        });
+    stage.world.runFor(Duration.ofSeconds(72));
+    noteReads();
+
+    failOver();
+
+    assertThat(briefings).filteredOn(each -> each.regionId() == region.id()).hasSizeBetween(7, 14);
     assertThat(reads).isEmpty();
   }
 

@@ -46,6 +46,7 @@ public final class Briefer {
     long dueAt = Long.MIN_VALUE;
     boolean isBusy;
     boolean hasFailed;
+    boolean wasSkipped;
   }
 
   public Briefer(Services services, Regions regions, Supplier<List<Segment>> ownLog) {
@@ -123,6 +124,9 @@ public final class Briefer {
     boolean all = now >= heir.dueAt;
     if (all) {
       heir.dueAt = now + (long) (PERIOD.toNanos() * Housekeeper.jitter(services.loop()));
+      // A call without news only keeps the heir's copy alive, for which every other one is enough.
+      heir.wasSkipped = !heir.wasSkipped && heir.bequests.stream().noneMatch(HeirProgress::hasNews);
+      all = !heir.wasSkipped;
     }
     List<HeirProgress> due = new ArrayList<>();
     for (HeirProgress region : heir.bequests) {

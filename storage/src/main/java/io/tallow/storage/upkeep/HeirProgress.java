@@ -58,6 +58,16 @@ final class HeirProgress {
     return told == null || !Objects.equals(told.manifest, region.folder().manifest());
   }
 
+  /** Whether the region has logged rows, or its hot parts have changed, since the last briefing. */
+  boolean hasNews() {
+    return bytes > 0 || firstUntold == Long.MAX_VALUE || !basis().equals(told);
+  }
+
+  private Basis basis() {
+    BitSet fields = region.hotFields().at(services.loop().nanoTime());
+    return new Basis(region.folder().manifest(), region.spec().placement(), fields);
+  }
+
   /** Whether any briefing was made. The first has the owner load the indexes of all hot objects. */
   boolean hasBegun() {
     return hasBegun;
@@ -105,8 +115,7 @@ final class HeirProgress {
     beginRowsAt(batches.isEmpty() ? Math.min(firstUntold, logEnd) : logEnd);
     Briefing plain = new Briefing(regionId(), flushed, null, rows);
 
-    BitSet fields = region.hotFields().at(services.loop().nanoTime());
-    Basis basis = new Basis(region.folder().manifest(), spec.placement(), fields);
+    Basis basis = basis();
     if (basis.equals(told)) {
       return completedFuture(plain);
     }
@@ -121,9 +130,9 @@ final class HeirProgress {
     }
     return services
         .loop()
-        .adopt(region.store().hotParts(services.loop().wallNanos(), fields))
+        .adopt(region.store().hotParts(services.loop().wallNanos(), basis.fields))
         .thenApply(
-            parts -> new Briefing.Hot(basis.placement, fields.stream().toArray(), parts, log))
+            parts -> new Briefing.Hot(basis.placement, basis.fields.stream().toArray(), parts, log))
         .thenApply(hot -> new Briefing(regionId(), flushed, hot, rows))
         .exceptionally(_ -> {
           forget();

@@ -143,6 +143,10 @@ public final class CoordinatorClient {
         expire();
         return;
       }
+      if (haveAllOthersRefused() && isHeldByAProbingLeader()) {
+        sendLater(PATIENCE, first);
+        return;
+      }
       for (int i = 0; i < coordinators.size(); i++) {
         int target = (first + i) % coordinators.size();
         if (!outstanding.get(target)) {
@@ -178,12 +182,17 @@ public final class CoordinatorClient {
 
     Duration pauseAfterRefusal() {
       // A leader that is only behind with its work would set thousands of nodes on its followers.
-      if (refusals >= coordinators.size() - 1 && isHeldByAProbingLeader()) {
-        return PATIENCE;
+      if (haveAllOthersRefused()) {
+        return Duration.ofNanos(Math.min((loop.nanoTime() - began) / 2, LONGEST_REST.toNanos()));
       }
-      // After one quick round, back off, so that an election does not start a stampede.
+
+// After one quick round, back off, so that an election does not start a stampede.
       Duration pause = BACKOFF.after(refusals / coordinators.size());
       return refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause;
+    }
+
+    boolean haveAllOthersRefused() {
+      return !outstanding.isEmpty() && refusals >= coordinators.size() - 1;
     }
 
     /** If that leader has just stalled, the next one's probe will send the request on. */

@@ -1,4 +1,6 @@
 package io.tallow.wire.node;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,9 +83,11 @@ class CoordinatorClientTest {
     assertThat(received).isNotEmpty();
   }
 
-  @Test
-  void aRequestThatAProbingLeaderHoldsIsSeldomSentToItsFollowers() {
-    World world = new World(1);
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 4"})
+  void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(boolean isProbed, int tries) {
+
+World world = new World(1);
     Machine leader = world.machine("leader");
     Machine follower = world.machine("follower");
     leader.boot().network().serve(_ -> new CompletableFuture<>());
@@ -102,10 +106,10 @@ class CoordinatorClientTest {
 
     client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(3));
     for (int second = 0; second < 3; second++) {
-      client.heardFrom(leader.address());
+      if (isProbed) { client.heardFrom(leader.address()); }
       world.runFor(Duration.ofSeconds(1));
     }
 
-    assertThat(refused).hasSize(4);
+    assertThat(refused).hasSize(tries);
   }
 }

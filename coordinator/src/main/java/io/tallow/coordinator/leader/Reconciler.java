@@ -1,4 +1,9 @@
 package io.tallow.coordinator.leader;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import io.tallow.coordinator.consensus.LoopShare;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
@@ -38,10 +43,37 @@ final class Reconciler {
 
   static final int COLUMNS_PER_CALL = 1 << 15;
 
+  /**
+   * After a blackout every region may be opening for a minute, and its orders are due again each
+   * second. The owners open and serve them meanwhile, so those repeats get only part of the loop.
+   */
+  private static final int REPEATS_PERCENT = 20;
+
+  /** For which regions an owner is taken to have the schema, or the one before. */
+  private enum Known {
+    NONE,
+    CONFIRMED,
+    ALL;
+
+    /** An owner leaves a region out of its answer if it lacks what a revision builds on. */
+    Known after(StorageRequest.ApplyRegions orders, StorageRequest.@Nullable Applied reply) {
+      if (reply == null) {
+        return this == NONE ? CONFIRMED : this;
+      }
+      Set<Long> held =
+          reply.regions().stream()
+              .filter(status -> status.state() == StorageRequest.RegionState.OPENING || status.state() == StorageRequest.RegionState.SERVING)
+              .map(StorageRequest.RegionStatus::regionId)
+              .collect(Collectors.toSet());
+      return orders.specs().stream().allMatch(spec -> held.contains(spec.regionId())) ? ALL : NONE;
+    }
+  }
+
   private final Workspace workspace;
   private final Membership membership;
   private final Term term;
   private final TableRounds tables;
+private final LoopShare repeats;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -53,6 +85,7 @@ final class Reconciler {
     this.membership = membership;
     term = workspace.term();
     tables = new TableRounds(workspace);
+repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
   }
 
@@ -100,7 +133,7 @@ final class Reconciler {
       int from = 0;
       do {
         int to = endOfCall(regions, from);
-        send(lease, regions.subList(from, to), from == 0, true, now);
+        send(lease, regions.subList(from, to), from == 0, Known.CONFIRMED, now);
         from = to;
       } while (from < regions.size());
     });
@@ -117,19 +150,19 @@ final class Reconciler {
     return to;
   }
 
-  /** By table. An owner that has confirmed a region has its schema, or the one before. */
-  private Map<Long, TableRevision> revisionsFor(List<Region> regions) {
-    Map<Long, TableRevision> revisions = new TreeMap<>();
+  /** By table. */
+  private Map<Long, TableRevision> revisionsFor(List<Region> regions, Known known) {
+
+Map<Long, TableRevision> revisions = new TreeMap<>();
     regions.forEach(region ->
         revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
     regions.stream()
-        .filter(region -> region.tenure().confirmedAt() == 0)
-        .forEach(region -> revisions.remove(region.tableId()));
+        .filter(region -> known != Known.ALL && region.tenure().confirmedAt() == 0) .forEach(region -> revisions.remove(region.tableId()));
     return revisions;
   }
 
   private void send(
-      long leaseId, List<Region> regions, boolean withClosures, boolean abridge, long firstTry) {
+      long leaseId, List<Region> regions, boolean withClosures, Known known, long firstTry) {
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();
     List<StorageRequest.Closure> closures =
@@ -144,7 +177,7 @@ final class Reconciler {
       sentAt.put(leaseId, index);
     }
     Map<Long, TableRevision> revisions =
-        abridge && committed.version() >= 3 ? revisionsFor(regions) : Map.of();
+        known != Known.NONE && committed.version() >= 3 ? revisionsFor(regions, known) : Map.of();
     List<RegionSpec> specs = new ArrayList<>(regions.size());
     for (Region region : regions) {
       TableRevision revision = revisions.get(region.tableId());
@@ -167,15 +200,24 @@ final class Reconciler {
             confirm(orders, index, reply);
           }
           if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
-            followUp(lease, orders, index, true, firstTry);
+            followUp(lease, orders, index, true, Known.NONE, firstTry);
           } else {
-            term.schedule(
-                RETRY_PAUSE, () -> followUp(lease, orders, index, reply != null, firstTry));
+            repeatLater(queuedFor -> followUp(lease, orders, index, reply != null, known.after(orders, reply), firstTry + queuedFor));
           }
         });
   }
 
-  private void confirm(
+  /** The repeat is told how long it waited for its turn, which must not count against the owner. */
+  private void repeatLater(LongConsumer repeat) {
+    term.schedule(
+        RETRY_PAUSE,
+        () -> {
+          long dueAt = term.nanoTime();
+          repeats.run(() -> repeat.accept(term.nanoTime() - dueAt));
+        });
+  }
+
+private void confirm(
       StorageRequest.ApplyRegions orders, long index, StorageRequest.Applied reply) {
     ClusterState state = workspace.state();
     for (StorageRequest.RegionStatus status : reply.regions()) {
@@ -220,8 +262,7 @@ final class Reconciler {
       Lease lease,
       StorageRequest.ApplyRegions orders,
       long index,
-      boolean answered,
-      long firstTry) {
+      boolean answered, Known known, long firstTry) {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
       if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) {
@@ -239,8 +280,7 @@ final class Reconciler {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
-    // An owner that answers and does not confirm may lack what a revision builds on.
-    send(lease.id(), open, closuresOpen, !answered, since);
+    send(lease.id(), open, closuresOpen, known, since);
   }
 
   /**

@@ -61,7 +61,8 @@ final class PaperFleet implements Network {
   private static final int TENANT_RANKS = 30;
   private static final int HOSTS_OF_ALL_RANKS = 80;
   private static final double BYTES_A_REGION_SECOND = 4000;
-  private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
+  private static final long NANOS_FOR_A_REGIONS_ORDERS = 100_000;
+private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
   private static final DiskHealth SOUND = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
 
   private static final class Host {
@@ -85,8 +86,11 @@ final class PaperFleet implements Network {
   final World world;
   boolean hostsTellTime;
   boolean copiesNeverEnd;
+boolean openingsNeverEnd;
   long storedBytesARegion;
   long probes;
+long columnsSent;
+long nanosSpentOnOrders;
   long refusedCalls;
   private final Loop loop;
   private final Committed committed = new Committed();
@@ -97,8 +101,12 @@ final class PaperFleet implements Network {
   private int requests;
 
   PaperFleet(long seed, int hostCount, IntFunction<@Nullable String> rackOf) {
+    this(new World(seed), hostCount, rackOf);
+  }
+
+  PaperFleet(World world, int hostCount, IntFunction<@Nullable String> rackOf) {
     this.rackOf = rackOf;
-    world = new World(seed);
+    this.world = world;
     Environment machine = world.machine("leader").boot();
     loop = machine.loop();
     var self = new NodeIdentity("leader", Role.COORDINATOR, "leader", new Address("leader", 0), 1);
@@ -239,6 +247,12 @@ final class PaperFleet implements Network {
           .thenCompose(
               _ -> CompletableFuture.failedFuture(new CallFailure(CallFailure.Kind.REFUSED, to)));
     }
+    if (request instanceof StorageRequest.ApplyRegions orders) {
+      long nanos = NANOS_FOR_A_REGIONS_ORDERS * orders.specs().size();
+      world.spend("orders", nanos);
+      nanosSpentOnOrders += nanos;
+columnsSent += orders.specs().stream().mapToLong(spec -> spec.schema().columns().size()).sum();
+    }
     probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
         .thenCompose(_ ->
@@ -264,7 +278,7 @@ final class PaperFleet implements Network {
               new byte[0], answersNothing(relay.to()) ? CallFailure.Kind.TIMED_OUT : null);
       case DiskRequest.FenceLog _ -> new DiskRequest.Tail(host.bootId, 0, 0);
       case StorageRequest.ApplyRegions orders ->
-          new StorageRequest.Applied(orders.specs().stream().map(PaperFleet::obey).toList());
+          new StorageRequest.Applied(orders.specs().stream().map(this::obey).toList());
       case StorageRequest.ApplyTables orders -> confirm(orders);
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
@@ -311,12 +325,12 @@ final class PaperFleet implements Network {
             .toList());
   }
 
-  private static StorageRequest.RegionStatus obey(RegionSpec spec) {
+  private StorageRequest.RegionStatus obey(RegionSpec spec) {
     var state =
         spec.goal() == RegionSpec.Goal.SERVE
             ? StorageRequest.RegionState.SERVING
             : StorageRequest.RegionState.RELEASED;
-    return new StorageRequest.RegionStatus(spec.regionId(), spec.epoch(), spec.index(), state, 0);
+    return new StorageRequest.RegionStatus(spec.regionId(), spec.epoch(), spec.index(), openingsNeverEnd ? StorageRequest.RegionState.OPENING : state, 0);
   }
 
   /** Groups differ in size, and a node's load wavers by up to 40% from one survey to the next. */

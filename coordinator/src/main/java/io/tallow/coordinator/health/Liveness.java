@@ -37,10 +37,9 @@ public final class Liveness {
   /** The {@link #load} from which requests queue on a node. */
   public static final int SATURATED = 80;
 
-  private static final Finding UNKNOWN =
-      new Finding(HealthState.SUSPECT, "it has not been heard yet");
+  
 
-  /** After a blackout, nodes are waited for until none has returned for so long. */
+/** After a blackout, nodes are waited for until none has returned for so long. */
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
   /**
@@ -92,7 +91,7 @@ public final class Liveness {
   /** How the node stands, or its host if that is worse. */
   public Finding finding(String node) {
     NodeWatch watch = health.find(node);
-    return watch == null ? UNKNOWN : watch.finding;
+    return watch == null ? Finding.UNHEARD : watch.finding;
   }
 
   /** Whether the node answers probes on time. */

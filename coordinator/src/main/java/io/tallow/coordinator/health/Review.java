@@ -116,13 +116,19 @@ final class Review {
       }
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
-        node.evidence = node.gone ? own : ofHost.orWorse(own);
+        node.evidence = node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own);
         if (node.finding.verdict() != HealthState.HEALTHY && draining.test(node.identity.name())) {
           node.excuse();
         }
         node.conclude(node.evidence, now);
       }
     }
+  }
+
+  /** A leader that has just started may take longer to connect to all than it would wait for one. */
+  private boolean mayAwaitItsHandshake(NodeWatch node) {
+    long allowed = Math.min(2 * health.commonPause, LONGEST_WAIT);
+    return allowed > health.patience && node.reply == null && !node.isDead() && now - node.dueAt < allowed;
   }
 
   private void noteLoad(NodeWatch node) {

@@ -174,20 +174,21 @@ public final class Watchdog {
   }
 
   /**
-   * A node that has just taken its lease may be loading its code on a full core. While no silent
-   * node of its host has a region, a failover would help nobody, and only make it start again.
+   * A node that has just taken its lease may be loading its code on a full core. While it has no
+   * region, a failover would help nobody, and only make it start again. One that has answered under
+   * this lease still goes together with silent neighbours that have regions.
    */
   private boolean isOnlyStarting(NodeWatch node) {
+    Stream<NodeWatch> silent = node.reply == null ? Stream.of(node) : node.host.nodes.stream().filter(NodeWatch::isDead);
     return health.now - node.leasedAt < Review.LONGEST_WAIT
-        && node.host.nodes.stream()
-            .filter(NodeWatch::isDead)
-            .flatMap(this::leaseOf)
-            .allMatch(lease ->
-                state.regions().countOwnedBy(lease.id()) == 0
-                    && state.regions().promisedTo(lease.id()).isEmpty());
+        && silent.flatMap(this::leaseOf).noneMatch(this::hasRegions);
   }
 
-  /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
+  private boolean hasRegions(Lease lease) {
+    return state.regions().countOwnedBy(lease.id()) > 0 || !state.regions().promisedTo(lease.id()).isEmpty();
+  }
+
+/** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
   private void log(NodeWatch node) {
     HealthState verdict = node.finding.verdict();
     if (verdict.isImpaired() && logged.put(node, verdict) != verdict) {

@@ -150,6 +150,20 @@ class HealthTest {
   }
 
   @Test
+  void hostsThatANewLeaderMeetsOneAfterAnotherAreNotGivenUpMeanwhile() {
+    List.copyOf(health.nodes()).forEach(node -> health.expect(node.identity, health.now));
+    silent.addAll(names);
+    run(6000);
+
+    for (int host = 1; host <= 5; host++) {
+      silent.removeAll(List.of("s" + host, "d" + host));
+      run(300);
+      assertThat(verdict("s6")).isEqualTo(HealthState.SUSPECT);
+    }
+    assertThat(millisUntil("s6", HealthState.DEAD)).isLessThan(2000);
+  }
+
+  @Test
   void whenHalfAreSlowNobodyIs() {
     findSlow("s2", "s3", "s4");
 

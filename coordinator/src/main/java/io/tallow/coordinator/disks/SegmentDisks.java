@@ -1,4 +1,5 @@
 package io.tallow.coordinator.disks;
+import io.tallow.coordinator.state.IdTable;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -50,11 +51,15 @@ public final class SegmentDisks {
   private final Map<String, Integer> offers = new HashMap<>();
 
   /**
-   * By lease: whether it has all its replicas, in its cell, and apart from it and from each other.
+   * Whether a lease's open segment has all its replicas, in its cell, and apart from it and from
+   * each other. It outlasts other logs' rolls, of which a large cluster has many each second.
    */
-  private final TopologyMemo<Map<Long, Boolean>> wellPlaced;
+  private record Placing(long segmentId, boolean isGood) {}
 
-  /** By cell: the fewest open logs on any of its disk nodes. */
+  /** By lease. */
+  private final TopologyMemo<IdTable<Placing>> placings;
+
+/** By cell: the fewest open logs on any of its disk nodes. */
   private final TopologyMemo<Map<Integer, Integer>> fewestLogs;
 
   public SegmentDisks(Term term, Context context) {
@@ -63,7 +68,7 @@ public final class SegmentDisks {
     state = context.state();
     liveness = context.liveness();
     quorums = new LogQuorums(context);
-    wellPlaced = new TopologyMemo<>(state, HashMap::new);
+    placings = TopologyMemo.ofNodes(state, IdTable::new);
     fewestLogs = new TopologyMemo<>(state, HashMap::new);
   }
 
@@ -136,7 +141,7 @@ public final class SegmentDisks {
    * take its place.
    */
   boolean isMisplaced(Lease writer, String disk) {
-    if (wellPlaced.get().computeIfAbsent(writer.id(), this::isWellPlaced)
+    if (isKnownToBeWellPlaced(writer)
         || !isOpenOn(writer, disk)) {
       return false;
     }
@@ -166,11 +171,23 @@ public final class SegmentDisks {
                     && isGood(node));
   }
 
-  private boolean isWellPlaced(long leaseId) {
-    Lease writer = state.leases().findLive(leaseId);
-    Segment open = writer == null ? null : writer.lastSegment();
-    if (writer == null || open == null || !quorums.isAsWanted(open)) {
+  private boolean isKnownToBeWellPlaced(Lease writer) {
+    Segment open = writer.lastSegment();
+    if (open == null) {
       return false;
+    }
+    Placing known = placings.get().get(writer.id());
+    if (known == null || known.segmentId() != open.id()) {
+      known = new Placing(open.id(), isWellPlaced(writer, open));
+      placings.get().put(writer.id(), known);
+    }
+    return known.isGood();
+  }
+
+  private boolean isWellPlaced(Lease writer, Segment open) {
+    if (!quorums.isAsWanted(open)) {
+
+return false;
     }
     List<NodeIdentity> replicas = open.replicas();
     int cell = state.cellOf(writer.node().name());

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
   private static final int NODES_A_TICK = 300;
-  private static final int MOST_TICKS_SKIPPED = 6;
+  private static final int MOST_TICKS_SKIPPED = 8;
 
   private final Term term;
   private final ClusterState state;

@@ -1,5 +1,4 @@
 package io.tallow.coordinator.disks;
-import io.tallow.coordinator.state.IdTable;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
@@ -7,6 +6,7 @@ import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.IdTable;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.TopologyMemo;
@@ -59,7 +59,7 @@ public final class SegmentDisks {
   /** By lease. */
   private final TopologyMemo<IdTable<Placing>> placings;
 
-/** By cell: the fewest open logs on any of its disk nodes. */
+  /** By cell: the fewest open logs on any of its disk nodes. */
   private final TopologyMemo<Map<Integer, Integer>> fewestLogs;
 
   public SegmentDisks(Term term, Context context) {
@@ -141,8 +141,7 @@ public final class SegmentDisks {
    * take its place.
    */
   boolean isMisplaced(Lease writer, String disk) {
-    if (isKnownToBeWellPlaced(writer)
-        || !isOpenOn(writer, disk)) {
+    if (isKnownToBeWellPlaced(writer) || !isOpenOn(writer, disk)) {
       return false;
     }
     Segment open = writer.segments().getLast();
@@ -187,7 +186,7 @@ public final class SegmentDisks {
   private boolean isWellPlaced(Lease writer, Segment open) {
     if (!quorums.isAsWanted(open)) {
 
-return false;
+      return false;
     }
     List<NodeIdentity> replicas = open.replicas();
     int cell = state.cellOf(writer.node().name());

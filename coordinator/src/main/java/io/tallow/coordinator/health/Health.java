@@ -148,7 +148,8 @@ final class Health {
   }
 
   void answered(NodeWatch node, Probe.Reply reply, long hold) {
-    if (!node.isDead()) { hostOf(node).lately.note(now - node.dueAt, now);
+    if (!node.isDead()) {
+      hostOf(node).lately.note(now - node.dueAt, now);
     }
     // A new leader inherits the observers' complaints, but not the busy spells that explain them.
     if (node.reply == null && reply.cores() != null && reply.cores().areScarce()) {

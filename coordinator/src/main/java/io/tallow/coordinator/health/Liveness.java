@@ -37,9 +37,7 @@ public final class Liveness {
   /** The {@link #load} from which requests queue on a node. */
   public static final int SATURATED = 80;
 
-  
-
-/** After a blackout, nodes are waited for until none has returned for so long. */
+  /** After a blackout, nodes are waited for until none has returned for so long. */
   private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
 
   /**

@@ -116,7 +116,8 @@ final class Review {
       }
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
-        node.evidence = node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own);
+        node.evidence =
+            node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own);
         if (node.finding.verdict() != HealthState.HEALTHY && draining.test(node.identity.name())) {
           node.excuse();
         }
@@ -125,10 +126,15 @@ final class Review {
     }
   }
 
-  /** A leader that has just started may take longer to connect to all than it would wait for one. */
+  /**
+   * A leader that has just started may take longer to connect to all than it would wait for one.
+   */
   private boolean mayAwaitItsHandshake(NodeWatch node) {
     long allowed = Math.min(2 * health.commonPause, LONGEST_WAIT);
-    return allowed > health.patience && node.reply == null && !node.isDead() && now - node.dueAt < allowed;
+    return allowed > health.patience
+        && node.reply == null
+        && !node.isDead()
+        && now - node.dueAt < allowed;
   }
 
   private void noteLoad(NodeWatch node) {

@@ -179,16 +179,18 @@ public final class Watchdog {
    * this lease still goes together with silent neighbours that have regions.
    */
   private boolean isOnlyStarting(NodeWatch node) {
-    Stream<NodeWatch> silent = node.reply == null ? Stream.of(node) : node.host.nodes.stream().filter(NodeWatch::isDead);
+    Stream<NodeWatch> silent =
+        node.reply == null ? Stream.of(node) : node.host.nodes.stream().filter(NodeWatch::isDead);
     return health.now - node.leasedAt < Review.LONGEST_WAIT
         && silent.flatMap(this::leaseOf).noneMatch(this::hasRegions);
   }
 
   private boolean hasRegions(Lease lease) {
-    return state.regions().countOwnedBy(lease.id()) > 0 || !state.regions().promisedTo(lease.id()).isEmpty();
+    return state.regions().countOwnedBy(lease.id()) > 0
+        || !state.regions().promisedTo(lease.id()).isEmpty();
   }
 
-/** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
+  /** A death shows as a revocation, and suspicion comes and goes too often to be worth a line. */
   private void log(NodeWatch node) {
     HealthState verdict = node.finding.verdict();
     if (verdict.isImpaired() && logged.put(node, verdict) != verdict) {

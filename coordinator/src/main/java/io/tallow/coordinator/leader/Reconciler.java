@@ -1,10 +1,6 @@
 package io.tallow.coordinator.leader;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.function.LongConsumer;
-import io.tallow.coordinator.consensus.LoopShare;
 
+import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
@@ -23,8 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each region's whole desired state to its owner until that owner confirms it (S2, S7). It
@@ -62,7 +62,9 @@ final class Reconciler {
       }
       Set<Long> held =
           reply.regions().stream()
-              .filter(status -> status.state() == StorageRequest.RegionState.OPENING || status.state() == StorageRequest.RegionState.SERVING)
+              .filter(status ->
+                  status.state() == StorageRequest.RegionState.OPENING
+                      || status.state() == StorageRequest.RegionState.SERVING)
               .map(StorageRequest.RegionStatus::regionId)
               .collect(Collectors.toSet());
       return orders.specs().stream().allMatch(spec -> held.contains(spec.regionId())) ? ALL : NONE;
@@ -73,7 +75,7 @@ final class Reconciler {
   private final Membership membership;
   private final Term term;
   private final TableRounds tables;
-private final LoopShare repeats;
+  private final LoopShare repeats;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -85,7 +87,7 @@ private final LoopShare repeats;
     this.membership = membership;
     term = workspace.term();
     tables = new TableRounds(workspace);
-repeats = new LoopShare(term, () -> REPEATS_PERCENT);
+    repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
   }
 
@@ -153,11 +155,12 @@ repeats = new LoopShare(term, () -> REPEATS_PERCENT);
   /** By table. */
   private Map<Long, TableRevision> revisionsFor(List<Region> regions, Known known) {
 
-Map<Long, TableRevision> revisions = new TreeMap<>();
+    Map<Long, TableRevision> revisions = new TreeMap<>();
     regions.forEach(region ->
         revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
     regions.stream()
-        .filter(region -> known != Known.ALL && region.tenure().confirmedAt() == 0) .forEach(region -> revisions.remove(region.tableId()));
+        .filter(region -> known != Known.ALL && region.tenure().confirmedAt() == 0)
+        .forEach(region -> revisions.remove(region.tableId()));
     return revisions;
   }
 
@@ -202,7 +205,14 @@ Map<Long, TableRevision> revisions = new TreeMap<>();
           if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
             followUp(lease, orders, index, true, Known.NONE, firstTry);
           } else {
-            repeatLater(queuedFor -> followUp(lease, orders, index, reply != null, known.after(orders, reply), firstTry + queuedFor));
+            repeatLater(queuedFor ->
+                followUp(
+                    lease,
+                    orders,
+                    index,
+                    reply != null,
+                    known.after(orders, reply),
+                    firstTry + queuedFor));
           }
         });
   }
@@ -217,7 +227,7 @@ Map<Long, TableRevision> revisions = new TreeMap<>();
         });
   }
 
-private void confirm(
+  private void confirm(
       StorageRequest.ApplyRegions orders, long index, StorageRequest.Applied reply) {
     ClusterState state = workspace.state();
     for (StorageRequest.RegionStatus status : reply.regions()) {
@@ -262,7 +272,9 @@ private void confirm(
       Lease lease,
       StorageRequest.ApplyRegions orders,
       long index,
-      boolean answered, Known known, long firstTry) {
+      boolean answered,
+      Known known,
+      long firstTry) {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
       if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) {

@@ -52,8 +52,11 @@ public final class DiskChooser {
 
   /** The same, from the cell alone. */
   public List<NodeIdentity> chooseWithin(int cell, List<NodeIdentity> keep) {
-    if (keep.size() >= domains.width()) { return List.copyOf(keep); }
-return cells.computeIfAbsent(cell, _ -> new Pool(domains.state().sites().inCell(cell, Role.DISK)))
+    if (keep.size() >= domains.width()) {
+      return List.copyOf(keep);
+    }
+    return cells
+        .computeIfAbsent(cell, _ -> new Pool(domains.state().sites().inCell(cell, Role.DISK)))
         .extend(keep);
   }
 

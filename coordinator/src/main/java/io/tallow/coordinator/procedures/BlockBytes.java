@@ -1,6 +1,7 @@
 package io.tallow.coordinator.procedures;
-import io.tallow.wire.layout.Layout;
+
 import io.tallow.model.SchemaChange;
+import io.tallow.wire.layout.Layout;
 
 /** Estimates the memory that a queued block of changes holds. */
 final class BlockBytes {

@@ -64,11 +64,14 @@ sealed interface ChangeTables extends Task {
 
   @Since(SINCE)
   record Plan(SchemaChange.Block block) implements ChangeTables, First {
-    /** Each change is weighed three times, and a message's encoding is far quicker than the log's. */
+    /**
+     * Each change is weighed three times, and a message's encoding is far quicker than the log's.
+     */
     @Override
     public long bytes() {
       return BlockBytes.of(block);
     }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       return plan(context, block);

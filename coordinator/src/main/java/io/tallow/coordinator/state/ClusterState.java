@@ -169,9 +169,12 @@ public final class ClusterState {
    * rare, so what follows from them alone need not be worked out again until then.
    */
   public long topology() {
-    return nodeChanges + leases.changes(); }
+    return nodeChanges + leases.changes();
+  }
 
-long nodeChanges() { return nodeChanges; }
+  long nodeChanges() {
+    return nodeChanges;
+  }
 
   /** The lowest id never given to a database, table, region, lease or token. */
   public long nextId() {

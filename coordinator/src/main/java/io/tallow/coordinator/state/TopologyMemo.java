@@ -1,6 +1,6 @@
 package io.tallow.coordinator.state;
-import java.util.function.LongSupplier;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,8 @@ public final class TopologyMemo<T> {
   private long topology;
 
   public TopologyMemo(ClusterState state, Supplier<T> source) {
-    this(state::topology, source); }
+    this(state::topology, source);
+  }
 
   private TopologyMemo(LongSupplier changes, Supplier<T> source) {
     this.changes = changes;

@@ -62,7 +62,7 @@ final class PaperFleet implements Network {
   private static final int HOSTS_OF_ALL_RANKS = 80;
   private static final double BYTES_A_REGION_SECOND = 4000;
   private static final long NANOS_FOR_A_REGIONS_ORDERS = 100_000;
-private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
+  private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
   private static final DiskHealth SOUND = new DiskHealth(false, true, 0, 0, Long.MAX_VALUE);
 
   private static final class Host {
@@ -86,11 +86,11 @@ private static final Duration LOG_PERIOD = Duration.ofSeconds(2);
   final World world;
   boolean hostsTellTime;
   boolean copiesNeverEnd;
-boolean openingsNeverEnd;
+  boolean openingsNeverEnd;
   long storedBytesARegion;
   long probes;
-long columnsSent;
-long nanosSpentOnOrders;
+  long columnsSent;
+  long nanosSpentOnOrders;
   long refusedCalls;
   private final Loop loop;
   private final Committed committed = new Committed();
@@ -251,7 +251,8 @@ long nanosSpentOnOrders;
       long nanos = NANOS_FOR_A_REGIONS_ORDERS * orders.specs().size();
       world.spend("orders", nanos);
       nanosSpentOnOrders += nanos;
-columnsSent += orders.specs().stream().mapToLong(spec -> spec.schema().columns().size()).sum();
+      columnsSent +=
+          orders.specs().stream().mapToLong(spec -> spec.schema().columns().size()).sum();
     }
     probes += request instanceof Probe ? 1 : 0;
     return loop.sleep(Duration.ofMillis(request instanceof Probe probe ? probe.holdMillis() : 1))
@@ -330,7 +331,12 @@ columnsSent += orders.specs().stream().mapToLong(spec -> spec.schema().columns()
         spec.goal() == RegionSpec.Goal.SERVE
             ? StorageRequest.RegionState.SERVING
             : StorageRequest.RegionState.RELEASED;
-    return new StorageRequest.RegionStatus(spec.regionId(), spec.epoch(), spec.index(), openingsNeverEnd ? StorageRequest.RegionState.OPENING : state, 0);
+    return new StorageRequest.RegionStatus(
+        spec.regionId(),
+        spec.epoch(),
+        spec.index(),
+        openingsNeverEnd ? StorageRequest.RegionState.OPENING : state,
+        0);
   }
 
   /** Groups differ in size, and a node's load wavers by up to 40% from one survey to the next. */

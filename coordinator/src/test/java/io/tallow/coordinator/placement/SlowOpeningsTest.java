@@ -26,8 +26,8 @@ class SlowOpeningsTest {
     fleet.run(2);
     long before = fleet.nanosSpentOnOrders;
     fleet.columnsSent = 0;
-fleet.run(5);
-assertThat(fleet.columnsSent).as("of schemas that the owners have").isZero();
+    fleet.run(5);
+    assertThat(fleet.columnsSent).as("of schemas that the owners have").isZero();
     assertThat((fleet.nanosSpentOnOrders - before) / 5e9).isBetween(0.1, 0.25);
 
     fleet.openingsNeverEnd = false;

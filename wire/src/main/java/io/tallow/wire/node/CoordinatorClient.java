@@ -186,7 +186,7 @@ public final class CoordinatorClient {
         return Duration.ofNanos(Math.min((loop.nanoTime() - began) / 2, LONGEST_REST.toNanos()));
       }
 
-// After one quick round, back off, so that an election does not start a stampede.
+      // After one quick round, back off, so that an election does not start a stampede.
       Duration pause = BACKOFF.after(refusals / coordinators.size());
       return refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause;
     }

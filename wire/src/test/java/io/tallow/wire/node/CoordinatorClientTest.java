@@ -1,6 +1,4 @@
 package io.tallow.wire.node;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CoordinatorClientTest {
   @Test
@@ -87,7 +87,7 @@ class CoordinatorClientTest {
   @CsvSource({"true, 1", "false, 4"})
   void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(boolean isProbed, int tries) {
 
-World world = new World(1);
+    World world = new World(1);
     Machine leader = world.machine("leader");
     Machine follower = world.machine("follower");
     leader.boot().network().serve(_ -> new CompletableFuture<>());
@@ -106,7 +106,9 @@ World world = new World(1);
 
     client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(3));
     for (int second = 0; second < 3; second++) {
-      if (isProbed) { client.heardFrom(leader.address()); }
+      if (isProbed) {
+        client.heardFrom(leader.address());
+      }
       world.runFor(Duration.ofSeconds(1));
     }
 

@@ -23,3 +23,18 @@ That wait was 3 s after the last node's return. Real hosts boot tens of seconds 
 ## A check that could pass for nothing
 
 One run of `tallow check repair` reported a repair 20 s before it was due. It had counted a copy that was made for another reason. The count now begins just before the repair is due.
+
+## Full disks and the gateway's check, on real processes
+
+| Scenario | Planted fault | Caught as |
+|---|---|---|
+| `full-disks` | The leader does not record a withdrawal | 142 values that appeared after their 503 |
+| `full-disks` | Disk nodes press no writer to flush | Logs that filled a disk |
+| `stalled-among-many` | A gateway takes any reply of a disk as confirming the owner | Acknowledged rows missing from a query, in one round of four |
+
+A full disk alone caused three withdrawals in one run, and none in the next, since the disks still found room for overdue entries. The scenario now also makes their writes fail.
+
+The faults of `stalled-node`, on six storage nodes, did not catch the gateway's fault. Nor did they once the owner was cut from the disks too: queries of single farms then waited for that owner,
+and most scans were refused as overload. The scenario now has no such queries, and stops the gateway before the failover can begin.
+
+One fault was not caught on real processes, in one run on crowded cores: [a disk node that is `up` though it has missed objects](bugs/healthy-with-two-copies.md). `ThreeCopiesTest` catches it.

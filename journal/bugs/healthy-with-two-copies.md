@@ -23,4 +23,4 @@ The record is one number for each disk node. A number for each region would have
 **Cost.** None in a healthy cluster, where the quorum is all three disks. While a disk node is away, each object of its regions takes one more request to the leader, and one more change in Raft.
 Three hosts promise only two copies, so they neither wait nor report.
 
-**Test.** `ThreeCopiesTest` counts the copies of every live object and sealed log entry at the moment when the status first looks healthy. All three of its cases failed before the fix.
+**Test.** `ThreeCopiesTest` counts the copies of every live object and sealed log entry at the moment when the status first looks healthy. Three of its cases failed before the fix, and the fourth fails when owners report no misses.

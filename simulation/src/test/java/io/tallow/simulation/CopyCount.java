@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.engine.object.CacheRoom;
@@ -34,10 +35,12 @@ final class CopyCount {
 
   private final Stage stage;
   private final Network network;
+  private final boolean isMovingCopies;
   private final Map<Machine, Stock> stocks = new LinkedHashMap<>();
 
   private CopyCount(Stage stage) {
     this.stage = stage;
+    isMovingCopies = stage.running(RestoreCopies.TYPE) != null;
     Machine asker = stage.world.machine("counter");
     asker.kill();
     network = asker.boot().network();
@@ -116,8 +119,12 @@ final class CopyCount {
         .isGreaterThanOrEqualTo(3);
   }
 
+  /**
+   * Readers ask only a region's own disks. But while copies are moved, a former disk counts too.
+   */
   private List<Machine> holders(Region region, ObjectName name) {
     return stocks.keySet().stream()
+        .filter(disk -> isMovingCopies || region.contents().disks().contains(disk.address().host()))
         .filter(disk ->
             stocks.get(disk).folders().stream()
                 .anyMatch(

@@ -2,6 +2,8 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.disk.DiskSettings;
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.SimulatedVolume;
@@ -38,13 +40,51 @@ final class ThreeCopiesTest {
   }
 
   @Test
+  void aDiskThatMissedOnlyObjectsLooksForThem() {
+    Stage stage = new Stage(1, Duration.ofMinutes(3), ThreeCopiesTest::compareSeldom);
+    stage.cluster.addDisk("disk-5", "host-5");
+    stage.stopLoad();
+    CopyCount.checkOnceHealthy(stage);
+
+    // Logs keep their four replicas, and the flush before the split gets a stand-in.
+    Machine silent = stage.world.machine(stage.region().contents().disks().getFirst());
+    silent.pause();
+    stage.cluster.dropStorageCalls((_, request) ->
+        request instanceof DiskRequest.Addressed named
+            && silent.address().host().equals(named.to()));
+    stage.world.runFor(Duration.ofSeconds(4));
+    stage.run(new Operation.SplitRegion(stage.region().id()));
+    assertThat(stage.regions("fleet")).hasSize(4);
+    stage.cluster.dropStorageCalls((_, _) -> false);
+    silent.resume();
+    stage.until(
+        "the stand-in is let go",
+        () ->
+            stage.regions("fleet").stream().allMatch(each -> each.contents().disks().size() == 3));
+    CopyCount.checkOnceHealthy(stage);
+  }
+
+  private static void compareSeldom(SimulatedCluster cluster) {
+    DiskSettings small = DiskSettings.SMALL;
+    cluster.diskSettings =
+        new DiskSettings(
+            small.journalFileBytes(),
+            small.queueBytes(),
+            small.reserveBytes(),
+            small.repairBytesPerSecond(),
+            small.scrubBytesPerSecond(),
+            Duration.ofMinutes(10),
+            small.scrubPeriod());
+  }
+
+  @Test
   void soDoesEverythingAfterAnyFaults() {
     assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-12"), ThreeCopiesTest::strike))
         .isEmpty();
   }
 
   private static Stage strike(long seed) {
-    Stage stage = new Stage(seed);
+    Stage stage = seed % 3 == 0 ? SecondFailureTest.onSixHosts(seed) : new Stage(seed);
     stage.slowLoad(Duration.ofMillis(400));
     RandomGenerator random = stage.world.random();
     var faults = new Faults(stage.world, stage.cluster, stage.consensus, _ -> {});

@@ -97,6 +97,23 @@ public final class Injector {
     return track(new Active(FaultKind.PARTIAL_CUT.label(), List.of(from, to), start, undo));
   }
 
+  /** Fills these nodes' {@link SmallDisks}. */
+  public Active fill(List<Node> victims) throws IOException {
+    long start = RunClock.now();
+    SmallDisks disks = testbed.smallDisks();
+    Undo undo =
+        act(victims, node -> disks.fill(node.folder()), node -> disks.makeRoom(node.folder()));
+    return track(new Active("full-disk", victims, start, undo));
+  }
+
+  /** Makes each write of these nodes to any file fail, even where its room was set aside. */
+  public Active failWrites(List<Node> victims) throws IOException {
+    long start = RunClock.now();
+    Undo undo =
+        act(victims, node -> node.limitFileSize("0"), node -> node.limitFileSize("unlimited"));
+    return track(new Active("failing-writes", victims, start, undo));
+  }
+
   /** Records a fault that the caller causes in its own way. */
   public Active declare(String kind, List<Node> victims) {
     return track(new Active(kind, victims, RunClock.now(), () -> {}));

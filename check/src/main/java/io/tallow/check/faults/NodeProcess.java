@@ -52,6 +52,10 @@ public final class NodeProcess {
     return running == null ? null : Path.of("/proc", Long.toString(running.pid()));
   }
 
+  public long countLogLines(String containing) throws IOException {
+    return Files.readAllLines(log).stream().filter(line -> line.contains(containing)).count();
+  }
+
   Optional<Long> pid() {
     return Optional.ofNullable(process).map(Process::pid);
   }
@@ -135,6 +139,13 @@ public final class NodeProcess {
     killAndEmptyDisk();
     Files.move(copy(), folder);
     note("old copy of the disk put in");
+  }
+
+  synchronized void limitFileSize(String limit) throws IOException {
+    Process running = process;
+    if (running != null) {
+      Programs.run(List.of("prlimit", "--pid=" + running.pid(), "--fsize=" + limit + ":"));
+    }
   }
 
   synchronized void shiftClock(Duration offset) throws IOException {

@@ -39,16 +39,31 @@ public final class Testbed implements AutoCloseable {
    * @param prefix words before each node's command line, such as those of taskset
    * @param arguments further arguments of {@code tallow server}
    * @param otherBuilds the launchers of builds that take turns with this one, at each start
+   * @param diskMegabytes the size of each disk node's own file system, or 0 for a plain folder
    */
   public record Setup(
       ClusterShape shape,
       boolean fakeClocks,
       List<String> prefix,
       List<String> arguments,
-      List<String> otherBuilds) {
+      List<String> otherBuilds,
+      int diskMegabytes) {
+    public Setup(
+        ClusterShape shape,
+        boolean fakeClocks,
+        List<String> prefix,
+        List<String> arguments,
+        List<String> otherBuilds) {
+      this(shape, fakeClocks, prefix, arguments, otherBuilds, 0);
+    }
+
     public Setup(
         ClusterShape shape, boolean fakeClocks, List<String> prefix, List<String> arguments) {
       this(shape, fakeClocks, prefix, arguments, List.of());
+    }
+
+    public Setup onDisksOf(int megabytes) {
+      return new Setup(shape, fakeClocks, prefix, arguments, otherBuilds, megabytes);
     }
 
     public static Setup of(ClusterShape shape) {
@@ -60,6 +75,7 @@ public final class Testbed implements AutoCloseable {
   private final Path folder;
   private final Consumer<String> onDeath;
   private final @Nullable PrivateNetwork network;
+  private final @Nullable SmallDisks smallDisks;
   private final int firstPort;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Map<Node, NodeProcess> processes = new ConcurrentHashMap<>();
@@ -74,6 +90,7 @@ public final class Testbed implements AutoCloseable {
     this.folder = folder.toAbsolutePath();
     this.onDeath = onDeath;
     network = PrivateNetwork.isEntered() ? new PrivateNetwork() : null;
+    smallDisks = setup.diskMegabytes() > 0 ? new SmallDisks(setup.diskMegabytes()) : null;
     firstPort = Ports.freeRange((setup.shape().nodes() + SPARE_SLOTS) * PORTS_PER_NODE);
     Files.createDirectories(dataFolder());
     Files.createDirectories(folder.resolve("logs"));
@@ -209,6 +226,10 @@ public final class Testbed implements AutoCloseable {
     return network != null;
   }
 
+  public SmallDisks smallDisks() {
+    return Objects.requireNonNull(smallDisks, "the disk nodes are on plain folders");
+  }
+
   PrivateNetwork network() {
     return Objects.requireNonNull(network, "packets can be dropped only in a private network");
   }
@@ -219,6 +240,9 @@ public final class Testbed implements AutoCloseable {
       process.kill();
     }
     Runtime.getRuntime().removeShutdownHook(cleanUp);
+    if (smallDisks != null) {
+      smallDisks.close();
+    }
     if (network != null) {
       network.close();
     }
@@ -239,6 +263,9 @@ public final class Testbed implements AutoCloseable {
   private List<List<String>> commandLines(Node node, Path data, List<Node> coordinators)
       throws IOException {
     var words = new ArrayList<>(setup.prefix());
+    if (smallDisks != null && node.role() == Role.DISK) {
+      words.addAll(smallDisks.mount(data));
+    }
     if (network != null) {
       if (!namespaces.containsKey(node.slot())) {
         namespaces.put(node.slot(), network.attach(node));

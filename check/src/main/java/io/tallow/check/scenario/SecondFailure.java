@@ -107,7 +107,13 @@ final class SecondFailure extends Scenario {
       testbed.process(node).copyDisk();
     }
     awaitWhole(run);
+    return cutPower(run, absent, loss, forgetful);
+  }
 
+  /** Everything must serve before the absent host returns. */
+  static long cutPower(Run run, String absent, FaultKind loss, String forgetful)
+      throws IOException {
+    Testbed testbed = run.testbed();
     List<Node> rest = new ArrayList<>(testbed.nodes());
     rest.removeIf(node -> node.host().equals(absent) || node.host().equals(forgetful));
     Active everything = run.faults().declare("blackout", testbed.nodes());

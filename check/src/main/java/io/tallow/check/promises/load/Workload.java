@@ -140,6 +140,15 @@ public final class Workload {
     }
   }
 
+  /** Starts so many queries of each whole table's newest rows at once. */
+  public void burstOfScans(int gateway, int count) {
+    for (int index = 0; index < count; index++) {
+      for (String table : tables()) {
+        pacer.once(gateway, (through, random) -> traffic.sweepRead(through, table, random));
+      }
+    }
+  }
+
   public void stop() throws IOException {
     pacer.stop();
   }

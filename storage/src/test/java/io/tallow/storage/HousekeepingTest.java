@@ -60,7 +60,7 @@ class HousekeepingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 2", "5, 3"})
+  @CsvSource({"4, 2", "5, 4"})
   void aFlushStoresMinutesOnlyOnceEveryNodeCanReadThem(int version, int objects) {
     Bench bench = new Bench(32 << 20);
     bench.coordinator.learnVersion(version);
@@ -70,6 +70,7 @@ class HousekeepingTest {
     assertThat(bench.world.await(bench.scan(1))).isEqualTo(Outcome.DONE);
 
     assertThat(bench.flush()).isEqualTo(Outcome.DONE);
+    // The manifest, the rows, and an hour of minutes in two blocks.
     assertThat(bench.objects).hasSize(objects);
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node knows of one region's objects. */
 final class Folder {
-  final NavigableSet<ObjectName> intact = new TreeSet<>();
+  final ObjectNames intact = new ObjectNames();
 
   /**
    * These stay on disk until replaced: in a cluster of one copy, their other chunks still serve.
@@ -60,17 +60,13 @@ final class Folder {
   }
 
   long digest() {
-    long digest = 0;
-    for (ObjectName name : intact) {
-      digest += HashCommon.murmurHash3(HashCommon.murmurHash3(~name.epoch()) + name.sequence());
-    }
-    return digest;
+    return intact.digest();
   }
 
   /** Each intact object in turn, or null if there is none. */
   @Nullable ObjectName nextSample() {
-    ObjectName next = lastSample == null ? null : intact.higher(lastSample);
-    lastSample = next != null || intact.isEmpty() ? next : intact.first();
+    int found = intact.indexOf(lastSample);
+    lastSample = intact.isEmpty() ? null : intact.get((found < 0 ? ~found : found + 1) % intact.size());
     return lastSample;
   }
 }

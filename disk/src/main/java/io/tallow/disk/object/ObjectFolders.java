@@ -371,7 +371,7 @@ public final class ObjectFolders {
   }
 
   private void forgetNames(Folder folder) {
-    folder.names().forEach(name -> remove(folder, name));
+    folder.names().reversed().forEach(name -> remove(folder, name));
   }
 
   private void add(Folder folder, ObjectName name) {

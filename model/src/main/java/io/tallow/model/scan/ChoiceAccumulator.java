@@ -14,15 +14,22 @@ import org.jspecify.annotations.Nullable;
  * then by value, or by value alone. The cells are 1 once there is one, its time and its number.
  */
 final class ChoiceAccumulator extends Accumulator {
+  private static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
+
+
   private final ValueType.Storage storage;
   private final int direction;
   private final boolean byTime;
+
+  /** The bits that {@link #rank} flips, for the direction and for unsigned numbers. */
+  private final long flipped;
 
   ChoiceAccumulator(Aggregate aggregate) {
     super(aggregate, 3, aggregate.inputType().storage() == ValueType.Storage.TEXTS);
     storage = inputType.storage();
     Aggregate.Function function = aggregate.function();
     direction = function == Aggregate.Function.MAX || function == Aggregate.Function.LAST ? 1 : -1;
+    flipped = (inputType == ValueType.UNSIGNED ? Long.MIN_VALUE : 0) ^ (direction >> 1);
     byTime = function == Aggregate.Function.FIRST || function == Aggregate.Function.LAST;
   }
 
@@ -67,9 +74,10 @@ final class ChoiceAccumulator extends Accumulator {
       }
       return best;
     }
-    long bestRank = rank(samples.numbers[from]);
+    long[] numbers = samples.numbers;
+    long bestRank = rank(numbers[from]);
     for (int i = from + 1; i < to; i++) {
-      long rank = rank(samples.numbers[i]);
+      long rank = rank(numbers[i]);
       if (rank > bestRank) {
         bestRank = rank;
         best = i;
@@ -80,12 +88,13 @@ final class ChoiceAccumulator extends Accumulator {
 
   /** Maps a number to a long that is greater the further the number is in the wanted direction. */
   private long rank(long number) {
-    long ascending = inputType == ValueType.UNSIGNED ? number ^ Long.MIN_VALUE : number;
-    if (storage == ValueType.Storage.DOUBLES) {
-      long bits = Double.doubleToLongBits(toDouble(number));
-      ascending = bits ^ ((bits >> 63) >>> 1);
-    }
-    return ascending ^ (direction >> 1);
+    // Both methods are short enough for the quick compiler to inline.
+    return (storage == ValueType.Storage.DOUBLES ? rankOfDouble(number) : number) ^ flipped;
+  }
+
+  /** Every NaN is greater than all numbers. */
+  private static long rankOfDouble(long bits) {
+    return (bits & Long.MAX_VALUE) > INFINITY_BITS ? Long.MAX_VALUE : bits ^ ((bits >> 63) >>> 1);
   }
 
   private void offer(int group, long time, long number, @Nullable String text) {

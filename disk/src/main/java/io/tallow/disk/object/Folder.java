@@ -3,7 +3,6 @@ package io.tallow.disk.object;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.DiskRequest.Retention;
 import io.tallow.wire.Done;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -66,7 +65,8 @@ final class Folder {
   /** Each intact object in turn, or null if there is none. */
   @Nullable ObjectName nextSample() {
     int found = intact.indexOf(lastSample);
-    lastSample = intact.isEmpty() ? null : intact.get((found < 0 ? ~found : found + 1) % intact.size());
+    lastSample =
+        intact.isEmpty() ? null : intact.get((found < 0 ? ~found : found + 1) % intact.size());
     return lastSample;
   }
 }

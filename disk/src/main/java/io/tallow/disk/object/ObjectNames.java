@@ -1,15 +1,16 @@
 package io.tallow.disk.object;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Iterator;
 import io.tallow.model.ObjectName;
-import java.util.Collection;
-import java.util.AbstractSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.AbstractList;
+import java.util.AbstractSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An ascending set of names. A node has millions, so they lie in one array, and neither the garbage
  * collector nor a comparison with a peer has to visit each.

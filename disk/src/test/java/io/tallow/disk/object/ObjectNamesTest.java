@@ -1,11 +1,13 @@
 package io.tallow.disk.object;
 
-import java.util.TreeSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.model.ObjectName;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import io.tallow.model.ObjectName;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ObjectNamesTest {
   @Test
   void actsAsASortedSetWhoseDigestDependsOnlyOnItsNames() {

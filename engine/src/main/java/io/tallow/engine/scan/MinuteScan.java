@@ -112,7 +112,7 @@ final class MinuteScan {
     if (sources.isEmpty()) {
       return withoutTotals(views);
     }
-    boolean isSmall = units <= UNITS_IN_A_TURN && !columns.hasCalls() && later == null;
+    boolean isSmall = units <= UNITS_IN_A_TURN && !columns.hasCostlyCalls() && later == null;
     // Each wait for a worker lets writes change more minutes, which must then be read from the
     // rows.
     CompletableFuture<List<ScanResult>> parts =

@@ -216,10 +216,9 @@ final class Scan {
               for (int i = 0; i < tiles.size(); i++) {
                 slices.addAll(slicesOf(tiles.get(i), objects.get(i)));
               }
-              // Calls, such as patterns, can cost anything.
               boolean isSmall =
                   workOf(slices) <= MOST_WORK_ON_CALLER
-                      && !columns.hasCalls()
+                      && !columns.hasCostlyCalls()
                       && wholeSeries == null
                       && !allotment.sieves();
               return walk(

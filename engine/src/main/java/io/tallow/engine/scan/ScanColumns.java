@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts the columns that a plan reads into time, tags and fields. */
 final class ScanColumns {
+  private static final int MOST_CHEAP_CALLS = 8;
+
   final ScanPlan plan;
 
   /** Ascending field codes. */
@@ -33,7 +35,8 @@ final class ScanColumns {
   private final boolean needsOnlyLast;
   private final @Nullable List<Measure> measures;
   private final boolean hasOneGroup;
-  private boolean hasCalls;
+  private int calls;
+  private boolean hasCostlyCall;
 
   ScanColumns(ScanPlan plan) {
     this.plan = plan;
@@ -78,7 +81,9 @@ final class ScanColumns {
   }
 
   private void collectFields(@Nullable Expression expression, Map<Integer, ValueType> types) {
-    hasCalls |= expression instanceof Expression.Call call && call.operation() != Operation.IS_NULL;
+    if (expression instanceof Expression.Call call && call.operation() != Operation.IS_NULL) {
+      hasCostlyCall |= ++calls > MOST_CHEAP_CALLS || !isCheap(call);
+    }
     if (expression instanceof Expression.Column column && !isTime(column) && !isTag(column.id())) {
       types.put(column.id(), column.type());
     } else if (expression != null) {
@@ -86,8 +91,19 @@ final class ScanColumns {
     }
   }
 
-  boolean hasCalls() {
-    return hasCalls;
+  private static boolean isCheap(Expression.Call call) {
+    return switch (call.operation()) {
+      case AND, OR, NOT, EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          call.argument(0).type().storage() != ValueType.Storage.TEXTS;
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether it does more than compare a few numbers. Others, such as patterns, can cost anything.
+   */
+  boolean hasCostlyCalls() {
+    return hasCostlyCall;
   }
 
   boolean isTime(@Nullable Expression expression) {

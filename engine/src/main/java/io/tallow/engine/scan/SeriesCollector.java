@@ -73,7 +73,7 @@ abstract sealed class SeriesCollector extends Collector
     }
     Expression filter = columns.plan.seriesFilter();
     // Calls, such as patterns, can cost anything.
-    long perStep = columns.hasCalls() ? Turn.WORK_BETWEEN_CHECKS / 4 : WORK_PER_SERIES;
+    long perStep = columns.hasCostlyCalls() ? Turn.WORK_BETWEEN_CHECKS / 4 : WORK_PER_SERIES;
     long rowsBefore;
     do {
       rowsBefore = series.rowCount();

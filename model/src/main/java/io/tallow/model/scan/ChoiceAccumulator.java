@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ChoiceAccumulator extends Accumulator {
   private static final long INFINITY_BITS = 0x7ff0_0000_0000_0000L;
 
-
   private final ValueType.Storage storage;
   private final int direction;
   private final boolean byTime;

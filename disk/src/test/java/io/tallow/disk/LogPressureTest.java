@@ -2,7 +2,10 @@ package io.tallow.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.DiskRequest;
 import io.tallow.wire.LogPressure;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What disks with ample room ask of a writer whose log is long. */
@@ -24,6 +27,26 @@ class LogPressureTest {
     cluster.log().trimmedBefore = 6;
     cluster.run(6000);
     assertThat(writer.pressure()).isEqualTo(LogPressure.NONE);
+  }
+
+  @Test
+  void replicasAreAskedInTurnUntilOneIsShortOfRoom() {
+    cluster.turnOnVersion(LogPressure.SINCE);
+    fillFiles(30);
+    assertThat(questionsInTenChecks()).isEqualTo(10);
+
+    cluster.disk(1).volume().setFreeBytes(4 * DiskSettings.SMALL.reserveBytes());
+    cluster.run(4000);
+
+    assertThat(writer.pressure().urgentBefore()).isPositive();
+    assertThat(questionsInTenChecks()).isEqualTo(30);
+  }
+
+  private long questionsInTenChecks() {
+    List<Object> requests = new ArrayList<>();
+    cluster.world.links().observeWith((_, request, _, _) -> requests.add(request));
+    cluster.run(4000);
+    return requests.stream().filter(DiskRequest.MeasurePressure.class::isInstance).count();
   }
 
   private void fillFiles(int count) {

@@ -5,6 +5,7 @@ import io.tallow.wire.LogPressure;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Asks the replicas whose journals are long what they need of the writer, and sums that up. */
@@ -16,6 +17,7 @@ final class ReplicaPressures {
   private final SegmentRoller segments;
   private final Map<ReplicaStream, LogPressure> latest = new LinkedHashMap<>();
   private LogPressure total = LogPressure.NONE;
+  private long rounds;
 
   ReplicaPressures(Network network, long lease, SegmentRoller segments) {
     this.network = network;
@@ -27,9 +29,18 @@ final class ReplicaPressures {
     return total;
   }
 
+  /**
+   * A busy journal is always long, so replicas that have answered are asked in turn until room is
+   * short.
+   */
   void refresh() {
-    for (ReplicaStream stream : segments.streams()) {
-      if (stream.mayPress()) {
+    List<ReplicaStream> streams = segments.streams();
+    rounds++;
+    for (int i = 0; i < streams.size(); i++) {
+      ReplicaStream stream = streams.get(i);
+      boolean isDue =
+          total.urgentBefore() > 0 || !latest.containsKey(stream) || rounds % streams.size() == i;
+      if (stream.mayPress() && isDue) {
         network
             .call(stream.replica().address(), new MeasurePressure(lease), TIMEOUT)
             .thenAccept(pressure -> {

@@ -12,8 +12,8 @@ import java.util.function.Function;
 public final class CatalogReader {
   public static final CatalogReader WHOLE = new CatalogReader(CatalogPacking::addAll);
 
-  /** For each page. The leader is asked after all if the follower takes longer. */
-  private static final Duration FOLLOWER_LIMIT = Duration.ofSeconds(2);
+  /** For each page from one particular coordinator. The leader is asked if that takes longer. */
+  private static final Duration PAGE_LIMIT = Duration.ofSeconds(2);
 
   private final BiConsumer<CatalogDelta, CatalogDelta> gather;
 
@@ -28,7 +28,7 @@ public final class CatalogReader {
   public CompletableFuture<CatalogDelta> read(
       FetchCatalog request, CoordinatorClient coordinator, Duration limit) {
     Function<FetchCatalog, CompletableFuture<CatalogDelta>> leader =
-        page -> coordinator.call(page, limit);
+        new PageSource(coordinator, limit)::ask;
     return read(request.allowingReferral(), leader)
         .thenCompose(answer -> {
           Address referral = answer.referral();
@@ -36,7 +36,7 @@ public final class CatalogReader {
             return CompletableFuture.completedFuture(answer);
           }
           CoordinatorClient follower = coordinator.only(referral);
-          return read(request.referred(answer.index()), page -> follower.call(page, FOLLOWER_LIMIT))
+          return read(request.referred(answer.index()), page -> follower.call(page, PAGE_LIMIT))
               .exceptionallyCompose(_ -> read(request, leader));
         });
   }
@@ -64,5 +64,31 @@ public final class CatalogReader {
         ? CompletableFuture.completedFuture(gathered)
         : ask.apply(request.at(page.next()))
             .thenCompose(next -> goOn(request, ask, gathered, next));
+  }
+
+  /**
+   * Asks for later pages where the last came from. Any other coordinator would have to begin again,
+   * and a slow leader and its followers could take turns at that without end.
+   */
+  private static final class PageSource {
+    private final CoordinatorClient any;
+    private final Duration limit;
+    private CoordinatorClient last;
+
+    PageSource(CoordinatorClient any, Duration limit) {
+      this.any = any;
+      this.limit = limit;
+      last = any;
+    }
+
+    CompletableFuture<CatalogDelta> ask(FetchCatalog request) {
+      return CatalogDelta.Page.FIRST.equals(request.page())
+          ? askAny(request)
+          : last.call(request, PAGE_LIMIT).exceptionallyCompose(_ -> askAny(request));
+    }
+
+    private CompletableFuture<CatalogDelta> askAny(FetchCatalog request) {
+      return any.call(request, limit).whenComplete((_, _) -> last = any.onlyLastToAnswer());
+    }
   }
 }

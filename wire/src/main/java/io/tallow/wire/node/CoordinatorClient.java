@@ -65,6 +65,11 @@ public final class CoordinatorClient {
     return new CoordinatorClient(loop, network, List.of(coordinator));
   }
 
+  /** The same for the one that has just answered. Call it as that answer completes. */
+  CoordinatorClient onlyLastToAnswer() {
+    return only(coordinators.get(favourite));
+  }
+
   /** Takes a committed cluster version, from a probe or the catalog feed. */
   public void learnVersion(int committed) {
     version = Math.max(version, committed);

@@ -8,10 +8,12 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.PartnerMemos;
 import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.Samples;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ abstract sealed class SeriesCollector extends Collector
 
   final SeriesTags tags;
   final Samples[] buffers;
+  private final double[][] doubles;
   private @Nullable PartnerMemos partnerMemos;
   private boolean isInSlice;
   private boolean isInSeries;
@@ -44,6 +47,8 @@ abstract sealed class SeriesCollector extends Collector
     super(columns, memory);
     tags = new SeriesTags(columns.plan.table().tagIds());
     buffers = new Samples[columns.fields.length];
+    doubles = new double[buffers.length][];
+    Arrays.fill(doubles, DoubleArrays.EMPTY_ARRAY);
     Arrays.setAll(buffers, field -> Samples.of(columns.typeOf(field)));
   }
 
@@ -140,6 +145,18 @@ abstract sealed class SeriesCollector extends Collector
     Scratch.refund(Math.max(0, Scratch.used() - before - mostBytesOf(samples)));
     windowTextBytes += Scratch.used() - before;
     return samples;
+  }
+
+  /**
+   * Returns a field's buffer as a vector. A new array each time would make collections frequent.
+   */
+  final Vector vectorOf(int field) {
+    Samples samples = buffers[field];
+    if (columns.typeOf(field).storage() != ValueType.Storage.DOUBLES) {
+      return samples.toVector(columns.typeOf(field), null);
+    }
+    doubles[field] = DoubleArrays.grow(doubles[field], samples.size, 0);
+    return samples.toDoubles(doubles[field], null);
   }
 
   private static long mostBytesOf(Samples texts) {

@@ -33,7 +33,7 @@ final class WindowRows implements Rows {
     return series.rowTimes().size;
   }
 
-  /** The time vector shares the merger's array, so callers copy what they keep. */
+  /** Vectors share arrays that the next window fills again, so callers copy what they keep. */
   @Override
   public Vector column(int id) {
     if (id == columns.timeId()) {
@@ -45,7 +45,7 @@ final class WindowRows implements Rows {
     }
     Vector vector = fields[field];
     if (vector == null) {
-      vector = aligned(collector.read(series, field), columns.typeOf(field));
+      vector = aligned(collector.read(series, field), field);
       fields[field] = vector;
     }
     return vector;
@@ -78,17 +78,19 @@ final class WindowRows implements Rows {
     return filter == null ? this : Evaluator.filter(filter, this);
   }
 
-  private Vector aligned(Samples samples, ValueType type) {
+  private Vector aligned(Samples samples, int field) {
+    ValueType type = columns.typeOf(field);
+    Vector present = collector.vectorOf(field);
     int size = size();
     if (samples.size == size) {
-      return samples.toVector(type, null);
+      return present;
     }
     long[] rowTimes = series.rowTimes().times;
     if (samples.size == 0) {
       return Expression.Constant.nullOf(type).repeat(size);
     }
     // A field is mostly missing from only a few rows, or for long, so whole stretches are copied.
-    Vector present = samples.toVector(type, null);
+
     VectorBuilder all = new VectorBuilder(type, size);
     for (int next = 0; all.size() < size; ) {
       int row = all.size();

@@ -44,9 +44,13 @@ public record LookupColumn(@Nullable Vector plain, String joined, int[] bounds) 
 
   /** Compares two values that are not null. */
   int compare(ValueType type, int row, Vector others, int otherRow) {
-    return plain == null
-        ? ValueOrder.compare(type, textAt(row), ((Vector.Texts) others).get(otherRow))
-        : ValueOrder.compare(type, plain, row, others, otherRow);
+    if (plain != null) {
+      return ValueOrder.compare(type, plain, row, others, otherRow);
+    }
+    String other = ((Vector.Texts) others).get(otherRow);
+    return type == ValueType.TEXT
+        ? ValueOrder.compare(joined, startOf(row), bounds[row + 1], other)
+        : ValueOrder.compare(type, textAt(row), other);
   }
 
   /** As {@link Vector#takeOrNull}. */
@@ -68,6 +72,10 @@ public record LookupColumn(@Nullable Vector plain, String joined, int[] bounds) 
   }
 
   private String textAt(int row) {
-    return joined.substring(Math.max(bounds[row], ~bounds[row]), bounds[row + 1]);
+    return joined.substring(startOf(row), bounds[row + 1]);
+  }
+
+  private int startOf(int row) {
+    return Math.max(bounds[row], ~bounds[row]);
   }
 }

@@ -98,15 +98,17 @@ public final class ValueOrder {
   }
 
   public static int compare(String left, String right) {
-    if (left.equals(right)) {
-      return 0;
-    }
-    int shared = Math.min(left.length(), right.length());
+    return left.equals(right) ? 0 : compare(left, 0, left.length(), right);
+  }
+
+  /** Compares part of one text with another. */
+  static int compare(String left, int from, int to, String right) {
+    int shared = Math.min(to - from, right.length());
     for (int i = 0; i < shared; i++) {
-      if (left.charAt(i) != right.charAt(i)) {
-        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      if (left.charAt(from + i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(from + i), right.codePointAt(i));
       }
     }
-    return Integer.compare(left.length(), right.length());
+    return Integer.compare(to - from, right.length());
   }
 }

@@ -101,11 +101,25 @@ public final class Samples {
       size += count;
       return;
     }
-    for (int row = 0, first = end; row < count; row++) {
-      set(end, this, first + row);
+    if (holds == Holds.TEXTS) {
+      for (int row = 0, kept = end; row < count; row++) {
+        texts[kept] = texts[end + row];
+        kept += nulls[row] ? 0 : 1;
+      }
+    } else if (holds == Holds.NUMBERS) {
+      closeGaps(numbers, end, nulls, count);
+    }
+    size = closeGaps(times, end, nulls, count);
+  }
+
+  /** Drops the null rows among so many from an index on, and returns where the others end. */
+  private static int closeGaps(long[] values, int first, boolean[] nulls, int count) {
+    int end = first;
+    for (int row = 0; row < count; row++) {
+      values[end] = values[first + row];
       end += nulls[row] ? 0 : 1;
     }
-    size = end;
+    return end;
   }
 
   /** Overwrites one sample, within the reserved room. */
@@ -141,9 +155,14 @@ public final class Samples {
     if (type.storage() == ValueType.Storage.LONGS) {
       return new Vector.Longs(numbers, nulls, size);
     }
-    double[] doubles = new double[size];
-    for (int row = 0; row < size; row++) {
-      doubles[row] = Double.longBitsToDouble(numbers[row]);
+    return toDoubles(new double[size], nulls);
+  }
+
+  /** Returns the values as a vector in an array that has room for them. */
+  public Vector toDoubles(double[] doubles, boolean @Nullable [] nulls) {
+    long[] bits = numbers;
+    for (int row = 0, count = size; row < count; row++) {
+      doubles[row] = Double.longBitsToDouble(bits[row]);
     }
     return new Vector.Doubles(doubles, nulls, size);
   }

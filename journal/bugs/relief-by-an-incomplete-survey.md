@@ -18,3 +18,5 @@ The average was four sevenths of the true one, so an idle node seemed saturated.
 **What it costs.** A survivor whose workers are full, but whose loop is not, waits 15 s for relief, as it did in 0.4.0. On a host that is short of cores the loop waits for one too, so its load shows.
 
 **What the review also found.** Reported load was averaged over 60 reviews of health. That is 3 s in a small cluster, but 21 s on 1,000 hosts, where a saturated survivor would not have counted as such for half a minute. It is now averaged over 3 s.
+
+The same mistake was open to ordinary rounds. Above 50,000 regions, nodes are surveyed in turns, so a new leader has rates for only some of them at first. The average now leaves out nodes that have none yet.

@@ -106,17 +106,17 @@ public final class Balancer {
     if (growing || cures.isBusy()) {
       return;
     }
-    double totalRate = leases.stream().mapToDouble(lease -> survey.of(lease).rate()).sum();
     // So would moves among the survivors of a host that is only restarting, unless one of them has
     // inherited more than it can serve.
     if (liveness.isRecovering(PERIOD.multipliedBy(3))) {
       start(relief(leases, lease -> liveness.load(lease.node().name()), ROOMY));
       return;
     }
-    // Splits may all fail, so moves come first after a round of them.
-    List<Region> due = dueForSplit(leases, totalRate);
+    double usualRate = survey.usualRate(leases);
+// Splits may all fail, so moves come first after a round of them.
+    List<Region> due = dueForSplit(leases, usualRate);
     if (due.isEmpty() || splitLastRound) {
-      move(leases, totalRate);
+      move(leases, usualRate);
     }
     splitLastRound = !due.isEmpty() && !cures.isBusy();
     if (splitLastRound) {
@@ -128,9 +128,9 @@ public final class Balancer {
    * A region that is busier than the average node cannot be balanced by moving it. Only writes
    * count, since a query of the whole table would reach both halves.
    */
-  private List<Region> dueForSplit(List<Lease> leases, double totalRate) {
+  private List<Region> dueForSplit(List<Lease> leases, double usualRate) {
     double hot =
-        leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, totalRate / leases.size());
+        leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, usualRate);
     return leases.stream()
         .filter(lease -> cures.admits(lease.id()))
         .filter(l ->
@@ -145,8 +145,8 @@ public final class Balancer {
   }
 
   /** Work can also be too much for a node's workers and disks, which its loop does not show. */
-  private ToDoubleFunction<Lease> loadOf(List<Lease> leases, double totalRate) {
-    double tooMuch = Math.max(HOT_RATE, 2 * totalRate / leases.size());
+  private ToDoubleFunction<Lease> loadOf(double usualRate) {
+    double tooMuch = Math.max(HOT_RATE, 2 * usualRate);
     return lease ->
         Math.max(
             liveness.load(lease.node().name()),
@@ -164,8 +164,8 @@ public final class Balancer {
     return Math.min(MOVES_A_ROUND, cures.free());
   }
 
-  private void move(List<Lease> leases, double totalRate) {
-    ToDoubleFunction<Lease> load = loadOf(leases, totalRate);
+  private void move(List<Lease> leases, double usualRate) {
+    ToDoubleFunction<Lease> load = loadOf(usualRate);
     List<Move> moves = relief(leases, load, Double.MAX_VALUE);
     if (moves.isEmpty()) {
       Set<Long> due =

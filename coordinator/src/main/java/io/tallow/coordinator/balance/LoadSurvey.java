@@ -40,8 +40,9 @@ final class LoadSurvey {
    * One lease's regions, taken together.
    *
    * @param rate their work, in bytes a second
+   * @param hasRates false until some region has been read twice
    */
-  record Summary(int regions, double rate, double highestWriteRate, long mostStoredBytes) {}
+  record Summary(int regions, double rate, double highestWriteRate, long mostStoredBytes, boolean hasRates) {}
 
   private final Term term;
   private final ClusterState state;
@@ -69,12 +70,25 @@ final class LoadSurvey {
     Summary known = summaries.get(lease.id());
     int regions = state.regions().countOwnedBy(lease.id());
     if (known == null) {
-      return new Summary(regions, 0, 0, 0);
+      return new Summary(regions, 0, 0, 0, false);
     }
     // While nodes are asked in turns, adding them all up again would undo the saving.
     return known.regions() == regions || state.regions().countOwned() > REGIONS_A_PERIOD
         ? known
         : summarize(lease);
+  }
+
+  /**
+   * The average work of a lease. Those that have yet to be measured are left out, or after a change
+   * of leader the first to be measured would all seem far busier than the average.
+   */
+  double usualRate(List<Lease> leases) {
+    return leases.stream()
+        .map(this::of)
+        .filter(summary -> summary.hasRates() || summary.regions() == 0)
+        .mapToDouble(Summary::rate)
+        .average()
+        .orElse(0);
   }
 
   /** The region's recent work, in bytes a second. */
@@ -123,12 +137,14 @@ final class LoadSurvey {
     double rate = 0;
     double highestWriteRate = 0;
     long mostStoredBytes = 0;
+boolean hasRates = false;
     for (Reading reading : taken) {
       rate += reading.rate();
+hasRates |= reading.intervals() > 0;
       highestWriteRate = Math.max(highestWriteRate, reading.writeRate());
       mostStoredBytes = Math.max(mostStoredBytes, reading.counters().storedBytes());
     }
-    Summary summary = new Summary(regions, rate, highestWriteRate, mostStoredBytes);
+    Summary summary = new Summary(regions, rate, highestWriteRate, mostStoredBytes, hasRates);
 
     summaries.put(lease.id(), summary);
     return summary;

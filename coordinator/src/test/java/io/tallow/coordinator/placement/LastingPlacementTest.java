@@ -91,6 +91,17 @@ class LastingPlacementTest {
   }
 
   @Test
+  void nodesWhoseRatesAreNotYetKnownDoNotMakeTheOthersSeemSaturated() {
+    start(9, 200);
+    fleet.hostsThatReportLoad = 3;
+long before = moves();
+
+    fleet.run(40);
+
+assertThat(moves()).isEqualTo(before);
+  }
+
+  @Test
   void aTenantKeepsItsBoundWhileItsRegionsGoBack() {
     start(200, 75);
     for (int victim : fleet.world.random().ints(6, 0, 200).toArray()) {

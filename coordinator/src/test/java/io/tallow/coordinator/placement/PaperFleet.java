@@ -88,7 +88,8 @@ final class PaperFleet implements Network {
   boolean copiesNeverEnd;
   boolean openingsNeverEnd;
   long storedBytesARegion;
-  long probes;
+  int hostsThatReportLoad = Integer.MAX_VALUE;
+long probes;
   long columnsSent;
   long nanosSpentOnOrders;
   long refusedCalls;
@@ -284,7 +285,7 @@ final class PaperFleet implements Network {
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
           throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
-      case RegionRequest.ReportLoad _ -> load(host);
+      case RegionRequest.ReportLoad _ -> host.number < hostsThatReportLoad ? load(host) : new RegionRequest.Load(List.of());
       default -> Done.DONE;
     };
   }

@@ -148,7 +148,7 @@ public final class CoordinatorClient {
         expire();
         return;
       }
-      if (haveAllOthersRefused() && isHeldByAProbingLeader()) {
+      if (haveAllOthersRefused() && isHeldByAProbingLeader() && !mayAFollowerAnswer()) {
         sendLater(PATIENCE, first);
         return;
       }
@@ -194,6 +194,11 @@ public final class CoordinatorClient {
       // After one quick round, back off, so that an election does not start a stampede.
       Duration pause = BACKOFF.after(refusals / coordinators.size());
       return refusals % coordinators.size() == 0 ? pause.plus(rest()) : pause;
+    }
+
+    /** A follower that had no news of the catalog may have some by now. */
+    boolean mayAFollowerAnswer() {
+      return request instanceof CoordinatorRequest.FetchCatalog fetch && !fetch.linearizable();
     }
 
     boolean haveAllOthersRefused() {

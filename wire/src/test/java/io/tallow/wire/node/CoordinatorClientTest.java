@@ -84,8 +84,8 @@ class CoordinatorClientTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "false, 4"})
-  void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(boolean isProbed, int tries) {
+  @CsvSource({"true, false, 1", "false, false, 4", "true, true, 4"})
+  void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(boolean isProbed, boolean isForTheCatalog, int tries) {
 
     World world = new World(1);
     Machine leader = world.machine("leader");
@@ -95,8 +95,7 @@ class CoordinatorClientTest {
     follower
         .boot()
         .network()
-        .serve(request -> {
-          refused.add(request);
+        .serve(asked -> { refused.add(asked);
           return CompletableFuture.failedFuture(new TallowException(ErrorCode.NOT_LEADER, "no"));
         });
     Environment node = world.machine("caller").boot();
@@ -104,7 +103,8 @@ class CoordinatorClientTest {
         new CoordinatorClient(
             node.loop(), node.network(), List.of(leader.address(), follower.address()));
 
-    client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(3));
+    CoordinatorRequest<?> request = isForTheCatalog ? new CoordinatorRequest.FetchCatalog(1, false, 0) : new CoordinatorRequest.Busy("caller", 1);
+    client.call(request, Duration.ofSeconds(3));
     for (int second = 0; second < 3; second++) {
       if (isProbed) {
         client.heardFrom(leader.address());

@@ -113,7 +113,7 @@ public final class Balancer {
       return;
     }
     double usualRate = survey.usualRate(leases);
-// Splits may all fail, so moves come first after a round of them.
+    // Splits may all fail, so moves come first after a round of them.
     List<Region> due = dueForSplit(leases, usualRate);
     if (due.isEmpty() || splitLastRound) {
       move(leases, usualRate);
@@ -129,8 +129,7 @@ public final class Balancer {
    * count, since a query of the whole table would reach both halves.
    */
   private List<Region> dueForSplit(List<Lease> leases, double usualRate) {
-    double hot =
-        leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, usualRate);
+    double hot = leases.size() == 1 ? Double.MAX_VALUE : Math.max(HOT_RATE, usualRate);
     return leases.stream()
         .filter(lease -> cures.admits(lease.id()))
         .filter(l ->

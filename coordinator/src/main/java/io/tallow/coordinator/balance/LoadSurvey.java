@@ -42,7 +42,8 @@ final class LoadSurvey {
    * @param rate their work, in bytes a second
    * @param hasRates false until some region has been read twice
    */
-  record Summary(int regions, double rate, double highestWriteRate, long mostStoredBytes, boolean hasRates) {}
+  record Summary(
+      int regions, double rate, double highestWriteRate, long mostStoredBytes, boolean hasRates) {}
 
   private final Term term;
   private final ClusterState state;
@@ -137,10 +138,10 @@ final class LoadSurvey {
     double rate = 0;
     double highestWriteRate = 0;
     long mostStoredBytes = 0;
-boolean hasRates = false;
+    boolean hasRates = false;
     for (Reading reading : taken) {
       rate += reading.rate();
-hasRates |= reading.intervals() > 0;
+      hasRates |= reading.intervals() > 0;
       highestWriteRate = Math.max(highestWriteRate, reading.writeRate());
       mostStoredBytes = Math.max(mostStoredBytes, reading.counters().storedBytes());
     }

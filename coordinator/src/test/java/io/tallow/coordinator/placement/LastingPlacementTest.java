@@ -94,11 +94,11 @@ class LastingPlacementTest {
   void nodesWhoseRatesAreNotYetKnownDoNotMakeTheOthersSeemSaturated() {
     start(9, 200);
     fleet.hostsThatReportLoad = 3;
-long before = moves();
+    long before = moves();
 
     fleet.run(40);
 
-assertThat(moves()).isEqualTo(before);
+    assertThat(moves()).isEqualTo(before);
   }
 
   @Test

@@ -89,7 +89,7 @@ final class PaperFleet implements Network {
   boolean openingsNeverEnd;
   long storedBytesARegion;
   int hostsThatReportLoad = Integer.MAX_VALUE;
-long probes;
+  long probes;
   long columnsSent;
   long nanosSpentOnOrders;
   long refusedCalls;
@@ -285,7 +285,8 @@ long probes;
       case StorageRequest.Flush _ -> StorageRequest.Outcome.DONE;
       case RegionRequest.SampleKeys _ ->
           throw new TallowException(ErrorCode.INVALID_VALUE, "it holds one series");
-      case RegionRequest.ReportLoad _ -> host.number < hostsThatReportLoad ? load(host) : new RegionRequest.Load(List.of());
+      case RegionRequest.ReportLoad _ ->
+          host.number < hostsThatReportLoad ? load(host) : new RegionRequest.Load(List.of());
       default -> Done.DONE;
     };
   }

@@ -85,7 +85,8 @@ class CoordinatorClientTest {
 
   @ParameterizedTest
   @CsvSource({"true, false, 1", "false, false, 4", "true, true, 4"})
-  void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(boolean isProbed, boolean isForTheCatalog, int tries) {
+  void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(
+      boolean isProbed, boolean isForTheCatalog, int tries) {
 
     World world = new World(1);
     Machine leader = world.machine("leader");
@@ -95,7 +96,8 @@ class CoordinatorClientTest {
     follower
         .boot()
         .network()
-        .serve(asked -> { refused.add(asked);
+        .serve(asked -> {
+          refused.add(asked);
           return CompletableFuture.failedFuture(new TallowException(ErrorCode.NOT_LEADER, "no"));
         });
     Environment node = world.machine("caller").boot();
@@ -103,7 +105,10 @@ class CoordinatorClientTest {
         new CoordinatorClient(
             node.loop(), node.network(), List.of(leader.address(), follower.address()));
 
-    CoordinatorRequest<?> request = isForTheCatalog ? new CoordinatorRequest.FetchCatalog(1, false, 0) : new CoordinatorRequest.Busy("caller", 1);
+    CoordinatorRequest<?> request =
+        isForTheCatalog
+            ? new CoordinatorRequest.FetchCatalog(1, false, 0)
+            : new CoordinatorRequest.Busy("caller", 1);
     client.call(request, Duration.ofSeconds(3));
     for (int second = 0; second < 3; second++) {
       if (isProbed) {

@@ -104,7 +104,7 @@ final class Review {
   /** Takes whether an operator has taken a node out of use. */
   void run(Predicate<String> draining) {
     for (HostWatch host : health.hosts()) {
-      long allowed = 2 * Math.max(health.commonPause, host.habit.longest(now));
+      long allowed = 2 * expectedPause(host);
       long limit =
           health.strained ? health.patience : Math.clamp(allowed, health.silence, health.patience);
       Finding ofHost =
@@ -168,10 +168,30 @@ final class Review {
             .anyMatch(node -> !node.gone && node.isMissed() && node.missedAt >= host.silentFrom)) {
       return dead(host.name + " is silent, to observers too");
     }
+    if (isEnding(host, silence)) {
+      return dead(host.name + " is silent, and its other processes are ending");
+    }
     Finding served = blame.of(host).orWorse(judgeCores(host));
     return silence > 2 * health.inquiry
         ? served.orWorse(new Finding(HealthState.SUSPECT, host.name + " is silent"))
         : served;
+  }
+
+  /**
+   * A killed process keeps its ports until its memory is freed, which can take half a second. So
+   * when two processes are gone, the neighbours that fell silent with them count as killed too.
+   */
+  private boolean isEnding(HostWatch host, long silence) {
+    return silence > Math.max(health.inquiry, 2 * expectedPause(host))
+        && !health.strained
+        && host.nodes.stream()
+                .filter(node -> node.gone && host.silentFrom - node.silentFrom < health.inquiry)
+                .count()
+            > 1;
+  }
+
+  private long expectedPause(HostWatch host) {
+    return Math.max(health.commonPause, host.habit.longest(now));
   }
 
   /** Requests are late for want of cores that its nodes do not use, and other hosts' are not. */

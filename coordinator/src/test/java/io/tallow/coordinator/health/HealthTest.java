@@ -51,6 +51,30 @@ class HealthTest {
   }
 
   @Test
+  void aSilentNodeIsGivenUpSoonWhenTwoOfItsNeighboursHaveJustEnded() {
+    silent.addAll(List.of("s2", "d2", "s3", "d3"));
+    endAGatewayOn("h2");
+    health.gone("d2");
+    health.gone("d3");
+
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(150, 250);
+    assertThat(verdict("s3")).isNotEqualTo(HealthState.DEAD);
+  }
+
+  @Test
+  void neighboursThatEndedEarlierDoNotHastenAVerdict() {
+    silent.add("d2");
+    endAGatewayOn("h2");
+    health.gone("d2");
+    run(1000);
+    assertThat(verdict("s2")).isEqualTo(HealthState.HEALTHY);
+
+    silent.add("s2");
+
+    assertThat(millisUntil("s2", HealthState.DEAD)).isBetween(500, 600);
+  }
+
+  @Test
   void theLeadersOwnEarsAreNotEnoughForAQuickVerdict() {
     observersAnswer = false;
     silent.addAll(List.of("s2", "d2"));
@@ -373,6 +397,11 @@ class HealthTest {
     run(60_000);
 
     assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
+  }
+
+  private void endAGatewayOn(String host) {
+    health.expect(new NodeIdentity("g", Role.GATEWAY, host, address("g"), 1), health.now);
+    health.gone("g");
   }
 
   private void findSlow(String... nodes) {

@@ -75,15 +75,20 @@ final class Fetcher {
   private CompletableFuture<?> takeStep(Inheritance inheritance) {
     return fetchSome(inheritance)
         .thenAccept(more -> {
-          if (!more) {
-            waiting.remove(inheritance);
+          // They take turns, so that every region has its log before any has all of its pages.
+          waiting.remove(inheritance);
+          if (more) {
+            waiting.add(inheritance);
           }
         });
   }
 
-  /** Makes one read, and gives true if another should follow. */
+  /**
+   * Makes one read, and gives true if another should follow. The log comes first, since a region
+   * cannot open without it.
+   */
   private CompletableFuture<Boolean> fetchSome(Inheritance inheritance) {
-    LogSpan gap = inheritance.nextRead().isEmpty() ? inheritance.nextGap() : null;
+    LogSpan gap = inheritance.nextGap();
     CompletableFuture<Boolean> kept =
         gap == null || !memory.hasRoomFor(LOG_BYTES_A_READ)
             ? fetchParts(inheritance)

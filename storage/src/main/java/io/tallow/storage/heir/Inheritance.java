@@ -1,12 +1,14 @@
 package io.tallow.storage.heir;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ final class Inheritance {
   final long regionId;
   final LogExcerpts log;
   private final Allowance memory;
-  private final Map<ObjectPart, byte[]> held = new HashMap<>();
+  private final Map<ObjectPart, byte[]> held = new LinkedHashMap<>();
   private final Set<ObjectPart> missing = new LinkedHashSet<>();
   private Briefing.@Nullable Hot hot;
   private final Deque<LogSpan> wantedLog = new ArrayDeque<>();
@@ -95,6 +97,17 @@ final class Inheritance {
       memory.charge(-bytes.length);
     }
     return bytes;
+  }
+
+  /** Drops its largest part, and says whether it had any. Manifests and indexes are small. */
+  boolean dropAPart() {
+    if (held.isEmpty()) {
+      return false;
+    }
+    ObjectPart largest = Collections.max(held.keySet(), Comparator.comparingInt(ObjectPart::length));
+    take(largest);
+    missing.add(largest);
+    return true;
   }
 
   void stopFetching() {

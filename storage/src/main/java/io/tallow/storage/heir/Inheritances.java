@@ -104,9 +104,21 @@ public final class Inheritances {
         : inheritance.log.read(log, span, bytes);
   }
 
-  /** Frees the memory that the node's own rows have come to need. */
+  /**
+   * Frees the memory that the node's own rows have come to need. A failover lasts until its slowest
+   * region serves, so all regions lose pages before any loses its log.
+   */
   public void giveWay() {
-    dropOldestWhile(_ -> memory.isExceeded());
+    if (!memory.isExceeded()) {
+      return;
+    }
+    for (boolean anyDropped = true; anyDropped; ) {
+      anyDropped = false;
+      for (Inheritance each : byRegion.values()) {
+        anyDropped |= !memory.hasRoomFor(0) && each.dropAPart();
+      }
+    }
+    dropOldestWhile(_ -> !memory.hasRoomFor(0));
   }
 
   private void dropOldestWhile(Predicate<Inheritance> unwanted) {

@@ -187,7 +187,7 @@ public final class Scans {
           answer(refusal(Outcome.NOT_SERVING));
           return;
         }
-        region.scanned(fields);
+        region.scanned(request.plan(), fields);
         targets.add(region);
         // Pinned before the version check, so that no row of a later version is seen (S5).
         snapshots.add(region.store().pin());

@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowRules;
@@ -110,9 +111,18 @@ public final class Region {
     writtenBytes++;
   }
 
-  public void scanned(int[] fields) {
-    hotFields.add(fields);
+  public void scanned(ScanPlan plan, int[] fields) {
+    hotFields.add(fields, !namesKeys(plan));
     scans++;
+  }
+
+  private static boolean namesKeys(ScanPlan plan) {
+    for (ScanPlan.TagFilter filter : plan.tagFilters()) {
+      if (filter.columnId() == plan.table().firstTagId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public long unflushedBytes() {

@@ -82,7 +82,7 @@ public final class Briefer {
 
   /** Readies a node that a planned move is about to give the region to, as far as that works. */
   public CompletableFuture<Done> warmUp(Region region, Address node) {
-    return send(node, List.of(new HeirProgress(services, region, node)), true)
+    return send(node, List.of(new HeirProgress(services, region, node, true)), true)
         .thenApply(_ -> Done.DONE);
   }
 
@@ -95,7 +95,7 @@ public final class Briefer {
       Objects.requireNonNull(heirs.get(old.heir)).bequests.remove(old);
     }
     if (wanted != null && !bequests.containsKey(region)) {
-      HeirProgress bequest = new HeirProgress(services, region, wanted);
+      HeirProgress bequest = new HeirProgress(services, region, wanted, false);
       bequests.put(region, bequest);
       heirs.computeIfAbsent(wanted, _ -> new Heir()).bequests.add(bequest);
     }

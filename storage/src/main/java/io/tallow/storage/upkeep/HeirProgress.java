@@ -29,6 +29,7 @@ final class HeirProgress {
   private final Services services;
   private final Region region;
   final Address heir;
+  private final boolean isAboutToOwn;
 
   /** What the list of hot parts depends on. Null while the heir is not known to have one. */
   private @Nullable Basis told;
@@ -41,9 +42,16 @@ final class HeirProgress {
   private long bytes;
   private boolean hasBegun;
 
-  private record Basis(@Nullable ObjectName manifest, Placement placement, BitSet fields) {}
+  private record Basis(@Nullable ObjectName manifest, Placement placement, BitSet fields, BitSet heldFields) {}
 
-  HeirProgress(Services services, Region region, Address heir) {
+  /**
+   * A standing heir is told only of the fields that scans read across all keys. All hot fields
+   * would fill its memory with some regions, and leave nothing for the others.
+   *
+   * @param isAboutToOwn whether it is the target of a move, which takes all hot fields
+   */
+  HeirProgress(Services services, Region region, Address heir, boolean isAboutToOwn) {
+    this.isAboutToOwn = isAboutToOwn;
     this.services = services;
     this.region = region;
     this.heir = heir;
@@ -64,8 +72,10 @@ final class HeirProgress {
   }
 
   private Basis basis() {
-    BitSet fields = region.hotFields().at(services.loop().nanoTime());
-    return new Basis(region.folder().manifest(), region.spec().placement(), fields);
+    long now = services.loop().nanoTime();
+    BitSet fields = region.hotFields().at(now);
+    BitSet held = isAboutToOwn ? fields : region.hotFields().ofAllKeysAt(now);
+    return new Basis(region.folder().manifest(), region.spec().placement(), fields, held);
   }
 
   /** Whether any briefing was made. The first has the owner load the indexes of all hot objects. */
@@ -130,7 +140,7 @@ final class HeirProgress {
     }
     return services
         .loop()
-        .adopt(region.store().hotParts(services.loop().wallNanos(), basis.fields))
+        .adopt(region.store().hotParts(services.loop().wallNanos(), basis.heldFields))
         .thenApply(
             parts -> new Briefing.Hot(basis.placement, basis.fields.stream().toArray(), parts, log))
         .thenApply(hot -> new Briefing(regionId(), flushed, hot, rows))

@@ -54,6 +54,20 @@ final class InheritancesTest implements ObjectStore {
   }
 
   @Test
+  void pagesGiveWayBeforeAnyRegionsLogDoes() {
+    var rows = new Briefing.Rows(1, 0, 1, new long[] {0}, List.of(new byte[100]));
+    inheritances.brief(new Brief(List.of(new Briefing(7, FLUSHED, null, List.of(rows))), false));
+    double ofLog = heldBytes();
+    brief(7, INDEX, PAGE);
+    brief(8, INDEX, PAGE);
+
+    spareBytes = 500;
+    inheritances.giveWay();
+
+    assertThat(heldBytes()).isEqualTo(ofLog + 2 * INDEX.length());
+  }
+
+  @Test
   void itForgetsPartsAndRegionsThatAreNoLongerNamed() {
     inheritances.start();
     brief(7, PAGE, INDEX);

@@ -30,6 +30,9 @@ public final class CoordinatorClient {
   /** No election takes this long. After it, thousands of nodes must not swamp those that start. */
   private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
 
+  /** After so long without a probe, what was sent meanwhile may never have arrived. */
+  private static final Duration CUT_OFF = Duration.ofSeconds(5);
+
   private static final Duration LONGEST_REST = Duration.ofSeconds(1);
 
   private final Loop loop;
@@ -82,6 +85,7 @@ public final class CoordinatorClient {
 
   /** Learns the leader from its probe, and turns calls that wait on another to it. */
   public void heardFrom(Address leader) {
+    boolean wasCutOff = lastHeard != null && loop.nanoTime() - probedAt > CUT_OFF.toNanos();
     lastHeard = leader;
     probedAt = loop.nanoTime();
     if (!coordinators.contains(leader)) {
@@ -91,7 +95,10 @@ public final class CoordinatorClient {
     int index = coordinators.indexOf(leader);
     boolean wasResting = rest().isPositive();
     refusedSince = null;
-    if (index != favourite || wasResting) {
+    if (wasCutOff) {
+      unanswered.forEach(call -> call.outstanding.clear(index));
+    }
+    if (index != favourite || wasResting || wasCutOff) {
       favourite = index;
       List.copyOf(unanswered).forEach(Call::send);
     }

@@ -83,6 +83,36 @@ class CoordinatorClientTest {
     assertThat(received).isNotEmpty();
   }
 
+  @Test
+  void aRequestThatWasLostInACutIsSentAgainWhenTheLeadersProbesReturn() {
+    World world = new World(1);
+    Machine leader = world.machine("leader");
+    List<Request<?>> received = new ArrayList<>();
+    leader
+        .boot()
+        .network()
+        .serve(request -> {
+          received.add(request);
+          return new CompletableFuture<>();
+        });
+    Machine caller = world.machine("caller");
+    Environment node = caller.boot();
+    var client = new CoordinatorClient(node.loop(), node.network(), List.of(leader.address()));
+    client.heardFrom(leader.address());
+    world.links().cutBothWays(caller.address(), leader.address());
+    world.runFor(Duration.ofSeconds(10));
+    client.call(new CoordinatorRequest.Busy("caller", 1), Duration.ofSeconds(10));
+    world.runFor(Duration.ofMillis(100));
+
+    world.links().heal();
+    for (int probe = 0; probe < 3; probe++) {
+      client.heardFrom(leader.address());
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(received).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, false, 1", "false, false, 4", "true, true, 4"})
   void aRequestThatTheLeaderHoldsIsSeldomSentToItsFollowers(

@@ -1,14 +1,14 @@
 package io.tallow.storage.heir;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import io.tallow.model.ObjectPart;
 import io.tallow.wire.Briefing;
 import io.tallow.wire.LogSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +104,8 @@ final class Inheritance {
     if (held.isEmpty()) {
       return false;
     }
-    ObjectPart largest = Collections.max(held.keySet(), Comparator.comparingInt(ObjectPart::length));
+    ObjectPart largest =
+        Collections.max(held.keySet(), Comparator.comparingInt(ObjectPart::length));
     take(largest);
     missing.add(largest);
     return true;

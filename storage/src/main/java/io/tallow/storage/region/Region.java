@@ -1,9 +1,9 @@
 package io.tallow.storage.region;
 
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;

@@ -42,7 +42,8 @@ final class HeirProgress {
   private long bytes;
   private boolean hasBegun;
 
-  private record Basis(@Nullable ObjectName manifest, Placement placement, BitSet fields, BitSet heldFields) {}
+  private record Basis(
+      @Nullable ObjectName manifest, Placement placement, BitSet fields, BitSet heldFields) {}
 
   /**
    * A standing heir is told only of the fields that scans read across all keys. All hot fields

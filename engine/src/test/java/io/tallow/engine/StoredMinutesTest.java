@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.model.expression.Expression;
 import static io.tallow.engine.minutes.Minutes.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,11 @@ class StoredMinutesTest {
     open("/minutes-format-4.txt");
     assertThat(region.rowsRead(MEAN)).isEqualTo(50 + 10 * 30);
     assertThat(region.query(MEAN)).containsExactly(List.of(29.5));
+
+    var byMinute = new ScanPlan.Groups(List.of(new Expression.Bucket(Turbines.TIME, MINUTE, 0)), ((ScanPlan.Groups) MEAN.output()).aggregates(), 60);
+    assertThat(region.query(MEAN.giving(byMinute)))
+        .hasSize(60)
+        .allSatisfy(row -> assertThat(row.getLast()).isEqualTo((double) Math.floorDiv((long) row.getFirst(), MINUTE)));
 
     // The stored seconds tell these new rows from those that replace one.
     for (long second = 1; second < 60; second += 2) {

@@ -48,7 +48,7 @@ These are one thread's times in `EngineBenchmark 750 10 0 1 180 1`, on a crowded
 So a load that keeps changing its rows gains nothing, since one row makes a whole farm's minute stale. Staleness for each series is the next thing to try.
 A new owner reads more rows than it did, because the stored layer's staleness is for the whole region, and it waits ten minutes for late rows. After these runs its step was halved to five minutes, which was not timed.
 For an hour of one series at 1 Hz, `MinuteTotalsTest` now expects 650 rows and buckets to be read after a reopening, where it expected 60 rows. After a flush with a late row it expects 709, where it expected 300.
-The effect on blind time was not measured.
+The effect on blind time was not measured. [A later change](minute-totals-with-an-hour-stored.md) brought both back to 60.
 
 ## Is it right?
 

@@ -1,11 +1,11 @@
 package io.tallow.engine;
 
-import io.tallow.model.expression.Expression;
 import static io.tallow.engine.minutes.Minutes.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import java.nio.file.Files;
@@ -34,10 +34,16 @@ class StoredMinutesTest {
     assertThat(region.rowsRead(MEAN)).isEqualTo(50 + 10 * 30);
     assertThat(region.query(MEAN)).containsExactly(List.of(29.5));
 
-    var byMinute = new ScanPlan.Groups(List.of(new Expression.Bucket(Turbines.TIME, MINUTE, 0)), ((ScanPlan.Groups) MEAN.output()).aggregates(), 60);
+    var byMinute =
+        new ScanPlan.Groups(
+            List.of(new Expression.Bucket(Turbines.TIME, MINUTE, 0)),
+            ((ScanPlan.Groups) MEAN.output()).aggregates(),
+            60);
     assertThat(region.query(MEAN.giving(byMinute)))
         .hasSize(60)
-        .allSatisfy(row -> assertThat(row.getLast()).isEqualTo((double) Math.floorDiv((long) row.getFirst(), MINUTE)));
+        .allSatisfy(row ->
+            assertThat(row.getLast())
+                .isEqualTo((double) Math.floorDiv((long) row.getFirst(), MINUTE)));
 
     // The stored seconds tell these new rows from those that replace one.
     for (long second = 1; second < 60; second += 2) {

@@ -105,8 +105,10 @@ final class Review {
   void run(Predicate<String> draining) {
     for (HostWatch host : health.hosts()) {
       long allowed = 2 * expectedPause(host);
+      // Where many links lose packets, one node's silence can be several times the common one.
+      long forOne = Math.max(allowed, TIMES_THE_USUAL * health.commonPause);
       long limit =
-          health.strained ? health.patience : Math.clamp(allowed, health.silence, health.patience);
+          health.strained ? health.patience : Math.clamp(forOne, health.silence, health.patience);
       Finding ofHost =
           judge(host, host.nodes.size() > 1 ? Math.max(allowed, health.hostSilence) : limit);
       // Nodes that fell silent together were last heard up to one probe apart.

@@ -113,6 +113,17 @@ class HealthTest {
   }
 
   @Test
+  void whileManyHostsAreBrieflyLateOneNodeMayBeSilentForLonger() {
+    silent.addAll(List.of("s2", "s3", "s4"));
+    run(350);
+
+    silent.clear();
+    silent.add("s5");
+
+    assertThat(millisUntil("s5", HealthState.DEAD)).isBetween(900, 1600);
+  }
+
+  @Test
   void aSilentRackIsGivenUpAsSoonAsOneHost() {
     for (NodeWatch node : health.nodes()) {
       node.identity = node.identity.inRack(node.identity.host().compareTo("h3") > 0 ? "b" : "a");

@@ -322,21 +322,21 @@ class LogWriterTest {
   }
 
   @Test
-void theFewAppendsOfEachBurstDoNotWaitForTheEntryUnderWay() {
-  for (int disk = 0; disk < 4; disk++) {
-    cluster.disk(disk).slowDisk(Duration.ofMillis(30));
-  }
-  List<CompletableFuture<Long>> appends = new ArrayList<>();
-  for (int i = 1; i <= 30; i++) {
-    appends.add(append(writer, "a".repeat(2000)));
-    cluster.run(i % 6 == 0 ? 1000 : 1);
+  void theFewAppendsOfEachBurstDoNotWaitForTheEntryUnderWay() {
+    for (int disk = 0; disk < 4; disk++) {
+      cluster.disk(disk).slowDisk(Duration.ofMillis(30));
+    }
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    for (int i = 1; i <= 30; i++) {
+      appends.add(append(writer, "a".repeat(2000)));
+      cluster.run(i % 6 == 0 ? 1000 : 1);
+    }
+
+    assertThat(appends).map(CompletableFuture::resultNow).doesNotHaveDuplicates();
   }
 
-  assertThat(appends).map(CompletableFuture::resultNow).doesNotHaveDuplicates();
-}
-
-@Test
-void smallAppendsThatQueueShareAnEntry() {
+  @Test
+  void smallAppendsThatQueueShareAnEntry() {
     for (int disk = 0; disk < 4; disk++) {
       cluster.disk(disk).slowDisk(Duration.ofMillis(30));
     }

@@ -28,15 +28,15 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   private static final int FEW_BYTES = 64 << 10;
 
   /**
- * In each check period, so many small entries may leave while another is under way. That covers
- * the collectors that send on the clock's tick, and adds little to a steady stream of writes.
- */
-private static final int EARLY_ENTRIES = 8;
+   * In each check period, so many small entries may leave while another is under way. That covers
+   * the collectors that send on the clock's tick, and adds little to a steady stream of writes.
+   */
+  private static final int EARLY_ENTRIES = 8;
 
-/** Single rows never leave early, since their messages would be nearly all of their cost. */
-private static final int LEAST_EARLY_BYTES = 1 << 10;
+  /** Single rows never leave early, since their messages would be nearly all of their cost. */
+  private static final int LEAST_EARLY_BYTES = 1 << 10;
 
-private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
+  private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
   private static final int CHECKS_UNTIL_UNUSED = 25;
 
   /** However busy the disks are, one that fails silently holds a request up for no longer. */
@@ -76,7 +76,7 @@ private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(400);
   private long acknowledgedEnd;
   private long latestRound;
   private long idleChecks;
-private int earlyEntries;
+  private int earlyEntries;
 
   QuorumWriter(
       Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
@@ -104,8 +104,8 @@ private int earlyEntries;
   void start() {
     if (!ended.isDone()) {
       earlyEntries = 0;
-checkReplicas();
-if (coordinator.isVersionOn(LogPressure.SINCE)) {
+      checkReplicas();
+      if (coordinator.isVersionOn(LogPressure.SINCE)) {
         pressures.refresh();
       }
       segments.rollIfNeeded();
@@ -146,15 +146,18 @@ if (coordinator.isVersionOn(LogPressure.SINCE)) {
   }
 
   /**
- * Appends that arrive in the same turn of the loop share an entry. Once many small ones have arrived
- * while entries were under way, they wait for the acknowledgement and share the next entry too.
- */
-private void sendAfterThisTurn() {
-  if (!gathering || sendDue) { return; }
-  boolean isEarly = acknowledgedEnd < backlog.endEntry() && gatheredBytes < FEW_BYTES;
-  if (!isEarly || (earlyEntries < EARLY_ENTRIES && gatheredBytes >= LEAST_EARLY_BYTES)) {
-    earlyEntries += isEarly ? 1 : 0;
-sendDue = true;
+   * Appends that arrive in the same turn of the loop share an entry. Once many small ones have
+   * arrived while entries were under way, they wait for the acknowledgement and share the next
+   * entry too.
+   */
+  private void sendAfterThisTurn() {
+    if (!gathering || sendDue) {
+      return;
+    }
+    boolean isEarly = acknowledgedEnd < backlog.endEntry() && gatheredBytes < FEW_BYTES;
+    if (!isEarly || (earlyEntries < EARLY_ENTRIES && gatheredBytes >= LEAST_EARLY_BYTES)) {
+      earlyEntries += isEarly ? 1 : 0;
+      sendDue = true;
       loop.execute(sendWhenDue);
     }
   }

@@ -29,6 +29,13 @@ import org.slf4j.LoggerFactory;
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
 
+  /**
+   * Puts the ticks halfway between the wall clock's tenths of a second. A host's processes then
+   * share them, and they miss the burst of writes that collectors send on the whole second.
+   */
+  private static final long TICK_SHIFT =
+      System.currentTimeMillis() * 1_000_000 - System.nanoTime() + TICK.toNanos() / 2;
+
   private final EventLoop eventLoop;
   final LoopBuffers buffers;
   private final RandomGenerator random = new SplittableRandom();
@@ -102,12 +109,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** The processes of a host share one monotonic clock. */
   @Override
   public Timer scheduleOnTick(Duration delay, Runnable task) {
     long tick = TICK.toNanos();
     long latest = delay.toNanos() + tick / 2;
-    return schedule(Duration.ofNanos(latest - Math.floorMod(nanoTime() + latest, tick)), task);
+    return schedule(
+        Duration.ofNanos(latest - Math.floorMod(nanoTime() + TICK_SHIFT + latest, tick)), task);
   }
 
   @Override

@@ -40,6 +40,22 @@ final class ThreeCopiesTest {
   }
 
   @Test
+  void theOtherDisksStayUpWhileAHostIsAway() {
+    Stage stage = new Stage(1);
+    stage.cluster.onHost("host-4").forEach(Machine::losePower);
+    stage.world.runFor(Duration.ofSeconds(3));
+    // Its failover ends a segment that needed two syncs.
+    stage.world.machine("storage-1").kill();
+    stage.world.runFor(Duration.ofSeconds(6));
+
+    assertThat(List.of("disk-1", "disk-2", "disk-3"))
+        .map(disk -> stage.report(disk).state())
+        .containsOnly("up");
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    CopyCount.checkOnceHealthy(stage);
+  }
+
+  @Test
   void aDiskThatMissedOnlyObjectsLooksForThem() {
     Stage stage = new Stage(1, Duration.ofMinutes(3), ThreeCopiesTest::compareSeldom);
     stage.cluster.addDisk("disk-5", "host-5");

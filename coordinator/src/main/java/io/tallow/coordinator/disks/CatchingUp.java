@@ -2,8 +2,10 @@ package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Node;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.Placement;
+import io.tallow.wire.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a disk node holds all that it should, from its report and its misses (S14). */
@@ -14,6 +16,18 @@ public final class CatchingUp {
     return health != null
         && health.caughtUp()
         && health.repairedMiss() >= missToRepair(context, context.state(), disk);
+  }
+
+  /**
+   * A node cannot finish checking a miss while a peer is down, which may last for long. The status
+   * shows no healthy cluster meanwhile anyway, so it then goes by the node's own report.
+   */
+  public static boolean isShownAsDone(Context context, Node disk, @Nullable DiskHealth health) {
+    return isDone(context, disk.name(), health)
+        || (health != null
+            && health.caughtUp()
+            && context.state().sites().inCell(disk.cell(), Role.DISK).stream()
+                .anyMatch(peer -> !context.liveness().isUp(peer.name())));
   }
 
   /** The copies that everything has in a healthy cluster. Two lost hosts must leave one. */

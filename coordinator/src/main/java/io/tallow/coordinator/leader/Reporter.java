@@ -233,7 +233,7 @@ final class Reporter {
                   consensus.members().contains(new Consensus.Member(node.name(), true));
               case STORAGE -> lease != null && liveness.canServe(lease);
               case DISK ->
-                  CatchingUp.isDone(workspace.context(), node.name(), reply.disk()) && !soleHolder;
+                  CatchingUp.isShownAsDone(workspace.context(), node, reply.disk()) && !soleHolder;
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";

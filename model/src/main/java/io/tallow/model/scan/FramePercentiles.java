@@ -32,7 +32,7 @@ final class FramePercentiles {
   }
 
   Vector at(double fraction, boolean continuous) {
-    VectorBuilder results = new VectorBuilder(ValueType.DOUBLE, values.size());
+    double[] results = new double[values.size()]; boolean[] nulls = null; int placedAmong = 0; double position = 0;
     boolean isPlain = frame.size() == 1 && values.nulls() == null;
     int[] starts = frame.getFirst().starts();
     int[] ends = frame.getFirst().ends();
@@ -51,28 +51,24 @@ final class FramePercentiles {
         slideTo(row);
       }
       if (count == 0) {
-        results.addNull();
-      } else {
-        results.addDouble(Percentiles.at(Percentiles.position(count, fraction, continuous), keyAt));
-      }
-    }
-    return results.build();
+ nulls = nulls == null ? new boolean[results.length] : nulls; nulls[row] = true; continue; }
+ if (count != placedAmong) { placedAmong = count; position = Percentiles.position(count, fraction, continuous); }
+ results[row] = Percentiles.at(position, keyAt);
+ }
+ return new Vector.Doubles(results, nulls, results.length);
   }
 
-  /** The usual step of a short frame. It moves only the keys that lie between the two. */
-  private void replace(long leaving, long entering) {
-    int place = 0;
-    while (keys[place] != leaving) {
-      place++;
-    }
-    for (; place > 0 && keys[place - 1] > entering; place--) {
-      keys[place] = keys[place - 1];
-    }
-    for (; place + 1 < count && keys[place + 1] < entering; place++) {
-      keys[place] = keys[place + 1];
-    }
-    keys[place] = entering;
-  }
+  /** The usual step of a short frame. It visits every key, since any early end would be mispredicted. */
+private void replace(long leaving, long entering) {
+ long[] sorted = keys;
+ long carried = entering;
+ for (int place = 0, last = count - 1; place < last; place++) {
+   long staying = sorted[place] < leaving ? sorted[place] : sorted[place + 1];
+   sorted[place] = Math.min(staying, carried);
+   carried = Math.max(staying, carried);
+ }
+ sorted[count - 1] = carried;
+}
 
   private int changesAt(int row) {
     int changes = 0;

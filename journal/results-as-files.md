@@ -43,3 +43,20 @@ Zstandard at level 1 takes about 40% of the processor time for Parquet, so two c
 
 The guess was that a dictionary would remove most of the cost. It only moved it into hashing, and each column's dictionary also takes memory that the library does not report.
 PostgreSQL took 5.3 to 8.1 s beside these runs, so none is three times as fast. Compressing a row group's columns on several workers is untried.
+
+## Columns on several workers
+
+A fill of a Parquet result now only notes which rows each column is to take, for up to 8 MB of rows. Several workers then encode and compress the columns at once.
+Repeated tags also began to [travel only once](bugs/a-long-tag-for-each-row.md), and the two changes were not timed apart.
+
+The table has the same shape as above. PostgreSQL 15 and a one-process server took turns on the same four cores, while the rest of the machine was busy.
+
+| Three warm runs | Seconds | Against PostgreSQL |
+|---|---|---|
+| PostgreSQL, `COPY` as CSV | 7.6, 8.0, 8.2 | |
+| `COPY` as CSV | 5.1, 5.2, 5.3 | 1.5 |
+| `format=parquet` | 2.1, 2.0, 1.8 | 3.9 |
+
+Parquet is 2.5 times as fast as Tallow's own `COPY`.
+
+The sizes of pages, dictionaries and row groups had been fixed. On a server of 700 MB they left too little room for a sort of 126,000 rows, which was then refused. They now shrink with the statement's memory, by up to eight times.

@@ -1,9 +1,7 @@
 package io.tallow.model.scan;
 
 import io.tallow.model.expression.Percentiles;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.memory.Scratch;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +30,10 @@ final class FramePercentiles {
   }
 
   Vector at(double fraction, boolean continuous) {
-    double[] results = new double[values.size()]; boolean[] nulls = null; int placedAmong = 0; double position = 0;
+    double[] results = new double[values.size()];
+    boolean[] nulls = null;
+    int placedAmong = 0;
+    double position = 0;
     boolean isPlain = frame.size() == 1 && values.nulls() == null;
     int[] starts = frame.getFirst().starts();
     int[] ends = frame.getFirst().ends();
@@ -51,24 +52,33 @@ final class FramePercentiles {
         slideTo(row);
       }
       if (count == 0) {
- nulls = nulls == null ? new boolean[results.length] : nulls; nulls[row] = true; continue; }
- if (count != placedAmong) { placedAmong = count; position = Percentiles.position(count, fraction, continuous); }
- results[row] = Percentiles.at(position, keyAt);
- }
- return new Vector.Doubles(results, nulls, results.length);
+        nulls = nulls == null ? new boolean[results.length] : nulls;
+        nulls[row] = true;
+        continue;
+      }
+      if (count != placedAmong) {
+        placedAmong = count;
+        position = Percentiles.position(count, fraction, continuous);
+      }
+      results[row] = Percentiles.at(position, keyAt);
+    }
+    return new Vector.Doubles(results, nulls, results.length);
   }
 
-  /** The usual step of a short frame. It visits every key, since any early end would be mispredicted. */
-private void replace(long leaving, long entering) {
- long[] sorted = keys;
- long carried = entering;
- for (int place = 0, last = count - 1; place < last; place++) {
-   long staying = sorted[place] < leaving ? sorted[place] : sorted[place + 1];
-   sorted[place] = Math.min(staying, carried);
-   carried = Math.max(staying, carried);
- }
- sorted[count - 1] = carried;
-}
+  /**
+   * The usual step of a short frame. It visits every key, since any early end would be
+   * mispredicted.
+   */
+  private void replace(long leaving, long entering) {
+    long[] sorted = keys;
+    long carried = entering;
+    for (int place = 0, last = count - 1; place < last; place++) {
+      long staying = sorted[place] < leaving ? sorted[place] : sorted[place + 1];
+      sorted[place] = Math.min(staying, carried);
+      carried = Math.max(staying, carried);
+    }
+    sorted[count - 1] = carried;
+  }
 
   private int changesAt(int row) {
     int changes = 0;

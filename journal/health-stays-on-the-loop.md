@@ -30,6 +30,8 @@ Each figure is one run without TLS. The changes were not timed singly.
 
 **The machines differ, so part of the gain may be the machine's.** The old code was not run on the quiet one. Nothing in `490d4fda` was aimed at the restart, yet that became quicker too.
 
+The changes marked "later" above, and reviews every 0.45 s, were expected to save two more points. With them, `8b6f3851` was **30.3%** busy at 75,000 regions on a quiet machine, so they showed no clear gain, and the target is still missed.
+
 ## Tried and not kept
 
 These are pairs of runs side by side on six full cores, with 100 hosts and the same 3,750 changes a minute.

@@ -52,3 +52,17 @@ Of 39 other spellings at one row a second, these four took more than three times
 
 The first question about a field's last values took 29 to 32 ms, against QuestDB's 2.6, and later ones 2 to 4. Its profile is flat: it loads pages and builds an index, in code that has seldom run.
 In TSBS's large iot queries, entropy decoding is a third of the time, and no other step more than a tenth. Neither gap was closed.
+
+## At the reference load
+
+One run of `tallow bench fleet --control-room 30` on 32 cores, with an hour stored. The host was noisy, and the farms of an earlier surge were still stored. **All five questions missed.**
+
+| Question | p50, ms | p99, ms | Must |
+|---|---|---|---|
+| A farm's ramp rates by minute | 4.7 | 37 | 25 |
+| A farm's power against its set-points | 10 | 45 | 25 |
+| Each turbine's steepest ramp | 22 | 126 | 100 |
+| The largest tenant's load by grid node | 123 | 245 | 150 |
+| Its power by minute | 61 | 500 | 150 |
+
+On that virtual machine, crowding read about 1 even with 24 idle cores. `LargeScanPacer` then makes a scan rest for four times as long as it works, which may explain the last two rows. That was not tested.

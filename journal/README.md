@@ -182,4 +182,5 @@ The stories of single bugs are in [bugs/](bugs).
 - [Features and peers, for the third release](features-and-peers.md)
 - [Testing modules side by side](testing-side-by-side.md)
 - [Figures of the fourth release](figures-of-the-fourth-release.md)
+- [Figures of the fifth release](figures-of-the-fifth-release.md)
 - [Timing the reference load with an hour stored](timing-an-hour.md)

@@ -9,7 +9,10 @@ It now notes its last object every 30 s. A random starting point would need no f
 A lost folder among 900 is thus found within a minute, where it took 4 s. A single lost file waits for its turn, for a read or for the scrub, like a damaged one.
 
 With 1.5 million tiny objects, an idle disk node then used 0.08 cores, against 0.06 with few objects, 0.22 in 0.4.0 and a target of 0.05. That was one run on overloaded cores.
-The scrub was allowed 512 such files a second, and is now allowed 128. That change has not been timed.
+The scrub was allowed 512 such files a second, and is now allowed 128. The node then still used 0.10 cores in its first minute, and 0.04 over four later ones.
+
+A profile showed little work in the upkeep itself, but 0.4 s for each of the collector's marking cycles, which visited two objects for each name. Names now lie in one array for each region, with a running digest.
+The live heap fell from 92 to 35 MB, and the first minute to 0.05 cores. These are single runs, and the second had a quieter machine: with few objects, it used 0.02 cores against 0.06.
 
 **An incremental backup** read every old object from the cluster and from the folder, to compare them.
 

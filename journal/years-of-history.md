@@ -24,3 +24,7 @@ The target is one more core. It has not been shown. Each try ran `tallow bench f
 | 180 s on twelve cores | 0.583 | 0.609 | It is under a third of a cycle, and nine tenths of the due buckets were stored before it began. |
 
 Forty times the second difference is 1.04 cores, but a difference of 4% is within the noise. With 119 views, the three coordinators together took 0.2 GB more in both runs.
+
+A third pair had `--scale 0.08` and seven storage nodes each, and ran for 600 s on six cores: 0.768 cores without rollups, and 0.861 with them. That is 1.16 cores at the full load.
+But the views were still filling when it began, and by their bytes it stored two and a half times the buckets that ten minutes bring. So the steady cost is lower, by an amount that was not measured.
+The p99 of schema changes rose from 52 to 99 ms.

@@ -100,6 +100,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Cheaper calls, and the short path under TLS](cheaper-calls-and-tls.md)
 - [Confirming a wide scan's owners at the gateway](confirming-at-the-gateway.md)
 - [The burst on the tick](the-burst-on-the-tick.md)
+- [Shortening the burst](shortening-the-burst.md)
 - [Cheaper loads over PostgreSQL](cheaper-loads-over-postgresql.md)
 - [A shorter path for scans](a-shorter-path-for-scans.md)
 - [Large scans on spare cores](large-scans-on-spare-cores.md)

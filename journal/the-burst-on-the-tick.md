@@ -1,6 +1,6 @@
 # The burst on the tick
 
-**Problem.** Write p99 is about 30 ms, where 20 is required. A quarter of the collectors send on the clock's tick, so p99 is nearly the time that their burst takes. **Nothing tried here has shortened it.**
+**Problem.** Write p99 is about 30 ms, where 20 is required. A quarter of the collectors send on the clock's tick, so p99 is nearly the time that their burst takes. **Nothing tried here has shortened it,** though [a later experiment](shortening-the-burst.md) found two small gains.
 
 ## The reference load
 

@@ -16,6 +16,10 @@ The builds differ in more than is named, so **no change was timed alone.**
 In the fourth run, the p99 was back at its earlier level after about 50 s. That level was near 100 ms, so the cluster was calm in only about half of the seconds, both before and after the fault.
 
 One run at full size on 16 cores, of bab08f64, was blind for 50 s and **calm after 60 s**. It had small pages and the fixes for minute totals. The targets of 18 s and 25 s are missed.
+A run of 8b6f3851, with zstd-jni 1.5 but the old heirs, was blind for 43 s and calm after 48 s. Neither run was watched for five minutes.
+
+That second run also killed a host, which was blind for 7.4 s and calm after 14 s. **It failed when all hosts were killed and started 12 s apart:** blind time was 127 s, and it caught up 77 s after the last kill, but was not calm within 90 s.
+We have not found the cause. Our guess is that each host's cold start, failover and returning regions need more processor time than 12 s leave.
 
 ## Where the first 30 s go
 
@@ -37,3 +41,6 @@ It refused many more queries, and caught up later. The disk nodes were also slow
 ## Lossy links
 
 With a tenth of all packets lost on every link, 4 of 60 simulated runs failed a sound node over. One node may now be silent for four times the pause that many hosts share, where it had twice that, and none of the 60 does.
+
+When only one host of six lost packets, at a twentieth of the reference load, calm came after 7.2, 15.9 and 17.0 s. The target is 15 s. The host was found slow after 4 to 6 s, and was empty about a second later.
+In the two slower runs, the balancer then moved 16 regions every 5 s, and most of the later slow seconds came with those moves. Putting off moves that only even out the numbers has not been tried.

@@ -34,3 +34,7 @@ These changes leave the first seconds alone. The figures are the time until calm
 | 8 for queries and 16 for writes | 63; 88 |
 
 Relieving a saturated node by half as much gave 55 against 54, on 18 rolling restarts. None of these was kept.
+
+## New seeds
+
+Of 722 seeds between 500000 and 501999, run on a build just before 0ec6a328, **2 failed**. Among them are 501321, a rolling restart at 79%, and 501858, a blackout at 70%. Both had caught up.

@@ -47,3 +47,8 @@ The run of 0.3.0 is no equal comparison: it had one storage node a host, and its
 - **The first run lost its logs** in the power cut, so the script now syncs them beforehand.
 
 The third question is still open. A run on 1,000 hosts costs about 230 core-hours, and would so far only repeat these misses.
+
+## Collectors and pages on one-core hosts
+
+A third run on 100 hosts had six times the p99 without faults. Was that the change to small pages, or is ZGC wrong for hosts where fresh memory is dear?
+32 hosts, whose 24 small ones take four sets of flags, can answer that in one run.

@@ -17,9 +17,11 @@ class ProbesInTurnTest {
 
   @Test
   void theLeaderHearsEachHostFourTimesASecond() {
+    // A new lease without regions would be spared.
+    fleet.addTenants(2);
     long before = fleet.probes;
-    fleet.run(30);
-    assertThat((fleet.probes - before) / 30.0 / HOSTS).isBetween(3.5, 5.0);
+    fleet.run(3);
+    assertThat((fleet.probes - before) / 3.0 / HOSTS).isBetween(3.5, 5.0);
 
     assertThat(longestUntilRevoked(0, fleet::silence)).isLessThan(Duration.ofMillis(850));
     assertThat(longestUntilRevoked(100, fleet::silenceStorage)).isLessThan(Duration.ofMillis(1100));

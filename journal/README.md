@@ -62,6 +62,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [No cure without harm](no-cure-without-harm.md)
 - [Cures that add no load](cures-that-add-no-load.md)
 - [Resending across a split](resending-across-a-split.md)
+- [Heirs that fit, and killed hosts](heirs-that-fit.md)
 
 ## Overload and recovery
 
@@ -80,6 +81,9 @@ The stories of single bugs are in [bugs/](bugs).
 - [What a cold node costs](what-a-cold-node-costs.md)
 - [Calming down on busy cores](calming-down-on-busy-cores.md)
 - [Compactions at a cold start](compactions-at-a-cold-start.md)
+- [Blackouts with an hour stored](blackouts-with-an-hour-stored.md)
+- [Small pages for a cluster's nodes](small-pages.md)
+- [The luck in simulated peak runs](the-luck-in-peak-runs.md)
 
 ## The request path
 
@@ -126,6 +130,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [Minute totals as a rollup, kept as rows arrive](minutes-as-a-rollup.md)
 - [Owners check the rows that a write relies on](owners-check-rows.md)
 - [Years of history, and what rollups cost](years-of-history.md)
+- [Minute totals with an hour stored](minute-totals-with-an-hour-stored.md)
+- [Small scans with comparisons](small-scans-with-comparisons.md)
 
 ## SQL
 
@@ -144,6 +150,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [Exact percentiles in two scans](percentiles-in-two-scans.md)
 - [Spilling to disk](spilling-to-disk.md)
 - [Random numbers in a planner that copies expressions](random-numbers.md)
+- [A whole tenant within three plain passes](whole-tenants-within-three-passes.md)
 
 ## Scale
 
@@ -157,6 +164,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [A leader that does only what changed](a-leader-that-does-what-changed.md)
 - [A leader that works by tables and hosts](the-leader-by-tables-and-hosts.md)
 - [A hundred hosts, and a thousand](a-hundred-hosts-and-a-thousand.md)
+- [Health stays on the leader's loop](health-stays-on-the-loop.md)
+- [Storms on a thousand hosts](storms-on-a-thousand-hosts.md)
 
 ## Tools
 

@@ -48,7 +48,7 @@ In the third run, each coordinator handed over once while the hosts joined, and 
 That run was of `4b13b750`, which had about the changes of the middle column. No lease was revoked at its cold start, and the blackout's failovers were done after 34 s, where they had taken 41 s. Its blind time was still 92 s.
 
 Two healthy nodes were still failed over, so the busy thread's connections were not the whole cause. Each time one storage process was wholly silent for about a second, while its host's other nodes answered.
-We suspect that its collector ran out of room on the one core, but had no log of collections.
+We suspect that its collector ran out of room on the one core, but had no log of collections. A [later run](a-hundred-hosts-and-a-thousand.md#collectors-and-pages-on-one-core-hosts) logged them, and had no such stall and no false failover.
 
 ## Wrong guesses
 

@@ -31,7 +31,8 @@ class SwampedLeaderTest {
     }
   }
 
-  private static boolean isReplacedWhileHeldUp(RaftGroupFixture group, Node leader) throws InterruptedException {
+  private static boolean isReplacedWhileHeldUp(RaftGroupFixture group, Node leader)
+      throws InterruptedException {
     CompletableFuture<Void> wake = leader.stall();
     long end = System.nanoTime() + BACKLOG.toNanos();
     boolean replaced = false;

@@ -5,8 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of values. Arrays may be longer than the size and are never changed once wrapped. The
- * value at a null row is arbitrary.
+ * One column of values. Arrays may be longer than the size and do not change while the vector is in
+ * use. The value at a null row is arbitrary.
  */
 public sealed interface Vector {
   int size();

@@ -112,6 +112,92 @@ It was a mistake to resume that cluster: a surge stores two twins of each farm, 
 | Blackout | 12.2 | 16.2 | 10.1 |
 | False failovers | 0 | 0 | 0 |
 
+## The highest load on 16 cores
+
+`e91776d3` ran with `--pin 0-15 --highest 0.25`, in steps of 15 s and with only three minutes stored. p99 was 54 ms at the reference load, 90 ms at 1.25 times that, and 94 ms at 1.5 times.
+At 1.75 times it was 5.2 s, while the busy cores fell from 10.0 to 7.5. We do not know what stalled.
+
+## Beside peers
+
+This is one trial of `fcd0093a`, on twelve cores of a machine whose other cores and disk were busy with tests. InfluxDB was left out of ingest.
+One process was far slower than three copies at large scans. We suspect its huge pages, and the rests of `LargeScanPacer`, which may take a scan's own workers for other load.
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | VictoriaMetrics | Tallow's lead |
+| --- | --- | --- | --- | --- | --- |
+| Ingest, wide, million samples/s | 29.4 | 13.5 | 6.34 | 1.33 | 4.64 / 2.13 |
+| Ingest, wide, the same a busy core | 9.30 | 4.19 | 1.69 | 0.357 | 5.49 / 2.47 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | VictoriaMetrics | Tallow's lead |
+| --- | --- | --- | --- | --- | --- |
+| Ingest, many tables, million samples/s | 12.2 | 16.5 | 1.70 | 1.28 | 7.16 / 9.69 |
+| Ingest, many tables, the same a busy core | 3.60 | 5.04 | 0.512 | 0.372 | 7.03 / 9.84 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | VictoriaMetrics | Tallow's lead |
+| --- | --- | --- | --- | --- | --- |
+| Ingest, narrow, million samples/s | 2.30 | 2.62 | 0.897 | 1.23 | 1.87 / 2.13 |
+| Ingest, narrow, the same a busy core | 0.712 | 0.797 | 0.267 | 0.339 | 2.10 / 2.35 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | Tallow's lead |
+| --- | --- | --- | --- | --- |
+| Ingest, TSBS cpu-only, million samples/s | 8.84 | 8.06 | 3.17 | 2.79 / 2.54 |
+| Ingest, TSBS cpu-only, the same a busy core | 2.91 | 2.43 | 0.835 | 3.49 / 2.91 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | VictoriaMetrics | InfluxDB | Tallow's lead |
+| --- | --- | --- | --- | --- | --- | --- |
+| Last values, as written, ms | 3.05 | 2.23 | 0.984 | 59.0 | 386 | 0.322 / 0.442 |
+| One turbine, as written, ms | 0.901 | 1.11 | 1.11 | 1.15 | 3.27 | 1.24 / 1.00 |
+| One farm, as written, ms | 2.62 | 1.98 | 3.33 | 2.16 | 30.6 | 0.826 / 1.09 |
+| Whole fleet, as written, ms | 47.8 | 5.37 | 39.1 | 35.0 | 771 | 0.733 / 6.52 |
+| Last values, first time, as written, ms | 45.7 | 20.7 | 1.52 | 53.1 | 245 | 0.033 / 0.074 |
+| One farm, first time, as written, ms | 8.08 | 7.26 | 6.27 | 2.48 | 26.6 | 0.307 / 0.342 |
+| Whole fleet, first time, as written, ms | 1,099 | 163 | 39.5 | 46.6 | 601 | 0.036 / 0.243 |
+| Last values, compacted, ms | 1.09 | 2.77 | 0.885 | 37.0 | 257 | 0.812 / 0.320 |
+| One turbine, compacted, ms | 0.783 | 0.951 | 1.05 | 1.81 | 2.59 | 1.34 / 1.11 |
+| One farm, compacted, ms | 1.39 | 1.45 | 3.52 | 4.32 | 24.9 | 2.53 / 2.42 |
+| Whole fleet, compacted, ms | 38.6 | 4.62 | 52.5 | 44.1 | 558 | 1.14 / 9.54 |
+| Last values, first time, compacted, ms | 40.3 | 12.4 | 1.76 | 66.6 | 316 | 0.044 / 0.142 |
+| One farm, first time, compacted, ms | 6.40 | 7.02 | 6.54 | 4.56 | 25.5 | 0.712 / 0.650 |
+| Whole fleet, first time, compacted, ms | 842 | 197 | 48.9 | 49.9 | 615 | 0.058 / 0.248 |
+| Bytes a sample, compacted | 0.861 | 0.861 | 16.3 | 0.672 | 4.93 | 0.780 / 0.781 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | Tallow's lead |
+| --- | --- | --- | --- | --- |
+| single-groupby-1-1-1, ms | 0.863 | 1.88 | 4.76 | 5.52 / 2.53 |
+| single-groupby-1-1-12, ms | 4.92 | 6.30 | 6.09 | 1.24 / 0.967 |
+| single-groupby-1-8-1, ms | 1.33 | 2.37 | 5.07 | 3.82 / 2.14 |
+| single-groupby-5-1-1, ms | 1.02 | 1.91 | 5.85 | 5.76 / 3.06 |
+| single-groupby-5-1-12, ms | 1.53 | 3.01 | 11.8 | 7.74 / 3.94 |
+| single-groupby-5-8-1, ms | 1.39 | 2.88 | 7.48 | 5.40 / 2.60 |
+| cpu-max-all-1, ms | 1.39 | 2.41 | 12.2 | 8.83 / 5.08 |
+| cpu-max-all-8, ms | 2.06 | 4.23 | 31.6 | 15.3 / 7.47 |
+| double-groupby-1, ms | 91.3 | 183 | 563 | 6.16 / 3.08 |
+| double-groupby-5, ms | 2,028 | 529 | 942 | 0.465 / 1.78 |
+| double-groupby-all, ms | 3,945 | 1,279 | 1,623 | 0.411 / 1.27 |
+| groupby-orderby-limit, ms | 10.9 | 41.3 | 105 | 9.60 / 2.54 |
+| lastpoint, ms | 90.3 | 31.4 | 14.7 | 0.163 / 0.468 |
+| high-cpu-1, ms | 1.51 | 2.57 | 3.53 | 2.34 / 1.38 |
+| high-cpu-all, ms | 17,254 | 2,315 | 4,067 | 0.236 / 1.76 |
+| TSBS cpu-only, the worst | | | | 0.163 / 0.468 |
+| TSBS cpu-only, geometric mean | | | | 2.49 / 2.19 |
+
+| Median (range) | Tallow, one process | Tallow, three copies | QuestDB | Tallow's lead |
+| --- | --- | --- | --- | --- |
+| single-last-loc, ms | 3.38 | 5.02 | 3.32 | 0.980 / 0.661 |
+| last-loc, ms | 7.03 | 9.73 | 108 | 15.4 / 11.1 |
+| low-fuel, ms | 4.73 | 8.81 | 95.0 | 20.1 / 10.8 |
+| high-load, ms | 5.35 | 7.65 | 89.9 | 16.8 / 11.7 |
+| stationary-trucks, ms | 7.69 | 9.50 | 7.13 | 0.927 / 0.750 |
+| long-driving-sessions, ms | 10.8 | 14.9 | 37.2 | 3.44 / 2.50 |
+| long-daily-sessions, ms | 36.8 | 45.5 | 75.6 | 2.05 / 1.66 |
+| avg-vs-projected-fuel-consumption, ms | 300 | 384 | 166 | 0.556 / 0.434 |
+| avg-daily-driving-duration, ms | 131 | 169 | 299 | 2.28 / 1.78 |
+| avg-daily-driving-session, ms | 250 | 193 | 374 | 1.50 / 1.94 |
+| avg-load, ms | 67.6 | 72.6 | 147 | 2.17 / 2.02 |
+| daily-activity, ms | 187 | 211 | 284 | 1.52 / 1.35 |
+| breakdown-frequency, ms | 144 | 184 | 352 | 2.45 / 1.92 |
+| TSBS iot, the worst | | | | 0.556 / 0.434 |
+| TSBS iot, geometric mean | | | | 2.75 / 2.16 |
+
 ## Not measured
 
-The highest load that 16 cores hold, and the cost of rollups at the reference load.
+The cost of rollups at the reference load, and a settled cluster with no load.

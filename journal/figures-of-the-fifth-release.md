@@ -1,7 +1,32 @@
 # Figures of the fifth release
 
-All runs were made on a 32-core AMD EPYC virtual machine with 128 GB of memory and 80 GB of free disk, which ran nothing else. Each figure is from **one run**.
-Runs of the reference load had an hour stored, with `--seed 72 --connections 64`. Except in the control-room run, a sampling profiler ran in eight or nine of the 100 nodes.
+All runs were made on a 32-core AMD EPYC virtual machine with 128 GB of memory and 80 GB of free disk, which ran nothing else. Outside the first section, each figure is from **one run**.
+Runs of the reference load had an hour stored, with `--seed 72 --connections 64`. Except in the first section and the control-room run, a sampling profiler ran in eight or nine of the 100 nodes.
+
+## In turn with 0.4.0
+
+These runs used the command of the next section. Each build loaded an hour once, and its second and third runs resumed that cluster. The idle cluster's files waited in memory, since the disk holds only one.
+
+| Runs 1, 2 and 3 | `fcd0093a` | 0.4.0 |
+|---|---|---|
+| Busy cores | 9.06, 9.44, 8.84 | 9.90, 10.3, 10.7 |
+| Memory, GB | 39.9, 37.3, 37.5 | 47.7, 43.6, 42.7 |
+| Disk, GB | 34.7, 38.0, 39.7 | 49.6, 54.8, 50.3 |
+| Write, p99 in ms | 50, 35, 32 | 42, 41, 72 |
+| A turbine | 26, 26, 25 | 25, 27, 32 |
+| A farm | 29, 26, 26 | 20, 23, 29 |
+| The largest tenant | 51, 48, 45 | 60, 57, 67 |
+| Another tenant | 82, 79, 55 | 56, 61, 72 |
+| Schema change | 93, 99, 64 | 61, 73, 86 |
+| Blind after a kill, s | 2.59, 2.12, 1.29 | 1.59, 1.59, 2.06 |
+| Blind after a stall | 1.60, 1.29, 1.23 | 1.10, 1.19, 1.12 |
+| 503s during the faults | 0, 0, 0 | 165, 126, 148 |
+| Queries given up, all in the warm-up | 1,781, 336, 464 | 343, 745, 1,229 |
+| Processor time taken by other machines, s | 1,252, 4, 2 | 511, 121, 2 |
+
+The ranges overlap for every latency but the largest tenant's. An earlier build had taken 7.86 cores after a longer warm-up. We did not find out whether the warm-up or a later change explains that.
+
+A run of 0.1.0 had only 20 minutes stored and a disturbed machine, and ran out of time before its report. It was blind for 3.2 s after the kill, and 3.7 s after the stall.
 
 ## The reference load on 32 cores
 

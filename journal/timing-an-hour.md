@@ -5,7 +5,7 @@ The targets are for an hour of history, and shorter runs flatter the code. One b
 Loading that hour takes about 570 s in 0.4.0 and 312 s now. To save that time, we loaded one cluster for each build and meant to resume them in turn.
 Together they filled the machine's 80 GB during the first resumed run, and all six runs failed. One cluster at a time took at most 46 GB in 0.4.0, and 37 GB now.
 
-So far only one pair of fresh runs has been made, which [the manual](../docs/performance.md) gives. Blind time was worse than in 0.4.0 after both faults.
+One pair of fresh runs followed, of `7b9a3147` and 0.4.0. They took 8.5 and 10.8 cores, and were blind for 2.4 and 2.0 s after a kill, and for 1.6 and 1.1 s after a stall. [Three later pairs](figures-of-the-fifth-release.md) were resumed in turn.
 Two suspects have not been timed at this size: a new owner now rereads more rows for [its minute totals](minutes-as-a-rollup.md), and [huge pages](what-a-cold-node-costs.md) lengthen pauses while a heap grows.
 
 ## Earlier, with 20 minutes stored

@@ -10,6 +10,10 @@
   <description>The HTTP client of the commands, benchmarks and tests</description>
   <dependencies>
     <dependency>
+      <groupId>io.tallow</groupId>
+      <artifactId>tallow-sql</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -30,7 +30,7 @@ class LayoutTest {
           entry("coordinator", Set.of("model", "procedure", "wire", "disk")),
           entry("storage", Set.of("model", "wire", "disk", "engine")),
           entry("gateway", Set.of("model", "wire", "sql")),
-          entry("client", Set.of()),
+          entry("client", Set.of("model", "sql")),
           entry("transfer", Set.of("model", "wire", "gateway", "client")),
           entry("check", Set.of("client")),
           entry("bench", Set.of("model", "wire", "client", "check")),

@@ -38,6 +38,10 @@ class RetryTest {
     "INSERT INTO t SELECT * FROM t, LOST, false",
     "INSERT INTO t SELECT * FROM t, SAFE_TO_REPEAT, true",
     "/* /* */ SELECT */ INSERT INTO t SELECT * FROM t, LOST, false",
+    "WITH w AS (SELECT 1) UPDATE t SET n = n + 1, LOST, false",
+    "WITH w AS (SELECT 1) DELETE FROM t, UNAVAILABLE, false",
+    "WITH w AS (SELECT 1) SELECT * FROM w, LOST, true",
+    "SELECT in words that only a later release knows, LOST, false",
     "/* a note */ (SELECT 1), LOST, true",
     "truncate t, UNAVAILABLE, true"
   })

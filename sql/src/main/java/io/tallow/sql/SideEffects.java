@@ -95,6 +95,7 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
   }
 
   CompletableFuture<Result> run(Session session, Result arguments) {
+    session.checkResult(columns(arguments.columns()));
     Pages rest = () -> arguments.rest().next().thenCompose(page -> call(session, page));
     return call(session, arguments.first())
         .thenApply(

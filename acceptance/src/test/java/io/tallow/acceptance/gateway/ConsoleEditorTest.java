@@ -88,12 +88,27 @@ class ConsoleEditorTest extends ConsoleOnCluster {
   }
 
   @Test
+  void anUpdateAfterWithThatTheBrowserSendsTwiceRunsOnce() throws IOException {
+    root.store("north", "halves n=800i 1");
+    page.script(
+        """
+        const real = fetch;
+        window.fetch = (...call) => real(...call).then(() => real(...call));\
+        """);
+
+    page.run("WITH w AS (SELECT 2 AS d) UPDATE halves SET n = n / (SELECT d FROM w)");
+
+    page.awaitText("#outcome", "UPDATE 1");
+    assertThat(root.execute("north", "SELECT n FROM halves").integer(0, 0)).isEqualTo(400);
+  }
+
+  @Test
   void aRepeatThatIsRefusedForItsFirstTryHasAnUnknownOutcome() {
     page.script(
         """
         const [real, refusal] = [fetch, '{"error": "the first try is running", "code": "40003"}'];
         window.fetch = async (path, options) =>
-            options.body?.includes('tardy') ? new Response(refusal, {status: 409}) : real(path, options);\
+            path.startsWith('sql?') && options.body?.includes('tardy') ? new Response(refusal, {status: 409}) : real(path, options);\
         """);
 
     page.run(CHANGE);
@@ -109,7 +124,7 @@ class ConsoleEditorTest extends ConsoleOnCluster {
         const [real, now] = [fetch, Date.now];
         window.tries = 0;
         window.fetch = async (path, options) => {
-          if (!options.body?.startsWith('TRUNCATE') || ++tries > 1) return real(path, options);
+          if (!path.startsWith('sql?') || !options.body?.startsWith('TRUNCATE') || ++tries > 1) return real(path, options);
           setTimeout(() => { Date.now = () => now() + 20 * 60e3; });
           throw new TypeError('Failed to fetch');
         };\

@@ -130,7 +130,10 @@ final class ConsolePage implements AutoCloseable {
         });
   }
 
-  /** Holds back the replies to requests that have this text in their path or body. */
+  /**
+   * Holds back the replies to requests that have this text in their path or body. The reply that a
+   * statement is no query passes, so that the change itself is sent and held.
+   */
   void holdReplies(String text) {
     script(
         """
@@ -138,7 +141,7 @@ final class ConsolePage implements AutoCloseable {
         Object.assign(window, {releaseReplies: gate.resolve, heldReplies: 0});
         window.fetch = async (path, options) => {
           const reply = await real(path, options);
-          if (!`${path} ${options.body}`.includes(text)) return reply;
+          if (!`${path} ${options.body}`.includes(text) || reply.headers.has('Tallow-Kind')) return reply;
           heldReplies++;
           const aborted = Promise.withResolvers();
           options.signal.addEventListener('abort', () => aborted.reject(options.signal.reason));

@@ -10,16 +10,16 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 
 /** PostgreSQL's protocol by hand, since no driver lets a test choose where its cancel goes. */
-final class PostgresMessages {
+public final class PostgresMessages {
   private static final int CANCEL_REQUEST = 80877102;
 
   private PostgresMessages() {}
 
-  static Socket postgresPortOf(TallowClient gateway) throws IOException {
+  public static Socket postgresPortOf(TallowClient gateway) throws IOException {
     return new Socket(gateway.url().getHost(), gateway.url().getPort() + 1);
   }
 
-  static void send(Socket socket, String type, byte[] body) throws IOException {
+  public static void send(Socket socket, String type, byte[] body) throws IOException {
     var out = new DataOutputStream(socket.getOutputStream());
     out.writeBytes(type);
     out.writeInt(Integer.BYTES + body.length);
@@ -27,7 +27,7 @@ final class PostgresMessages {
   }
 
   /** Gives the next message that has one of these types. */
-  static byte[] readUntil(Socket socket, String types) throws IOException {
+  public static byte[] readUntil(Socket socket, String types) throws IOException {
     var in = new DataInputStream(socket.getInputStream());
     while (true) {
       int type = in.readByte();

@@ -44,6 +44,14 @@ class CursorsTest extends InDatabase {
   }
 
   @Test
+  void aCommitThatRollsBackClosesItsCursorsWithHold() throws SQLException {
+    run("BEGIN; DECLARE held CURSOR WITH HOLD" + NUMBERS + "; SAVEPOINT s");
+    refuse("SELECT 1 / 0", "22012", "division by zero");
+    run("COMMIT");
+    refuse("FETCH held", "34000", "does not exist");
+  }
+
+  @Test
   void aReturnToASavepointClosesTheCursorsThatAreNewer() throws SQLException {
     run("BEGIN; SAVEPOINT gone; DECLARE older CURSOR" + NUMBERS + "; RELEASE gone");
     run("SAVEPOINT s; SAVEPOINT t; DECLARE newer CURSOR" + NUMBERS + "; ROLLBACK TO s");

@@ -131,6 +131,15 @@ class ResultFilesTest {
   }
 
   @Test
+  void anExportRefusesAChangeThatBeginsLikeAQuery() throws IOException {
+    client.store("d", "kept v=1");
+    assertThatThrownBy(
+            () -> tallow("export", Path.of("-"), "--query=WITH w AS (SELECT 1) DELETE FROM kept"))
+        .hasMessageContaining("takes a query, and no change");
+    assertThat(client.execute("d", "SELECT v FROM kept").size()).isOne();
+  }
+
+  @Test
   void aParquetExportImportsToTheSameTable() throws IOException {
     Path file = folder.resolve("odd.parquet");
     assertThat(tallow("export", file, "--table=odd")).contains("exported 3 rows");

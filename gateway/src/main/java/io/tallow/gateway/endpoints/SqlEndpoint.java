@@ -15,10 +15,14 @@ import io.tallow.model.Reliance;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.StatementKind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Runs one statement, and answers with its rows. */
@@ -36,11 +40,21 @@ public final class SqlEndpoint {
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(
-        new Endpoint("POST", "/sql", Endpoint.Kind.DATA, MAX_BODY_BYTES, _ -> {}, this::execute));
+    endpoints.add(endpoint("/sql", false));
+    endpoints.add(endpoint("/sql/query", true));
   }
 
-  private CompletableFuture<Response> execute(HttpCall call) {
+  private Endpoint endpoint(String path, boolean onlyQueries) {
+    return new Endpoint(
+        "POST",
+        path,
+        Endpoint.Kind.DATA,
+        MAX_BODY_BYTES,
+        _ -> {},
+        call -> execute(call, onlyQueries));
+  }
+
+  private CompletableFuture<Response> execute(HttpCall call, boolean onlyQueries) {
     if (call.header("Content-Encoding") != null) {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
@@ -58,8 +72,11 @@ public final class SqlEndpoint {
     // In a file, an error's text could pass for a row.
     boolean inlinesError =
         format == ResultFormat.JSON && "inline".equals(call.header("Tallow-Late-Error"));
+    Supplier<CompletableFuture<Result>> run =
+        () -> engine.execute(session, statement, request.arguments(), key);
     return backend
-        .step(() -> engine.execute(session, statement, request.arguments(), key))
+        .step(
+            onlyQueries ? () -> requireQuery(session, statement).thenCompose(_ -> run.get()) : run)
         .thenCompose(result -> SqlReply.to(call, backend, result, format))
         .thenCompose(reply ->
             "times".equals(call.header("Tallow-Trace"))
@@ -78,6 +95,18 @@ public final class SqlEndpoint {
         .exceptionallyCompose(failure ->
             failedFuture(
                 session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
+  }
+
+  /** The refusal tells a client that has no parser how it may send the statement. */
+  private CompletableFuture<?> requireQuery(Session session, String statement) {
+    return engine
+        .parse(session, statement)
+        .thenApply(StatementKind::of)
+        .thenAccept(kind -> {
+          if (kind != StatementKind.QUERY) {
+            throw HttpRefusal.notAQuery(kind.name().toLowerCase(Locale.ROOT));
+          }
+        });
   }
 
   /** The first and the last time asked for, each empty if it is open, and the present time. */

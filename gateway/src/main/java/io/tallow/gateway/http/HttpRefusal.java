@@ -31,6 +31,12 @@ public final class HttpRefusal extends RuntimeException {
     return new HttpRefusal(Response.error(415, ErrorCode.NOT_SUPPORTED, message));
   }
 
+  public static HttpRefusal notAQuery(String kind) {
+    return new HttpRefusal(
+        Response.error(ErrorCode.READ_ONLY, "this statement is no query; send it to /sql")
+            .with("Tallow-Kind", kind));
+  }
+
   Response response() {
     return response;
   }

@@ -74,6 +74,15 @@ final class Conversation implements Stage, Seniority.Sender {
   /** The text under which operators see an implicit block's commit. */
   private String lastDefinition = "";
 
+  /**
+   * The tag of a statement whose changes wait in an implicit block. Clients take the last tag for
+   * the outcome, so it goes out only after the commit, or once the client has sent something else.
+   */
+  private @Nullable String withheldTag;
+
+  /** A change whose Describe awaits the next message, which says whether it is to run. */
+  private @Nullable Portal undescribed;
+
   private boolean skippingToSync;
   private boolean busy;
   private boolean disconnected;
@@ -198,6 +207,8 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   private void fail(Throwable failure) {
+    withheldTag = null;
+    undescribed = null;
     String leftOut = endBatch();
     if (current != null) {
       registry.close(current);
@@ -224,7 +235,7 @@ final class Conversation implements Stage, Seniority.Sender {
     return leftOut;
   }
 
-  /** Stops the running query. A change cannot be taken back, so it runs to its end. */
+  /** Stops the running statement, unless it is a change that is past its commit. */
   void cancel() {
     if (current != null) {
       current.cancel();
@@ -249,7 +260,7 @@ final class Conversation implements Stage, Seniority.Sender {
     } else if (batch != null) {
       // A change that outlived its client could undo that client's next one (S9).
       batch.abandon();
-    } else if (current != null && !current.returnsRows()) {
+    } else if (current != null) {
       current.abandon();
     }
   }
@@ -279,16 +290,55 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   private CompletableFuture<?> dispatch(Message message) {
+    if (message.type() != 'S') {
+      sendWithheldTag();
+    }
+    Portal described = undescribed;
+    undescribed = null;
+    if (message.type() == 'E') {
+      Portal portal = portal(message.text());
+      int mostRows = message.integer();
+      return described == null
+          ? executeOrDefer(portal, mostRows)
+          : describeChange(described, described.equals(portal))
+              .thenCompose(_ -> executeOrDefer(portal, mostRows));
+    }
+    return described == null
+        ? answer(message)
+        : describeChange(described, false).thenCompose(_ -> answer(message));
+  }
+
+  private CompletableFuture<?> describeChange(Portal change, boolean runsNext) {
+    return runsNext ? use(change).describe() : use(change).describeWithoutRunning(engine);
+  }
+
+  private void sendWithheldTag() {
+    if (withheldTag != null) {
+      replies.commandComplete(withheldTag);
+      withheldTag = null;
+    }
+  }
+
+  private void complete(String tag) {
+    if (transaction.state() == Transaction.State.IDLE && !transaction.block().isEmpty()) {
+      withheldTag = tag;
+    } else {
+      replies.commandComplete(tag);
+    }
+  }
+
+  private CompletableFuture<?> answer(Message message) {
     switch (message.type()) {
       case 'Q' -> {
         String text = message.text();
         return storeBatch()
             .thenCompose(_ -> engine.parse(session, text))
             .thenCompose(all -> runAll(all, text))
-            .thenCompose(_ -> commitImplicitBlock());
+            .thenCompose(_ -> commitImplicitBlock())
+            .thenRun(this::sendWithheldTag);
       }
       case 'S' -> {
-        return storeBatch().thenCompose(_ -> commitImplicitBlock());
+        return storeBatch().thenCompose(_ -> commitImplicitBlock()).thenRun(this::sendWithheldTag);
       }
       case 'H' -> {
         return storeBatch();
@@ -300,9 +350,6 @@ final class Conversation implements Stage, Seniority.Sender {
         return message.character() == 'S'
             ? describe(registry.statement(message.text()))
             : describe(portal(message.text()));
-      }
-      case 'E' -> {
-        return executeOrDefer(portal(message.text()), message.integer());
       }
       case 'B' -> bind(message);
       case 'C' -> close(message);
@@ -345,6 +392,7 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   private CompletableFuture<?> runEach(Iterator<Statement> statements, String text) {
+    sendWithheldTag();
     Prepared prepared = new Prepared(statements.next(), text, List.of(), 0);
     Portal portal = use(new Portal(cursors, session, replies, prepared, List.of(), List.of()));
     CompletableFuture<?> done =
@@ -435,6 +483,9 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   private CompletableFuture<?> describe(Portal portal) {
+    if (portal.changesWhenDescribed()) {
+      return storeBatch().thenRun(() -> undescribed = portal);
+    }
     return portal.returnsRows()
         ? storeBatch().thenCompose(_ -> use(portal).describe())
         : portal.describe();
@@ -490,7 +541,7 @@ final class Conversation implements Stage, Seniority.Sender {
           copy = null;
           own.backend().close();
         })
-        .thenAccept(rows -> replies.commandComplete("COPY " + rows));
+        .thenAccept(rows -> complete("COPY " + rows));
   }
 
   private CompletableFuture<Long> receive(Session own, Load load, CopyFormat format) {
@@ -524,9 +575,13 @@ final class Conversation implements Stage, Seniority.Sender {
       transaction.expectDefinition();
       lastDefinition = portal.text();
     }
+    boolean hadFailed = transaction.state() == Transaction.State.FAILED;
     return use(portal)
         .execute(mostRows > 0 ? mostRows : Long.MAX_VALUE)
-        .thenRun(() -> registry.follow(portal.statement(), transaction.savepointCount()));
+        .thenAccept(tag -> {
+          tag.ifPresentOrElse(this::complete, () -> replies.acknowledge(Replies.PORTAL_SUSPENDED));
+          registry.follow(portal.statement(), hadFailed, transaction.savepointCount());
+        });
   }
 
   private Portal use(Portal portal) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.ListedRows;
+import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
 import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Page;
@@ -15,13 +16,16 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SystemTable;
 import io.tallow.sql.run.KeptPages;
 import io.tallow.sql.syntax.CopyFormat;
+import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,57 +87,81 @@ final class Portal {
     return !finished;
   }
 
-  /** Starts a query, so that the columns described are those of the rows that will follow. */
+  /** Whether {@link #describe} would change rows. */
+  boolean changesWhenDescribed() {
+    return statement() instanceof Modification && returnsRows() && started == null && !finished;
+  }
+
+  /** Starts the statement, so that the columns described are those of the rows that will follow. */
   CompletableFuture<?> describe() {
     if (finished || !prepared.returnsRows()) {
       replies.rowDescription(columns, formats);
       return completedFuture(this);
     }
-    return start()
-        .thenAccept(result -> {
-          prepared.shown(result.columns());
-          replies.rowDescription(result.columns(), formats);
-        });
+    return start().thenAccept(result -> show(result.columns()));
   }
 
-  CompletableFuture<?> execute(long mostRows) {
+  /** Describes a statement that has not begun, by binding it to its arguments. */
+  CompletableFuture<?> describeWithoutRunning(SqlEngine engine) {
+    return ahead((own, values) -> engine.describe(own, statement(), values))
+        .thenAccept(description -> show(description.columns()));
+  }
+
+  private void show(List<ResultColumn> described) {
+    checkFormats(described);
+    prepared.shown(described);
+    replies.rowDescription(described, formats);
+  }
+
+  /**
+   * Sends the rows, and gives the command tag, which the caller sends. A statement that has rows
+   * left has no tag yet.
+   */
+  CompletableFuture<Optional<String>> execute(long mostRows) {
     if (finished) {
-      replies.commandComplete(prepared.returnsRows() ? Result.SELECT + " 0" : "");
-      return completedFuture(this);
+      return completedFuture(Optional.of(prepared.returnsRows() ? Result.SELECT + " 0" : ""));
     }
-    return start()
+    return start(this::checkUnchanged)
         .thenCompose(result -> {
           if (prepared.statement() instanceof Statement.CopyOut copy) {
             return copyOut(result, copy.format());
           }
           if (result.columns().isEmpty()) {
-            return finish(result.command());
+            return completedFuture(finish(result.command()));
           }
-          prepared.checkUnchanged(result.columns());
+          checkUnchanged(result.columns());
           return send(
                   result,
                   new RowEncoder(result.columns(), formats, connection.settings().zone()),
                   mostRows)
-              .thenCompose(
-                  sent -> isExhausted() ? finish(result.command() + " " + sent) : suspend());
+              .thenApply(
+                  sent -> isExhausted() ? finish(result.command() + " " + sent) : Optional.empty());
         });
   }
 
-  private CompletableFuture<Portal> copyOut(Result result, CopyFormat format) {
+  private void checkUnchanged(List<ResultColumn> result) {
+    if (prepared.returnsRows()) {
+      prepared.checkUnchanged(result);
+    }
+    checkFormats(result);
+  }
+
+  private void checkFormats(List<ResultColumn> result) {
+    if (formats.size() > 1 && formats.size() != result.size()) {
+      throw new Prepared.ResultChanged();
+    }
+  }
+
+  private CompletableFuture<Optional<String>> copyOut(Result result, CopyFormat format) {
     var encoder = new CopyEncoder(result.columns(), format, connection.settings().zone());
     replies.beginCopy(Replies.COPY_OUT, format, result.columns().size());
     replies.copyData(encoder.header());
     return send(result, encoder, Long.MAX_VALUE)
-        .thenCompose(sent -> {
+        .thenApply(sent -> {
           replies.copyData(encoder.trailer());
           replies.acknowledge(Replies.COPY_DONE);
           return finish("COPY " + sent);
         });
-  }
-
-  private CompletableFuture<Portal> suspend() {
-    replies.acknowledge(Replies.PORTAL_SUSPENDED);
-    return completedFuture(this);
   }
 
   /** Starts the query if it has not begun. */
@@ -187,11 +215,17 @@ final class Portal {
 
   /** Hands an INSERT over, in place of running it. */
   CompletableFuture<?> executeIn(InsertBatch batch, ListedRows listed) {
-    return finish(batch.add(listed, arguments, batchBytes(listed.insert())));
+    return handedOver(batch.add(listed, arguments, batchBytes(listed.insert())));
   }
 
   CompletableFuture<?> executeIn(InsertBatch batch, Statement.InsertQuery insert) {
-    return finish(batch.add(insert, prepared.text(), arguments, batchBytes()));
+    return handedOver(batch.add(insert, prepared.text(), arguments, batchBytes()));
+  }
+
+  /** The batch holds the tag back until its rows are stored. */
+  private CompletableFuture<?> handedOver(String tag) {
+    finish(tag).ifPresent(replies::commandComplete);
+    return completedFuture(this);
   }
 
   /** Does some work ahead of the run, as a statement of its own that can be cancelled. */
@@ -238,20 +272,29 @@ final class Portal {
   }
 
   void cancel() {
-    if (session != null
-        && (prepared.statement() instanceof Statement.InsertQuery
-            || prepared.statement() instanceof Statement.Insert
-            || (prepared.statement() instanceof Modification && !prepared.returnsRows()))) {
+    Session own = session;
+    if (own == null) {
+      return;
+    }
+    switch (statement()) {
       // It stops while it waits for a lock, or between two writes, and says how far it got.
-      session.cancel();
-    } else {
-      stop(Session.cancelled());
+      case Statement.Insert _, Statement.InsertQuery _ -> own.cancel();
+      case Modification _, Definition _ -> {
+        own.cancel();
+        own.backend().interrupt();
+      }
+      default -> stop(Session.cancelled());
     }
   }
 
-  /** Drops a query's rows at once. The client hears the reason now, or when it asks for more. */
+  /**
+   * Drops a result's rows at once. The client hears the reason now, or when it asks for more. A
+   * change that is under way reports its own end, since only it knows whether it has committed.
+   */
   private void stop(TallowException reason) {
+    boolean isChanging = statement() instanceof Modification && page == null;
     if (session != null
+        && !isChanging
         && (prepared.returnsRows() || prepared.statement() instanceof Statement.CopyOut)) {
       stopped = reason;
       session.cancel();
@@ -284,17 +327,20 @@ final class Portal {
   }
 
   private CompletableFuture<Result> start() {
+    return start(this::checkFormats);
+  }
+
+  private CompletableFuture<Result> start(Consumer<List<ResultColumn>> resultCheck) {
     requireNotStopped();
     if (started == null) {
       Session own = connection.forStatement(prepared.text());
       session = own;
+      own.setResultCheck(resultCheck);
       own.backend().interruption().thenAccept(this::stop);
       started =
           step(() -> starter.start(own, prepared, arguments))
               .thenApply(result -> {
-                if (formats.size() > 1 && formats.size() != result.columns().size()) {
-                  throw new Prepared.ResultChanged();
-                }
+                checkFormats(result.columns());
                 page = result.first();
                 columns = result.columns();
                 return result;
@@ -348,11 +394,10 @@ final class Portal {
         });
   }
 
-  private CompletableFuture<Portal> finish(String tag) {
-    replies.commandComplete(tag);
+  private Optional<String> finish(String tag) {
     finished = true;
     close();
-    return completedFuture(this);
+    return Optional.of(tag);
   }
 
   private <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {

@@ -109,7 +109,7 @@ final class Registry {
   }
 
   /** Forgets whatever a statement that has run puts an end to. */
-  void follow(Statement statement, int savepointsLeft) {
+  void follow(Statement statement, boolean hadFailed, int savepointsLeft) {
     switch (statement) {
       case SessionCommand.Deallocate(String name) when name != null -> closeStatement(name);
       case SessionCommand.Deallocate _ -> closeStatements();
@@ -117,7 +117,7 @@ final class Registry {
         closeStatements();
         closeCursors();
       }
-      case SessionCommand.Commit _ -> endTransaction(true);
+      case SessionCommand.Commit _ -> endTransaction(!hadFailed);
       case SessionCommand.Rollback _ -> endTransaction(false);
       case SessionCommand.Release _ ->
           savepointsBefore.replaceAll((_, count) -> Math.min(count, savepointsLeft));

@@ -31,6 +31,7 @@ import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.LockService;
 import io.tallow.sql.api.NewIds;
 import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SpillFile;
 import io.tallow.sql.api.StagingLease;
 import io.tallow.sql.api.StaleSchemaException;
@@ -207,6 +208,13 @@ final class ClusterBackend implements Backend {
   @Override
   public void keepCancellable() {
     statement().keepCancellable();
+  }
+
+  @Override
+  public void interrupt() {
+    if (statement().isCancellable()) {
+      statement().interrupt(Session.cancelled());
+    }
   }
 
   @Override

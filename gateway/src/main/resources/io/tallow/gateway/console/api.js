@@ -3,8 +3,8 @@
 import { currentToken, sessionSignal, startSession } from "./session.js";
 
 /**
- * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status` and
- * `code`, and a refused token ends the session.
+ * Gives a successful reply, whose body is still to be read. A refusal is an error with the reply's `status`,
+ * `code` and `headers`, and a refused token ends the session.
  */
 export async function send(method, path, { parameters = {}, headers = {}, body, signal }) {
   const authorization = currentToken() === null ? {} : { Authorization: `Bearer ${currentToken()}` };
@@ -17,7 +17,7 @@ export async function send(method, path, { parameters = {}, headers = {}, body, 
   const message = refusal?.error ?? `HTTP status ${reply.status}`;
   if (reply.status === 401 && !wanted.aborted) startSession(null, currentToken() === null ? "" : message);
   wanted.throwIfAborted();
-  throw Object.assign(new Error(message), { status: reply.status, code: refusal?.code });
+  throw Object.assign(new Error(message), { status: reply.status, code: refusal?.code, headers: reply.headers });
 }
 
 /** Says why a call failed. The browser's own words, such as "Failed to fetch", help nobody. */

@@ -11,7 +11,7 @@ import { linked, linkTo } from "./links.js";
 import { listing } from "./listing.js";
 import { save } from "./saving.js";
 import { chooseDatabase, chosenDatabase, onChoice, onSessionEnd, sessionSignal } from "./session.js";
-import { execute, isInconclusive, onlyReads } from "./statement.js";
+import { execute, isInconclusive } from "./statement.js";
 
 const CHART_HEIGHT = 280;
 const LONGEST_CELL = 2000;
@@ -137,7 +137,7 @@ function run() {
   if (currentTab().running) branchOff();
   const tab = currentTab();
   const hasRoom = runningCount() < MOST_RUNNING;
-  Object.assign(tab, { ran, result: null, isQuery: false, isOld: false, unsettled: hasRoom && !onlyReads(ran.statement) });
+  Object.assign(tab, { ran, result: null, isQuery: false, isOld: false, unsettled: false });
   saveDrafts();
   if (linked() !== null) history.replaceState(null, "", "#sql");
   if (hasRoom) perform(tab, false);
@@ -159,11 +159,16 @@ async function perform(tab, isRefresh) {
   tab.running = new AbortController();
   const signal = AbortSignal.any([tab.running.signal, session]);
   if (!isRefresh) report("faint", "running…");
+  let isChange = false;
+  const onChange = () => {
+    isChange = tab.unsettled = true;
+    saveDrafts();
+  };
   try {
-    const result = await execute(statement, database, signal, (error) => { waiting = error; });
+    const result = await execute(statement, database, signal, { onChange, onRetry: (error) => { waiting = error; } });
     report(...outcomeOf(result, elapsed()));
     if (result.columns.length > 0) tab.result = result;
-    Object.assign(tab, { unsettled: false, isOld: false, isQuery: onlyReads(statement) && result.command === "SELECT" });
+    Object.assign(tab, { unsettled: false, isOld: false, isQuery: !isChange && result.command === "SELECT" });
   } catch (error) {
     tab.isOld = isRefresh;
     if (signal.aborted) tab.seconds = 0;
@@ -175,7 +180,7 @@ async function perform(tab, isRefresh) {
   clearTimeout(overdue);
   Object.assign(tab, { running: null, endedAt: performance.now() });
   if (tab === currentTab()) showTab(isRefresh);
-  if (!session.aborted && !onlyReads(statement)) refresh();
+  if (!session.aborted && isChange) refresh();
 }
 
 function outcomeOf({ command, columns: names, rows, cutBy, failed }, time) {

@@ -18,7 +18,7 @@ export async function save({ statement, database }, format) {
   const say = (...content) => session.aborted || render(byId("saving"), ...content);
   say(span("faint", "Fetching all rows… "), button("Stop", () => running?.abort()));
   try {
-    const reply = await send("POST", "sql", { parameters: { db: database, format }, body: statement, signal: running.signal });
+    const reply = await send("POST", "sql/query", { parameters: { db: database, format }, body: statement, signal: running.signal });
     // A browser keeps a large blob on disk.
     const file = await reply.blob();
     const [href, download] = [URL.createObjectURL(file), `${database || "result"}.${format}`];

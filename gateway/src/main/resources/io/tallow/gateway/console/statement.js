@@ -14,46 +14,43 @@ const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 const parse = (json) => JSON.parse(json.replace(STRING_OR_NUMBER,
   (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${token}"`)));
 
-/** Comments nest. */
-function firstWord(statement) {
-  const [outside, inside] = [/--[^\n\r]*|\/\*|[^\s(;]\w*/g, /\/\*|\*\//g];
-  for (let at = 0, depth = 0; ;) {
-    const tokens = Object.assign(depth > 0 ? inside : outside, { lastIndex: at });
-    const [token] = tokens.exec(statement) ?? [""];
-    at = tokens.lastIndex;
-    if (token === "/*") depth++;
-    else if (token === "*/") depth--;
-    else if (!token.startsWith("--")) return token.toUpperCase();
-  }
-}
-
-/** Whether it is known to change nothing, so that a failure leaves no doubt. */
-export const onlyReads = (statement) =>
-  ["SELECT", "WITH", "VALUES", "TABLE", "SHOW", "DESCRIBE", "EXPLAIN"].includes(firstWord(statement));
-
-const changesSchema = (statement) =>
-  ["CREATE", "ALTER", "DROP", "TRUNCATE", "UNDROP", "PURGE"].includes(firstWord(statement));
-
 /** Whether the statement may have taken effect all the same. */
 export const isInconclusive = (error) =>
   error.status === undefined || error.status >= 500 || error.code === OUTCOME_UNKNOWN;
 
 /**
- * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error. A schema
- * change is sent again under one key for as long as that lasts, and `onRetry` hears why.
+ * Gives the result. If it has only its first rows, `cutBy` says why, and `failed` whether that is an error.
+ *
+ * Only the gateway knows what a statement does, so each is first sent as a query. If the gateway answers that it is a
+ * change, `onChange` is called before that is sent. A schema change is sent again under one key for as long as that
+ * lasts, and `onRetry` hears why.
  */
-export async function execute(statement, database, signal, onRetry) {
+export async function execute(statement, database, signal, { onChange, onRetry }) {
+  async function post(path, more) {
+    const headers = { "Tallow-Late-Error": "inline", "Tallow-Trace": "times", ...more };
+    const reply = await send("POST", path, { parameters: { db: database }, headers, body: statement, signal });
+    return { ...await read(reply), asked: timesAsked(reply, statement) };
+  }
+  try {
+    return await post("sql/query", {});
+  } catch (error) {
+    const kind = error.headers?.get("Tallow-Kind");
+    if (!kind) throw error;
+    onChange();
+    return underKey((headers) => post("sql", headers), kind === "definition", signal, onRetry);
+  }
+}
+
+async function underKey(post, isRepeated, signal, onRetry) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   // Any change needs the key: a browser silently repeats a request whose reused connection closes.
-  const keyed = { "Idempotency-Key": key, "Tallow-Literals": "unkeyed" };
-  const headers = { "Tallow-Late-Error": "inline", "Tallow-Trace": "times", ...(!onlyReads(statement) && keyed) };
+  const headers = { "Idempotency-Key": key, "Tallow-Literals": "unkeyed" };
   const [wallStart, steadyStart] = [Date.now(), performance.now()];
   for (;;) {
     try {
-      const reply = await send("POST", "sql", { parameters: { db: database }, headers, body: statement, signal });
-      return { ...await read(reply), asked: timesAsked(reply, statement) };
+      return await post(headers);
     } catch (error) {
-      if (signal.aborted || !changesSchema(statement) || !isInconclusive(error)) throw error;
+      if (signal.aborted || !isRepeated || !isInconclusive(error)) throw error;
       if (error.code === OUTCOME_UNKNOWN) throw error;
       onRetry(error);
       await pause(RETRY_MILLIS);

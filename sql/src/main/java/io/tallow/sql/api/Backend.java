@@ -184,6 +184,9 @@ public interface Backend {
   /** Lets {@link #cancel} stop the statement even after it has begun to write. */
   default void keepCancellable() {}
 
+  /** Stops this backend's own statement, as {@link #cancel} would, unless it is too late. */
+  default void interrupt() {}
+
   /**
    * Gives the reason if the statement is stopped from outside, as by a cancel or the end of its
    * token. Whoever keeps its rows must then drop them and {@link #close}.

@@ -107,6 +107,11 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
+  public void interrupt() {
+    cluster.interrupt();
+  }
+
+  @Override
   public CompletableFuture<TallowException> interruption() {
     return cluster.interruption();
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Session {
   private List<TableSchema> tablesRead = List.of();
   private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
   private @Nullable WaitingRows waitingRows;
+  private Consumer<List<ResultColumn>> resultCheck = _ -> {};
 
   /** The database need not exist until a table name is resolved. */
   public Session(Backend backend, @Nullable String database) {
@@ -131,6 +133,19 @@ public final class Session {
 
   public void setWaitingRows(WaitingRows rows) {
     waitingRows = rows;
+  }
+
+  /** Says which results the client can take. The check throws for any other. */
+  public void setResultCheck(Consumer<List<ResultColumn>> check) {
+    resultCheck = check;
+  }
+
+  /**
+   * A statement that returns rows calls this before it has any effect, since drivers answer the
+   * refusal of a result by running their statement again.
+   */
+  public void checkResult(List<ResultColumn> columns) {
+    resultCheck.accept(columns);
   }
 
   public static TallowException cancelled() {

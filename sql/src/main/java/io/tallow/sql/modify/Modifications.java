@@ -116,7 +116,10 @@ public record Modifications(SqlLimits limits) {
           return () ->
               effect
                   .get()
-                  .thenCompose(found -> locked(session, found))
+                  .thenCompose(found -> {
+                    session.checkResult(found.columns());
+                    return locked(session, found);
+                  })
                   .thenCompose(found ->
                       carryOut(session, found, key)
                           .thenCompose(count ->

@@ -1,0 +1,168 @@
+package io.tallow.acceptance.sql;
+
+import static io.tallow.acceptance.gateway.PostgresMessages.postgresPortOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tallow.acceptance.gateway.PostgresMessages;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
+
+/** What a driver is told of a statement is what became of it. */
+@Timeout(120)
+class OneOutcomeTest extends InDatabase {
+  private static final String COPY = "COPY orders (batch) FROM STDIN";
+  private static final String ALL_ROWS = "\0\0\0\0\0";
+
+  @ParameterizedTest
+  @CsvSource({"false, false, CZ", "false, true, EZ", "true, false, CZ", "true, true, EZ"})
+  void aCopyIsConfirmedOnlyOnceItHasCommitted(boolean extended, boolean fails, String replies)
+      throws Exception {
+    run("CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, batch BIGINT)");
+    try (Socket socket = logIn()) {
+      if (extended) {
+        bind(socket, COPY);
+        send(socket, "E", ALL_ROWS);
+      } else {
+        send(socket, "Q", COPY + "\0");
+      }
+      repliesUntil(socket, 'G');
+      cluster.holdCommits(database, true);
+      send(socket, "d", "7\n".repeat(2000));
+      send(socket, "c", "");
+      if (extended) {
+        send(socket, "S", "");
+      }
+      String commit = awaitProcedureAt("commit");
+      if (fails) {
+        administer("procedures/cancel?id=" + commit);
+      }
+      cluster.holdCommits(database, false);
+
+      assertThat(repliesUntil(socket, 'Z')).isEqualTo(replies);
+    }
+    expect("SELECT count(*) FROM orders", fails ? "[[0]]" : "[[2000]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE t SET n = n + 1 WHERE id = ? RETURNING * | [[3, 3]]",
+        "DELETE FROM t WHERE id = ? RETURNING * | [[0, null]]",
+        "INSERT INTO t (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 RETURNING * | [[3, 3]]"
+      })
+  void aPreparedChangeRunsOnceThoughItsColumnsChange(String sql, String left) throws Exception {
+    makeTable();
+    try (var change = connection.prepareStatement(sql)) {
+      change.unwrap(PGStatement.class).setPrepareThreshold(1);
+      for (int id = 1; id <= 3; id++) {
+        change.setLong(1, id);
+        assertThat(Jdbc.rows(change.executeQuery())).hasSize(1);
+        cluster.http().execute(database, "ALTER TABLE t ADD COLUMN more_" + id + " TEXT");
+      }
+    }
+    expect("SELECT count(*), sum(n) FROM t", left);
+  }
+
+  @Test
+  void describingAChangeDoesNotMakeIt() throws Exception {
+    makeTable();
+    try (Socket socket = logIn()) {
+      bind(socket, "DELETE FROM t RETURNING *");
+      send(socket, "D", "P\0");
+      send(socket, "S", "");
+
+      assertThat(repliesUntil(socket, 'Z')).isEqualTo("12TZ");
+    }
+    expect("SELECT count(*) FROM t", "[[3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t WHERE id = 1", "UPDATE t SET n = 1 RETURNING n"})
+  void aCancelBeforeTheCommitLeavesNoTrace(String sql) throws Exception {
+    assertThat(cancelledAt("plan", sql)).hasMessageEndingWith("due to user request");
+    expect("SELECT count(*), sum(n) FROM t", "[[3, 0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET n = 1", "UPDATE t SET n = 1 RETURNING n"})
+  void aCancelAfterTheCommitDoesNotDenyIt(String sql) throws Exception {
+    assertThat(cancelledAt("publish", sql))
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isNull(),
+            failure -> assertThat(failure).hasMessageContaining("effect"));
+    expect("SELECT sum(n) FROM t", "[[3]]");
+  }
+
+  /** Gives the statement's error, if any, once its procedure has ended. */
+  private Throwable cancelledAt(String step, String sql) throws Exception {
+    makeTable();
+    administer("steps/hold?step=" + step);
+    var outcome = CompletableFuture.supplyAsync(() -> catchThrowable(() -> run(sql)));
+    String procedure = awaitProcedureAt(step);
+    connection.unwrap(PGConnection.class).cancelQuery();
+    administer("steps/release?step=" + step);
+    cluster.http().get("/admin/procedures/show?wait=30&id=" + procedure);
+    return outcome.get();
+  }
+
+  private void makeTable() throws Exception {
+    run("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT)");
+    run("INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)");
+  }
+
+  private String awaitProcedureAt(String step) throws Exception {
+    String sql =
+        "SELECT id::text FROM system.procedures WHERE database = '%s' AND step = '%s' AND finished_at IS NULL"
+            .formatted(database, step);
+    while (true) {
+      var found = cluster.http().execute(null, sql);
+      if (found.size() > 0) {
+        return found.text(0, 0);
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  private void administer(String request) throws IOException {
+    cluster.http().post("/admin/" + request + "&db=" + database, new byte[0]).orThrow();
+  }
+
+  private Socket logIn() throws IOException {
+    Socket socket = postgresPortOf(cluster.http());
+    socket.setSoTimeout(60_000);
+    send(socket, "", "\0\3\0\0user\0any\0database\0" + database + "\0\0");
+    repliesUntil(socket, 'Z');
+    return socket;
+  }
+
+  private static void bind(Socket socket, String sql) throws IOException {
+    send(socket, "P", "\0" + sql + "\0\0\0");
+    send(socket, "B", "\0".repeat(8));
+  }
+
+  private static void send(Socket socket, String type, String body) throws IOException {
+    PostgresMessages.send(socket, type, body.getBytes(UTF_8));
+  }
+
+  private static String repliesUntil(Socket socket, char last) throws IOException {
+    var in = new DataInputStream(socket.getInputStream());
+    var types = new StringBuilder();
+    do {
+      types.append((char) in.readByte());
+      in.skipNBytes(in.readInt() - Integer.BYTES);
+    } while (types.charAt(types.length() - 1) != last);
+    return types.toString();
+  }
+}

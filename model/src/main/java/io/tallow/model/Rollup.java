@@ -50,9 +50,10 @@ public record Rollup(
     return new Rollup(name, view, contents, newTtlNanos, expiredBefore, ttlCut);
   }
 
-  /** Returns this without the rows before a time. */
-  public Rollup from(long time) {
-    return new Rollup(name, view, contents.from(time), ttlNanos, expiredBefore, ttlCut);
+  /** Returns this for regions that have none of its buckets, and all rows from a time on. */
+  public Rollup restartedAt(long firstTime) {
+    var restarted = new Contents(contents.id, contents.query, firstTime);
+    return new Rollup(name, view, restarted, ttlNanos, Long.MIN_VALUE, ttlCut);
   }
 
   /**

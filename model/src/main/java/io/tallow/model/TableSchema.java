@@ -49,6 +49,8 @@ public record TableSchema(
     @Since(Rollup.SINCE) @Nullable List<Rollup> rollups,
     @Since(5) @Nullable TableDeclaration declared) {
   public static final int NO_TAG = -1;
+
+  public static final String STAGED_PREFIX = "tallow:staged:";
   public static final int MOST_COLUMNS = 4096;
 
   private static final int MOST_CHANGES_KEPT = 8;
@@ -243,6 +245,14 @@ public record TableSchema(
   /** The names of the tables and views that a view reads directly. A table reads none. */
   public List<String> sourceNames() {
     return view == null ? List.of() : view.sources().stream().map(View.Source::table).toList();
+  }
+
+  /**
+   * Whether it holds an open block's rows. None of those is deleted, since the block may yet raise
+   * the TTL, and its views count the rows only from the commit on.
+   */
+  public boolean isStaged() {
+    return name.startsWith(STAGED_PREFIX);
   }
 
   public boolean isView() {
@@ -526,15 +536,29 @@ public record TableSchema(
 
   /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */
   public TableSchema settledAt(long nowNanos, Duration undropWindow) {
-    return ttlCut == null || Math.max(0, nowNanos - ttlCut.atNanos()) < undropWindow.toNanos()
+    return ttlCut == null
+            || isStaged()
+            || Math.max(0, nowNanos - ttlCut.atNanos()) < undropWindow.toNanos()
         ? this
         : withExpiry(ttlNanos, expiredBefore);
   }
 
   /** Returns this version with the TTL by which rows are deleted, and not only hidden. */
   public TableSchema keptAt(long nowNanos, Duration undropWindow) {
+    if (isStaged()) {
+      return withExpiry(0, expiredBefore);
+    }
     TtlCut cut = settledAt(nowNanos, undropWindow).ttlCut;
     return cut == null ? this : withExpiry(cut.earlierTtlNanos(), expiredBefore);
+  }
+
+  /** Whether this is the next version, and differs only in having lifted {@link #expiredBefore}. */
+  public boolean onlyReopens(TableSchema before) {
+    return id == before.id
+        && version == before.version + 1
+        && ttlNanos == before.ttlNanos
+        && changes != null
+        && changes.getFirst().kinds().equals(List.of(TableChange.Kind.EXPIRY));
   }
 
   /** Returns the earliest time that a row may have at this wall-clock time. */

@@ -1,9 +1,12 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
 import io.tallow.model.draft.SchemaEditor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What decides which of a table's hidden rows are gone for good.
@@ -30,10 +33,36 @@ record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled)
     return table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos);
   }
 
+  /**
+   * Returns a table that takes back the regions of {@code kept}, which it had until now. All that
+   * says which rows and buckets those regions have goes with them.
+   */
+  TableSchema withRegionsOf(TableSchema kept, TableSchema table) {
+    List<Rollup> rollups = new ArrayList<>();
+    for (Rollup rollup : table.allRollups()) {
+      rollups.add(
+          kept.allRollups().stream()
+              .filter(earlier -> earlier.id() == rollup.id())
+              .findAny()
+              .map(earlier ->
+                  rollup
+                      .restartedAt(earlier.contents().firstTime())
+                      .withExpiry(table, own -> withLimitsOf(earlier.expiryOn(kept), own)))
+              .orElseGet(() -> rollup.restartedAt(completeFrom(kept))));
+    }
+    return withLimitsOf(kept, table).withRollups(rollups);
+  }
+
+  private TableSchema withLimitsOf(TableSchema kept, TableSchema table) {
+    boolean keepsCut = table.ttlCut() == null && table.ttlNanos() == kept.ttlNanos();
+    return table.withExpiry(table.ttlNanos(), goneBefore(kept), (keepsCut ? kept : table).ttlCut());
+  }
+
   /** Returns the table under another TTL. Rows that may have been deleted stay gone. */
   @Override
   public TableSchema withTtl(TableSchema table, long ttlNanos) {
-    long keptTtl = table.keptAt(nowNanos, undropWindow).ttlNanos();
+    TtlCut cut = table.settledAt(nowNanos, undropWindow).ttlCut();
+    long keptTtl = cut == null ? table.ttlNanos() : cut.earlierTtlNanos();
     boolean isCut = ttlNanos != 0 && (keptTtl == 0 || ttlNanos < keptTtl);
     return table.withExpiry(
         ttlNanos,

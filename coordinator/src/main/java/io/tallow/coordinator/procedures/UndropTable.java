@@ -138,21 +138,21 @@ sealed interface UndropTable extends Task {
       Table kept = job.kept(context);
       // What had expired by the truncation stays gone, though the TTL may have been lifted since.
       long now = context.expiryTime();
-      if (now == Probe.UNKNOWN_TIME && kept.schema().ttlNanos() != 0) {
+      if (now == Probe.UNKNOWN_TIME
+          && (kept.schema().ttlNanos() != 0 || !kept.schema().allRollups().isEmpty())) {
         return context.waitForTime();
       }
       long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);
-      long expiredBefore = Expiry.of(context, old, truncatedAt).goneBefore(kept.schema());
+      TableSchema next =
+          Expiry.of(context, old, truncatedAt)
+              .withRegionsOf(kept.schema(), old.after(TableChange.Kind.ROWS_REPLACED));
       List<Change> changes = new ArrayList<>();
       context
           .regions()
           .ofTable(old.id())
           .forEach(region -> changes.add(new Change.RegionRemoved(region.id())));
       changes.add(new Change.TableTruncated(old.id()));
-      changes.add(
-          new Change.TableAltered(
-              old.after(TableChange.Kind.ROWS_REPLACED)
-                  .withExpiry(old.ttlNanos(), expiredBefore, old.ttlCut())));
+      changes.add(new Change.TableAltered(next));
       return reopen(context, job, old.id(), changes, this);
     }
 

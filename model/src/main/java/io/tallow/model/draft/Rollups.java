@@ -89,6 +89,7 @@ record Rollups(CatalogDraft draft) {
 
   /**
    * Settles what only the commit's time can tell: where a new rollup starts, and what has expired.
+   * To a staged table all rollups are new.
    */
   static List<Rollup> committed(TableSchema old, TableSchema edited, SchemaEditor.TtlRule rule) {
     List<Rollup> all = new ArrayList<>();
@@ -99,7 +100,7 @@ record Rollups(CatalogDraft draft) {
               .findAny()
               .orElse(null);
       if (before == null) {
-        all.add(next.from(rule.completeFrom(old)));
+        all.add(next.restartedAt(rule.completeFrom(old)));
       } else if (before.ttlNanos() == next.ttlNanos()) {
         all.add(next);
       } else {

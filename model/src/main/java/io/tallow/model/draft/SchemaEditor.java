@@ -89,8 +89,9 @@ public final class SchemaEditor {
         && edited.columns().equals(old.columns())) {
       return old;
     }
+    // The time to take back a shorter TTL begins at the commit.
     TableSchema expiring =
-        keepsTtl
+        keepsTtl && !old.isStaged()
             ? old.withExpiry(old.ttlNanos(), edited.expiredBefore(), old.ttlCut())
             : rule.withTtl(old, edited.ttlNanos());
     return expiring

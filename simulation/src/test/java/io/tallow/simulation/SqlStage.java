@@ -1,0 +1,60 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+
+/** An idle simulated cluster with one database, for tests that are told in SQL. */
+abstract class SqlStage {
+  static final String DATABASE = "south";
+
+  final Stage stage = new Stage(1);
+  final TextClient client = new TextClient(stage.world, stage.cluster);
+
+  SqlStage() {
+    stage.stopLoad();
+    run("CREATE DATABASE south WITH (regions = 2)");
+  }
+
+  final void run(String... statements) {
+    for (String statement : statements) {
+      assertThat(errorOf(statement)).as(statement).isEmpty();
+    }
+  }
+
+  final String errorOf(String statement) {
+    return client.decide(DATABASE, statement).error();
+  }
+
+  final List<List<Object>> rows(String query) {
+    TextClient.Answer answer = client.decide(DATABASE, query);
+    assertThat(answer.error()).as(query).isEmpty();
+    return answer.rows().rows();
+  }
+
+  final long count(String from) {
+    return (Long) rows("SELECT count(*) FROM " + from).getFirst().getFirst();
+  }
+
+  /** Long enough for the regions to flush, seal and compact. */
+  final void awaitUpkeep() {
+    stage.world.runFor(Duration.ofMinutes(1));
+  }
+
+  static String tableWithTtl(String ttl) {
+    return "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%s')"
+        .formatted(ttl);
+  }
+
+  /** An INSERT of one row for each age in days. Each is an hour younger than its {@code n}. */
+  static String days(int first, int last) {
+    return "INSERT INTO t (time, k, n) SELECT now() - g * INTERVAL '1 day' + INTERVAL '1 hour', 'a', g FROM generate_series(%d, %d) g"
+        .formatted(first, last);
+  }
+
+  static String viewWithTtl(String ttl) {
+    return "CREATE MATERIALIZED VIEW v WITH (ttl = '%s') AS SELECT date_trunc('hour', time) AS hour, k, sum(n) AS n FROM t GROUP BY 1, 2"
+        .formatted(ttl);
+  }
+}

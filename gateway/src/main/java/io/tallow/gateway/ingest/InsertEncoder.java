@@ -11,9 +11,18 @@ import io.tallow.wire.fair.Job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Writes the rows of an INSERT. If one of them is refused, or in a rehearsal, none is stored. */
-public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRehearsal)
+/** Encodes the rows of an INSERT. If one of them is refused, none is stored. */
+public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
     implements RowSource {
+  /** How far the rows go along the path of a write. */
+  public enum Goal {
+    /** They are checked, and take nothing from the quotas. */
+    REHEARSE,
+    /** They stop just short of being sent, since a correction or a block will store them. */
+    ADMIT,
+    STORE
+  }
+
   public CompletableFuture<?> writeTo(Writer writer, Job job, String database, Executor encoder) {
     return writer
         .write(job, database, this, encoder)
@@ -26,6 +35,11 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRe
             throw new TallowException(ErrorCode.INVALID_VALUE, what + outcome.refusals().causes());
           }
         });
+  }
+
+  @Override
+  public boolean isSent() {
+    return goal == Goal.STORE;
   }
 
   @Override
@@ -72,8 +86,8 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, boolean isRe
         throw refusal;
       }
     }
-    if (isRehearsal) {
-      table.discardRows();
+    if (goal == Goal.REHEARSE) {
+      table.withholdRows();
     }
   }
 }

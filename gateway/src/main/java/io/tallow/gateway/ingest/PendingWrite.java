@@ -198,7 +198,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     }
     charge(plan);
     storedEarlier = stored.size();
-    deliver(plan.batches());
+    deliver(rows.isSent() ? plan.batches() : List.of());
   }
 
   @Override

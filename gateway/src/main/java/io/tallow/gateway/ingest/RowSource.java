@@ -5,6 +5,11 @@ package io.tallow.gateway.ingest;
 public interface RowSource {
   void encode(WritePlan plan);
 
+  /** False if the rows are only admitted, and reach their regions by another way. */
+  default boolean isSent() {
+    return true;
+  }
+
   /** Whether no row may be stored while another could yet be refused. */
   default boolean isAllOrNothing() {
     return false;

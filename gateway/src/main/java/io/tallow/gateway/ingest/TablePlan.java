@@ -291,10 +291,16 @@ public final class TablePlan {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
+  /** Forgets the rows of a request that is refused. */
   void discardRows() {
+    reachesExpiredTimes = false;
+    withholdRows();
+  }
+
+  /** Makes no batches of the rows, but still asks for all that storing them needs. */
+  void withholdRows() {
     Arrays.fill(writers, null);
     pieces.clear();
-    reachesExpiredTimes = false;
     if (activeSeries != null) {
       activeSeries.withdraw(newSeries, plan.nowNanos());
     }

@@ -238,14 +238,19 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> write(TableSchema table, InsertedRows rows) {
-    CompletableFuture<?> written = write(new InsertEncoder(table, rows, false));
+    CompletableFuture<?> written = write(new InsertEncoder(table, rows, InsertEncoder.Goal.STORE));
     // The commit that follows a long load within one request needs time of its own.
     return StagedName.is(table.name()) ? written.thenRun(statement()::renewPatience) : written;
   }
 
   @Override
   public CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {
-    return write(new InsertEncoder(table, rows, true));
+    return write(new InsertEncoder(table, rows, InsertEncoder.Goal.REHEARSE));
+  }
+
+  @Override
+  public CompletableFuture<?> admit(TableSchema table, InsertedRows rows) {
+    return write(new InsertEncoder(table, rows, InsertEncoder.Goal.ADMIT));
   }
 
   private CompletableFuture<?> write(InsertEncoder rows) {

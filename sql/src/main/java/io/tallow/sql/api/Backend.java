@@ -100,6 +100,14 @@ public interface Backend {
     return CompletableFuture.completedFuture(rows);
   }
 
+  /**
+   * Does all that {@link #write} does but send the rows, which a correction or a block will store.
+   * They count against the quotas, and their times are opened to writes.
+   */
+  default CompletableFuture<?> admit(TableSchema table, InsertedRows rows) {
+    return rehearse(table, rows);
+  }
+
   /** Completes once the change is applied everywhere, and this gateway's catalog shows it. */
   CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey);
 

@@ -128,6 +128,21 @@ public final class Block {
     return draft;
   }
 
+  /**
+   * Admitting old rows opens the times that expired under an earlier TTL. That gives the table a
+   * new version but changes no row, so it is no conflict.
+   */
+  void followReopening(TableSchema before) {
+    TableSchema now = isEmpty() ? null : connection.table(database(), before.name());
+    if (now != null && now.onlyReopens(before)) {
+      seen =
+          seen.stream()
+              .map(each -> each.id() == now.id() ? SeenTable.of(each.name(), now) : each)
+              .toList();
+      draft = null;
+    }
+  }
+
   private List<SchemaChange> listedChanges() {
     return entries.stream().map(Entry::change).toList();
   }

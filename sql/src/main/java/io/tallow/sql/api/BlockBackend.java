@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -158,16 +159,31 @@ final class BlockBackend extends ForwardingBackend {
     }
     // No region sees these rows before the commit, so none can say that the catalog is behind.
     CompletableFuture<?> confirmed = drafted == null ? refreshCatalog() : completedFuture(table);
-    return confirmed.thenCompose(_ -> rehearse(table, rows)).thenRun(() -> carry(table, rows));
+    return confirmed.thenCompose(_ -> admit(table, rows)).thenRun(() -> carry(table, rows));
   }
 
   @Override
   public CompletableFuture<?> rehearse(TableSchema table, InsertedRows rows) {
+    return atDestinationOf(table, stored -> cluster.rehearse(stored, rows));
+  }
+
+  @Override
+  public CompletableFuture<?> admit(TableSchema table, InsertedRows rows) {
+    return atDestinationOf(table, stored -> cluster.admit(stored, rows));
+  }
+
+  /** Runs a check against the real table in which a drafted one's rows will end. */
+  private CompletableFuture<?> atDestinationOf(
+      TableSchema table, Function<TableSchema, CompletableFuture<?>> check) {
     DraftTable drafted = block.touched(table);
-    if (drafted != null && drafted.startsEmpty()) {
-      return stage(drafted).thenCompose(staged -> cluster.rehearse(staged, rows));
+    if (drafted == null) {
+      return check.apply(table);
     }
-    return cluster.rehearse(drafted == null ? table : requireNonNull(drafted.origin()), rows);
+    if (drafted.startsEmpty()) {
+      return stage(drafted).thenCompose(check::apply);
+    }
+    TableSchema origin = requireNonNull(drafted.origin());
+    return check.apply(origin).whenComplete((_, _) -> block.followReopening(origin));
   }
 
   /** Gives a staged table that has the drafted one's present columns. */

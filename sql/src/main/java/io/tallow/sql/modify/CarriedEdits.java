@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -61,10 +62,8 @@ record CarriedEdits(Session session, TableSchema table) {
         });
   }
 
-  /**
-   * Takes away the fields with some ids under each key. Only a committed value needs a correction.
-   */
-  CompletableFuture<?> clear(List<RowKey> keys, Function<RowKey, Set<Integer>> idsOf) {
+  /** Takes away some fields under each key. Only a committed value needs a correction. */
+  CompletableFuture<?> clear(List<RowKey> keys, BiPredicate<RowKey, Column> isCleared) {
     List<Column> fields = table.fields();
     return committed(new LinkedHashSet<>(keys))
         .thenAccept(found -> {
@@ -72,7 +71,7 @@ record CarriedEdits(Session session, TableSchema table) {
           Map<List<Column>, List<Correction.Edit>> byCleared = new LinkedHashMap<>();
           for (RowKey key : keys) {
             List<Column> cleared =
-                fields.stream().filter(field -> idsOf.apply(key).contains(field.id())).toList();
+                fields.stream().filter(field -> isCleared.test(key, field)).toList();
             List<Constant> nulls =
                 cleared.stream().map(field -> Constant.nullOf(ValueType.of(field))).toList();
             List<Constant> before = found.get(key);

@@ -2,18 +2,27 @@ package io.tallow.sql.modify;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.bind.GivenRow;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
+import io.tallow.sql.catalog.Replanning;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,153 +30,229 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes rows in which a NULL takes away a stored value. A write can only add values, so those that
- * must go are first removed by a correction. Most often there are none, which one read shows.
+ * Stores rows in which a NULL takes away a stored value.
+ *
+ * <p>A write can only add values, so these rows go by a correction, which clears and sets a row's
+ * fields in one step (S20). An upsert does so even if there is nothing to clear, since another
+ * client may store a value at any moment. The price is a procedure for each piece of rows.
  */
-public final class Clearing implements InsertedRows {
+final class Clearing {
+  /** In the units of {@link Edits#weightOf}. Even its texts then fit in one correction. */
+  private static final int WEIGHT_OF_A_PIECE = Edits.MOST_VALUES / 6;
+
   private final Session session;
   private final TableSchema table;
   private final InsertedRows rows;
-  private final IntFunction<GivenRow> given;
+  private final List<GivenRow> given;
+  private final Set<RowKey> presumedStored;
 
-  /** For each key, the ids of the fields whose last value among the rows is such a NULL. */
-  private final Map<RowKey, Set<Integer>> cleared = new LinkedHashMap<>();
+  /** For each key, what all rows together make of its fields, by id. A NULL clears. */
+  private final Map<RowKey, Map<Integer, Constant>> assigned = new LinkedHashMap<>();
+
+  private final List<Column> fields;
 
   private Clearing(
-      Session session, TableSchema table, InsertedRows rows, IntFunction<GivenRow> given) {
+      Session session,
+      TableSchema table,
+      InsertedRows rows,
+      List<GivenRow> given,
+      Set<RowKey> presumedStored) {
     this.session = session;
     this.table = table;
     this.rows = rows;
     this.given = given;
+    this.presumedStored = presumedStored;
+    given.forEach(this::note);
+    Set<Integer> ids = new HashSet<>();
+    assigned.values().forEach(values -> ids.addAll(values.keySet()));
+    fields = table.columns().stream().filter(column -> ids.contains(column.id())).toList();
   }
 
-  /** As {@link Backend#write}, with the targets of each row's statement. */
-  public static CompletableFuture<?> write(
-      Session session, TableSchema table, InsertedRows rows, IntFunction<Targets> targets) {
-    IntFunction<GivenRow> given =
-        row -> new GivenRow(targets.apply(row), rows.columnsOf(row), rows.valuesOf(row));
+  /**
+   * As {@link Backend#write}, with the targets of each row's statement.
+   *
+   * @param presumedStored the keys whose rows would not be whole as new ones (S23)
+   */
+  static CompletableFuture<?> write(
+      Session session,
+      TableSchema table,
+      InsertedRows rows,
+      IntFunction<Targets> targets,
+      Set<RowKey> presumedStored) {
     // Until then a plain INSERT must mean what it means at a gateway of 0.4.0.
     boolean mayCorrect = session.backend().isVersionOn(5);
-    return IntStream.range(0, rows.size())
+    boolean clears =
+        IntStream.range(0, rows.size())
             .filter(row -> targets.apply(row).mayClear())
-            .mapToObj(given)
-            .anyMatch(row -> (mayCorrect || row.targets().upserts()) && clearsAny(row))
-        ? new Clearing(session, table, rows, given).clearAndWrite()
-        : session.backend().write(table, rows);
+            .mapToObj(
+                row -> new GivenRow(targets.apply(row), rows.columnsOf(row), rows.valuesOf(row)))
+            .anyMatch(row -> (mayCorrect || row.targets().upserts()) && clearsAny(row));
+    if (!clears) {
+      return session.backend().write(table, rows);
+    }
+    var clearing =
+        new Clearing(session, table, rows, GivenRows.listOf(rows, targets), presumedStored);
+    if (session.carries(table)) {
+      return clearing.carry();
+    }
+    boolean upserts = clearing.given.stream().anyMatch(row -> row.targets().upserts());
+    return mayCorrect && upserts && !session.defers(table)
+        ? clearing.correct()
+        : clearing.correctIfNeeded();
   }
 
   private static boolean clearsAny(GivenRow row) {
     Targets targets = row.targets();
-    return targets.mayClear()
-        && IntStream.range(0, targets.columns().size())
-            .anyMatch(i ->
-                !row.values().apply(i).hasValue()
-                    && targets.isClearedByNull(targets.columns().get(i)));
-  }
-
-  private CompletableFuture<?> clearAndWrite() {
-    IntStream.range(0, rows.size()).mapToObj(given).forEach(this::note);
-    cleared.values().removeIf(Set::isEmpty);
-    Set<Integer> ids = new HashSet<>();
-    cleared.values().forEach(ids::addAll);
-    List<Column> fields =
-        table.columns().stream().filter(column -> ids.contains(column.id())).toList();
-    int keysAtOnce = Math.ceilDiv(Edits.MOST_VALUES / 4, fields.size() + table.rowKey().size());
-    CompletableFuture<?> done = completedFuture(this);
-    for (List<RowKey> keys :
-        cleared.keySet().stream().gather(Gatherers.windowFixed(keysAtOnce)).toList()) {
-      done = done.thenCompose(_ -> Edits.untilSerialized(session, () -> clear(keys, fields)));
-    }
-    return done.thenCompose(_ -> session.backend().write(table, this));
+    return IntStream.range(0, targets.columns().size())
+        .anyMatch(i ->
+            !row.values().apply(i).hasValue() && targets.isClearedByNull(targets.columns().get(i)));
   }
 
   private void note(GivenRow row) {
-    Set<Integer> ids = cleared.computeIfAbsent(row.key(), _ -> new HashSet<>());
-    List<Column> columns = row.columns();
-    for (int i = 0; i < columns.size(); i++) {
-      if (row.values().apply(i).hasValue()) {
-        ids.remove(columns.get(i).id());
-      } else if (row.targets().isClearedByNull(columns.get(i))) {
-        ids.add(columns.get(i).id());
+    Map<Integer, Constant> values = assigned.computeIfAbsent(row.key(), _ -> new HashMap<>());
+    for (int i = 0; i < row.columns().size(); i++) {
+      Column column = row.columns().get(i);
+      Constant value = row.values().apply(i);
+      if (column.role() == ColumnRole.FIELD
+          && (value.hasValue() || row.targets().isClearedByNull(column))) {
+        values.put(column.id(), value);
       }
     }
   }
 
-  private CompletableFuture<Boolean> clear(List<RowKey> keys, List<Column> fields) {
-    if (session.carries(table)) {
-      return new CarriedEdits(session, table)
-          .clear(keys, key -> requireNonNull(cleared.get(key)))
-          .thenApply(_ -> true);
-    }
-    return Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
-        .thenCompose(stored -> {
-          List<Correction.Edit> edits = new ArrayList<>();
-          for (RowKey key : keys) {
-            List<Constant> before = stored.getOrDefault(key, List.of());
-            List<Constant> after =
-                IntStream.range(0, before.size())
-                    .mapToObj(i -> unlessCleared(key, fields.get(i), before.get(i)))
-                    .toList();
-            if (!after.equals(before)) {
-              edits.add(Edits.edit(table, key, before, after));
-            }
-          }
-          Backend backend = session.backend();
-          return edits.isEmpty()
-              ? completedFuture(false)
-              : backend
-                  .rehearse(table, this)
-                  .thenCompose(_ -> session.correctable(table))
-                  .thenCompose(target ->
-                      backend
-                          .rowChanges()
-                          .correct(target, Edits.of(table, fields, fields, edits), null))
-                  .thenApply(_ -> true);
+  private Map<Integer, Constant> assignedTo(RowKey key) {
+    return requireNonNull(assigned.get(key));
+  }
+
+  private boolean isCleared(RowKey key, Column field) {
+    Constant value = assignedTo(key).get(field.id());
+    return value != null && !value.hasValue();
+  }
+
+  /** The block's commit makes one step of these two. */
+  private CompletableFuture<?> carry() {
+    return forEachPiece(keys -> new CarriedEdits(session, table).clear(keys, this::isCleared))
+        .thenCompose(_ -> writeValues());
+  }
+
+  /**
+   * For a plain INSERT, a table that only this session sees, or a cluster that has no corrections
+   * yet.
+   */
+  private CompletableFuture<?> correctIfNeeded() {
+    boolean[] isNeeded = {false};
+    return forEachPiece(keys ->
+            Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
+                .thenAccept(stored ->
+                    stored.forEach((key, values) -> isNeeded[0] |= losesValue(key, values))))
+        .thenCompose(_ -> (isNeeded[0] ? correct() : writeValues()).thenApply(_ -> this));
+  }
+
+  private boolean losesValue(RowKey key, List<Constant> stored) {
+    return IntStream.range(0, fields.size())
+        .anyMatch(i -> stored.get(i).hasValue() && isCleared(key, fields.get(i)));
+  }
+
+  private CompletableFuture<?> writeValues() {
+    List<GivenRow> kept = given.stream().map(this::withoutValuesClearedLater).toList();
+    return session.backend().write(table, GivenRows.replacing(rows, kept));
+  }
+
+  private GivenRow withoutValuesClearedLater(GivenRow row) {
+    RowKey key = row.key();
+    return new GivenRow(
+        row.targets(),
+        row.columns(),
+        i -> {
+          Constant value = row.values().apply(i);
+          return isCleared(key, row.columns().get(i)) ? Constant.nullOf(value.type()) : value;
         });
   }
 
-  private Constant unlessCleared(RowKey key, Column column, Constant value) {
-    return cleared.getOrDefault(key, Set.of()).contains(column.id())
-        ? Constant.nullOf(value.type())
-        : value;
+  private CompletableFuture<?> correct() {
+    long[] stored = {0};
+    return session
+        .backend()
+        .admit(table, rows)
+        .thenCompose(_ ->
+            forEachPiece(keys ->
+                Edits.untilSerialized(session, () -> correct(keys))
+                    .thenRun(() -> stored[0] += keys.size())))
+        .exceptionallyCompose(failure -> failedFuture(afterStoring(stored[0], failure)));
   }
 
-  /** Leaves out the values that a later row clears. */
-  @Override
-  public IntFunction<Constant> valuesOf(int index) {
-    GivenRow row = given.apply(index);
-    RowKey key = row.key();
-    List<Column> columns = row.columns();
-    return i -> unlessCleared(key, columns.get(i), row.values().apply(i));
+  /** A final error would say that nothing is stored. */
+  private static Throwable afterStoring(long rows, Throwable failure) {
+    return rows == 0 || Replanning.isStale(failure)
+        ? failure
+        : new TallowException(
+            ErrorCode.UNAVAILABLE,
+            "at least " + rows + " rows are stored; " + TallowException.of(failure).getMessage());
   }
 
-  @Override
-  public List<Column> columnsOf(int index) {
-    return rows.columnsOf(index);
+  /** A correction assigns the same fields in all rows, so a row's other fields are read. */
+  private CompletableFuture<RowChanges.Count> correct(List<RowKey> keys) {
+    List<Column> read =
+        fields.stream()
+            .filter(
+                field -> keys.stream().anyMatch(key -> !assignedTo(key).containsKey(field.id())))
+            .toList();
+    return Edits.stored(session, table, new LinkedHashSet<>(keys), read)
+        .thenApply(stored -> keys.stream().map(key -> edit(key, read, stored.get(key))).toList())
+        .thenCompose(edits ->
+            session
+                .correctable(table)
+                .thenCompose(target ->
+                    session
+                        .backend()
+                        .rowChanges()
+                        .correct(target, Edits.of(table, read, fields, edits), null)));
   }
 
-  @Override
-  public int size() {
-    return rows.size();
+  private Correction.Edit edit(RowKey key, List<Column> read, @Nullable List<Constant> before) {
+    if (before == null && presumedStored.contains(key)) {
+      throw new StaleSchemaException();
+    }
+    Map<Integer, Constant> values = new HashMap<>(assignedTo(key));
+    for (int i = 0; before != null && i < read.size(); i++) {
+      values.putIfAbsent(read.get(i).id(), before.get(i));
+    }
+    List<Constant> after =
+        fields.stream()
+            .map(field -> values.getOrDefault(field.id(), Constant.nullOf(ValueType.of(field))))
+            .toList();
+    return Edits.edit(table, key, before, after);
   }
 
-  @Override
-  public Set<Column> columnsUsed() {
-    return rows.columnsUsed();
+  private CompletableFuture<?> forEachPiece(Function<List<RowKey>, CompletableFuture<?>> step) {
+    List<List<RowKey>> pieces = new ArrayList<>();
+    long weight = WEIGHT_OF_A_PIECE;
+    for (RowKey key : assigned.keySet()) {
+      long ofRow = weightOf(key);
+      if (weight + ofRow > WEIGHT_OF_A_PIECE) {
+        pieces.add(new ArrayList<>());
+        weight = 0;
+      }
+      pieces.getLast().add(key);
+      weight += ofRow;
+    }
+    CompletableFuture<?> done = completedFuture(this);
+    for (List<RowKey> keys : pieces) {
+      done = done.thenCompose(_ -> step.apply(keys));
+    }
+    return done;
   }
 
-  @Override
-  public long rowsBefore() {
-    return rows.rowsBefore();
-  }
-
-  @Override
-  public boolean areFromTables() {
-    return rows.areFromTables();
+  private long weightOf(RowKey key) {
+    List<Constant> values = new ArrayList<>(assignedTo(key).values());
+    int unassigned = fields.size() - values.size();
+    key.tags().values().forEach(tag -> values.add(Constant.of(tag)));
+    return 1 + unassigned + Edits.weightOf(values);
   }
 }

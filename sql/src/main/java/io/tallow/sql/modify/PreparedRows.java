@@ -15,6 +15,7 @@ import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.bind.Targets;
 import io.tallow.sql.micros.StoredTimes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +34,7 @@ public final class PreparedRows {
   private final IntFunction<Targets> targets;
   private final StoredTimes times;
   private InsertedRows rows;
+  private Set<RowKey> foundStored = Set.of();
 
   /** What to try first, if the times of the rows have not been matched. */
   private @Nullable InsertedRows unmatched;
@@ -124,6 +126,7 @@ public final class PreparedRows {
     }
     return Edits.existing(session, table, inDoubt)
         .thenAccept(existing -> {
+          foundStored = new HashSet<>(existing);
           List<GivenRow> spared = new ArrayList<>(all.size());
           for (GivenRow row : all) {
             if (existing.add(row.key())) {
@@ -166,7 +169,7 @@ public final class PreparedRows {
     CompletableFuture<?> written =
         !completion.isNeedless() && completion.areAllNew()
             ? session.backend().write(table, rows)
-            : Clearing.write(session, table, rows, targets);
+            : Clearing.write(session, table, rows, targets, foundStored);
     return written.thenRun(completion::noteWritten);
   }
 }

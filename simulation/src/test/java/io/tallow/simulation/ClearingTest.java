@@ -1,0 +1,70 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.wire.Role;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row whose NULL clears a field is stored in one step. */
+final class ClearingTest extends SqlStage {
+  private static final String UPSERT =
+      " ON CONFLICT (id) DO UPDATE SET a = EXCLUDED.a, b = EXCLUDED.b";
+  private static final String MIXED = "orders WHERE (a IS NULL) = (b IS NULL)";
+
+  @BeforeEach
+  void createTable() {
+    run("CREATE TABLE orders (id BIGINT PRIMARY KEY, a BIGINT, b TEXT)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = UPSERT)
+  void twoAtOnceLeaveTheRowOfOne(String clause) {
+    for (int id = 0; id < 10; id++) {
+      var one = client.sql(DATABASE, insert(id, "1500, NULL") + clause);
+      var other = client.sql(DATABASE, insert(id, "NULL, 'grid'") + clause);
+      assertThat(stage.world.await(one).error()).isEmpty();
+      assertThat(stage.world.await(other).error()).isEmpty();
+    }
+    assertThat(count("orders")).isEqualTo(10);
+    assertThat(count(MIXED)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", UPSERT})
+  void aGatewayThatDiesAtTheCommitLeavesAWholeRow(String clause) {
+    run(insert(1, "1500, NULL"));
+    stage.atCommit(
+        () -> stage.isAt("correct_rows", "publish"),
+        () ->
+            stage
+                .cluster
+                .machines(Role.GATEWAY)
+                .forEach(gateway -> stage.killForAWhile(gateway, Duration.ofSeconds(1))));
+    var answer = client.sql(DATABASE, insert(1, "NULL, 'grid'") + clause);
+    assertThat(stage.world.await(answer).succeeded()).isFalse();
+    assertThat(count("orders WHERE a IS NULL AND b = 'grid'")).isOne();
+  }
+
+  @Test
+  void eachRowKeepsTheFieldsThatItDoesNotSet() {
+    run("INSERT INTO orders VALUES (1, 1, 'one'), (2, 2, 'two')");
+    run(
+        "INSERT INTO orders VALUES (1, NULL, NULL), (2, NULL, 'new'), (3, 3, NULL) ON CONFLICT (id) DO UPDATE SET a = EXCLUDED.a, b = coalesce(EXCLUDED.b, orders.b)");
+    assertThat(rows("SELECT a, b FROM orders ORDER BY id"))
+        .hasToString("[[null, one], [null, new], [3, null]]");
+  }
+
+  @Test
+  void longTextsAreStoredBesideANull() {
+    run("INSERT INTO orders SELECT g, NULL, repeat('€', 70000) FROM generate_series(1, 50) g");
+    assertThat(count("orders WHERE length(b) = 70000")).isEqualTo(50);
+  }
+
+  private static String insert(int id, String values) {
+    return "INSERT INTO orders VALUES (" + id + ", " + values + ")";
+  }
+}

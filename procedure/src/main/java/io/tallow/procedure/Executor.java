@@ -208,12 +208,19 @@ public final class Executor<P extends Step<P>, C> {
   }
 
   private void proceed(Procedure<P> procedure, Attempt attempt, Supplier<Outcome<P, C>> step) {
-    Outcome<P, C> outcome;
+    Outcome<P, C> outcome = checked(procedure, step);
+    host.apply(procedure, () -> apply(procedure, attempt, outcome));
+  }
+
+  private Outcome<P, C> checked(Procedure<P> procedure, Supplier<Outcome<P, C>> step) {
     try {
-      outcome = step.get();
+      return host.check(procedure, step.get());
     } catch (RuntimeException bug) {
-      outcome = new Outcome.Fail<>(new Failure(Failure.INTERNAL, bug.toString()));
+      return new Outcome.Fail<>(new Failure(Failure.INTERNAL, bug.toString()));
     }
+  }
+
+  private void apply(Procedure<P> procedure, Attempt attempt, Outcome<P, C> outcome) {
     switch (outcome) {
       case Outcome.Next<P, C> next -> {
         next.changes().forEach(host::change);
@@ -234,7 +241,7 @@ public final class Executor<P extends Step<P>, C> {
             finish(
                 procedure,
                 failure == null ? Status.SUCCEEDED : Status.ROLLED_BACK,
-                failure,
+                failure == null ? procedure.step().shortfall() : failure,
                 done.count());
         if (early != null) {
           early.forEach(listener -> host.schedule(Duration.ZERO, () -> listener.accept(result)));

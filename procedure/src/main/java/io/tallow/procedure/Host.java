@@ -7,6 +7,18 @@ public interface Host<P extends Step<P>, C> {
   /** Runs the procedure's current step against the working state. */
   Outcome<P, C> run(Procedure<P> procedure);
 
+  /**
+   * Returns a step's outcome if all of it can be applied now, and otherwise one to take instead.
+   */
+  default Outcome<P, C> check(Procedure<P> procedure, Outcome<P, C> outcome) {
+    return outcome;
+  }
+
+  /** Runs the code that applies a step's outcome. If that throws, only a part has been applied. */
+  default void apply(Procedure<P> procedure, Runnable effects) {
+    effects.run();
+  }
+
   /** Applies a change to the working state, and adds it to the entry being gathered. */
   void change(C change);
 

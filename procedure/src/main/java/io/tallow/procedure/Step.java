@@ -1,5 +1,7 @@
 package io.tallow.procedure;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A checkpoint of a procedure: an immutable value that holds all that the rest of it needs.
  *
@@ -20,6 +22,11 @@ public interface Step<P> {
   /** Whether it runs before all other steps that are ready, as a failover's do. */
   default boolean goesFirst() {
     return false;
+  }
+
+  /** What a procedure that ends at this step had to leave undone after its commit, if anything. */
+  default @Nullable Failure shortfall() {
+    return null;
   }
 
   /** About how much memory it holds. */

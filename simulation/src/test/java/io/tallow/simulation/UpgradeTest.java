@@ -7,9 +7,11 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.model.version.Tagged;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +85,25 @@ final class UpgradeTest {
     assertThat(Tagged.versionNeededBy(simulation.cluster.committed().snapshot()))
         .isLessThanOrEqualTo(LAST.newest());
     return summary;
+  }
+
+  @Test
+  void aBackupThatNeedsALaterVersionIsRefusedAndStopsNoLeader(@TempDir Path folder) {
+    var newer = new Stage(1);
+    newer.stopLoad();
+    new TextClient(newer.world, newer.cluster)
+        .decide(Stage.DATABASE, "CREATE TABLE typed (k TEXT PRIMARY KEY, n INTEGER)");
+    assertThat(newer.run(new Operation.Backup(Stage.DATABASE, folder.toString())).failure())
+        .isNull();
+
+    Stage stage = foundedByTheLastRelease(4);
+    stage.cluster.machines().forEach(machine -> install(stage, machine, THIS));
+    stage.await(stage.ask(new AdminRequest.RaiseVersion(4)));
+    assertThat(
+            stage.run(new Operation.Restore("copy", folder.toString(), null)).failure().message())
+        .contains("tallow cluster version");
+    assertThat(stage.state().catalog().findDatabase("copy")).isNull();
+    stage.settle();
   }
 
   @Test

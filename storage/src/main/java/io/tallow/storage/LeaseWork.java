@@ -47,10 +47,10 @@ final class LeaseWork {
     housekeeper = new Housekeeper(services, lease.id(), regions, log::pressure);
     briefer = new Briefer(services, regions, log::segments);
     handovers = new Handovers(services, regions, log::segments);
-    procedureWork = new ProcedureWork(services, regions, housekeeper, briefer);
     VersionCheck versions = new VersionCheck(services.coordinator());
     ChangeLog changes = new ChangeLog(log, regions, housekeeper, briefer);
     writes = new Writes(services, changes, regions, versions, housekeeper);
+    procedureWork = new ProcedureWork(services, regions, housekeeper, briefer, writes::hasRoomFor);
     scans = new Scans(services, log, regions, versions);
     census = new Census(services, regions);
     log.ended()

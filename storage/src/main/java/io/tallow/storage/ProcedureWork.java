@@ -14,7 +14,6 @@ import io.tallow.storage.upkeep.Rewriter;
 import io.tallow.wire.Done;
 import io.tallow.wire.Placement;
 import io.tallow.wire.RegionRequest;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** This node's part in balancing, splits, corrections, backups and restores. */
@@ -34,8 +34,15 @@ final class ProcedureWork {
   private final Briefer briefer;
   private final BackupCopies copies;
   private final Corrector corrector;
+  private final Predicate<Region> hasRoom;
 
-  ProcedureWork(Services services, Regions regions, Housekeeper housekeeper, Briefer briefer) {
+  ProcedureWork(
+      Services services,
+      Regions regions,
+      Housekeeper housekeeper,
+      Briefer briefer,
+      Predicate<Region> hasRoom) {
+    this.hasRoom = hasRoom;
     this.briefer = briefer;
     this.services = services;
     this.regions = regions;
@@ -46,7 +53,8 @@ final class ProcedureWork {
 
   CompletableFuture<?> handle(RegionRequest<?> request) {
     return switch (request) {
-      case RegionRequest.ReportLoad _ -> heldWritesApplied().thenApply(_ -> load());
+      case RegionRequest.ReportLoad report ->
+          CompletableFuture.completedFuture(load(report.onlyHeld()));
       case RegionRequest.ReportRollups report ->
           CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
@@ -71,15 +79,6 @@ final class ProcedureWork {
     };
   }
 
-  /** A block that holds a table must learn of every write that the table will still apply. */
-  private CompletableFuture<?> heldWritesApplied() {
-    return CompletableFuture.allOf(
-        regions.all().stream()
-            .filter(region -> region.spec().mark() == RegionSpec.Mark.HELD)
-            .map(Region::writesApplied)
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
   private RegionRequest.RollupReport rollupsOf(List<StorageRequest.Target> targets) {
     long now = services.clock().wallNanos();
     return new RegionRequest.RollupReport(
@@ -92,12 +91,20 @@ final class ProcedureWork {
             .toList());
   }
 
-  private RegionRequest.Load load() {
-    return new RegionRequest.Load(
+  private RegionRequest.Load load(boolean onlyHeld) {
+    List<Region> named =
         regions.all().stream()
             .filter(region -> region.state() == RegionState.SERVING)
-            .map(Region::load)
-            .toList());
+            .filter(region -> !onlyHeld || region.isHeld())
+            .toList();
+    return new RegionRequest.Load(
+        named.stream().map(Region::load).toList(),
+        onlyHeld ? named.stream().map(this::asHeld).toList() : null);
+  }
+
+  private RegionRequest.HeldRegion asHeld(Region region) {
+    return new RegionRequest.HeldRegion(
+        region.spec().regionId(), region.sealedTimes().firstOpen(), !hasRoom.test(region));
   }
 
   private CompletableFuture<RegionRequest.HandedDown> handDown(RegionRequest.HandDown request) {

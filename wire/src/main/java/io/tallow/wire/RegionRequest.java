@@ -13,9 +13,23 @@ import org.jspecify.annotations.Nullable;
  * regions, and what a gateway asks about their rollups.
  */
 public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> {
-  record ReportLoad() implements RegionRequest<Load> {}
+  /** Asks about the regions that serve here, or only about those of them that a block holds. */
+  record ReportLoad(@Since(value = 5, hint = true) boolean onlyHeld)
+      implements RegionRequest<Load> {
+    public ReportLoad() {
+      this(false);
+    }
+  }
 
-  record Load(List<RegionLoad> regions) {}
+  record Load(
+      List<RegionLoad> regions, @Since(value = 5, hint = true) @Nullable List<HeldRegion> held) {
+    public Load(List<RegionLoad> regions) {
+      this(regions, null);
+    }
+  }
+
+  /** What would make a held region refuse its block's rows (S19). */
+  record HeldRegion(long regionId, long sealedBefore, boolean lacksRoom) {}
 
   /** The bytes written and the scans are counted since this epoch opened. */
   record RegionLoad(long regionId, long epoch, long writtenBytes, long scans, long storedBytes) {}

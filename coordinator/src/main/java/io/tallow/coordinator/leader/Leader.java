@@ -65,9 +65,11 @@ public final class Leader {
       Committed copy,
       HostClocks clocks,
       LastHandOver lastHandOver,
+      FaultySteps faultySteps,
       Runnable restart) {
     term = new Term(environment, restart);
-    workspace = new Workspace(term, config, consensus, termNumber, committed, copy, clocks);
+    workspace =
+        new Workspace(term, config, consensus, termNumber, committed, copy, clocks, faultySteps);
     failovers = new FailoverHistory(workspace);
     membership = new Membership(workspace, consensus, failovers);
     newcomers = new Newcomers(term, workspace.state());

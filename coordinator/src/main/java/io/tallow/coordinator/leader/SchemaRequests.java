@@ -78,7 +78,7 @@ final class SchemaRequests {
     if (ticket == null) {
       return submit(change, key, request.author());
     }
-    List<Lock> locks = SchemaChanges.submission(change, workspace.state().version()).locks();
+    List<Lock> locks = SchemaChanges.submission(change, workspace.state()).locks();
     var spent = SpentKeys.Key.of(change.database(), request.databaseId() + " " + key);
     if (!change.onlyAdds()) {
       workspace.state().spentKeys().requireUnused(spent);
@@ -138,8 +138,7 @@ final class SchemaRequests {
   }
 
   private long submit(SchemaChange change, @Nullable String key, @Nullable Author author) {
-    Submission<Task> submission =
-        SchemaChanges.submission(change, workspace.state().version()).withKey(key);
+    Submission<Task> submission = SchemaChanges.submission(change, workspace.state()).withKey(key);
     String tenant = change.database();
     if (isWithinDatabase(change)) {
       Tenancies.requireNoDrop(workspace.ledger(), tenant);

@@ -17,6 +17,7 @@ import io.tallow.coordinator.state.Observer;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Event;
 import io.tallow.procedure.Executor;
+import io.tallow.procedure.Failure;
 import io.tallow.procedure.Host;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
@@ -55,6 +56,7 @@ public final class Workspace implements Host<Task, Change> {
   private final Runnable resumeSteps;
   private final Runnable checkRestores = new DoomedRestores(this)::checkAll;
   private final ClusterVersion version;
+  private final FaultySteps faultySteps;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long promises;
 
@@ -65,7 +67,9 @@ public final class Workspace implements Host<Task, Change> {
       long termNumber,
       Committed committed,
       Committed copy,
-      HostClocks clocks) {
+      HostClocks clocks,
+      FaultySteps faultySteps) {
+    this.faultySteps = faultySteps;
     this.term = term;
     this.committed = committed;
     state = copy.cluster();
@@ -206,12 +210,34 @@ public final class Workspace implements Host<Task, Change> {
   public Outcome<Task, Change> run(Procedure<Task> procedure) {
     Task step = procedure.step();
     long start = term.nanoTime();
+    Failure fault = faultySteps.failureOf(procedure, start);
+    if (fault != null) {
+      return new Outcome.Fail<>(fault);
+    }
     Outcome<Task, Change> outcome =
         context.attempt(() -> procedure.suspended() ? step.pause(context) : step.run(context));
     if (procedure.tenant() != null) {
       priorities.tenants.chargeSince(start);
     }
     return outcome;
+  }
+
+  @Override
+  public Outcome<Task, Change> check(Procedure<Task> procedure, Outcome<Task, Change> outcome) {
+    return context.attempt(
+        () -> new OutcomeCheck(state.catalog(), version, procedure).require(outcome));
+  }
+
+  @Override
+  public void apply(Procedure<Task> procedure, Runnable effects) {
+    try {
+      effects.run();
+    } catch (RuntimeException bug) {
+      // A step's changes must not reach the log without its checkpoint (S1).
+      faultySteps.note(procedure, bug, term.nanoTime());
+      term.abort();
+      throw bug;
+    }
   }
 
   @Override

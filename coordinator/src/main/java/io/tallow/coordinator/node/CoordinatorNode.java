@@ -8,6 +8,7 @@ import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.LeaderHostWatch;
 import io.tallow.coordinator.health.OpenConnections;
 import io.tallow.coordinator.health.ProbeGaps;
+import io.tallow.coordinator.leader.FaultySteps;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.placement.ArbiterSite;
@@ -57,6 +58,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final HostClocks clocks;
   private final Relocation relocation;
   private final LastHandOver lastHandOver = new LastHandOver();
+  private final FaultySteps faultySteps = new FaultySteps();
   private Committed committed = new Committed();
   private CatalogPages pages;
 
@@ -195,6 +197,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             copy,
             clocks,
             lastHandOver,
+            faultySteps,
             this::restart);
     leader = elected;
     elected.start(vigil.handOver(), probeGaps.unwatched(), relocation);

@@ -78,6 +78,12 @@ final class BackupCuts {
     cuts.remove(job.id());
   }
 
+  /** Whether a change to these tables would have to wait. */
+  boolean lackAny(List<Long> tableIds) {
+    return cuts.values().stream()
+        .anyMatch(cut -> tableIds.stream().flatMap(cut::lackingRegionsOf).findAny().isPresent());
+  }
+
   Outcome<Task, Change> beforeChangingAll(long databaseId, Supplier<Outcome<Task, Change>> commit) {
     return beforeChanging(
         context.catalog().tablesOf(databaseId).stream().map(Table::id).toList(), commit);

@@ -2,8 +2,12 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Table;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TableChange;
 import io.tallow.model.version.Since;
+import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
@@ -12,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a block of changes to one database's tables and views. A single statement is a block of
@@ -20,8 +25,8 @@ import java.util.stream.Stream;
  * <p>It opens new regions while they are hidden, marks every table that will change, commits all of
  * it in one entry, and publishes the new versions (S6). The locks keep the tables still from the
  * first step to the last, so each step can work the block out again. Regions keep serving, and may
- * fail over or move. Only a table that gets rows is held, from the commit until they are stored
- * (S19).
+ * fail over or move. Only a table that gets rows or a constraint is held, from the last checks
+ * ({@link BlockHold}) until the rows are stored (S19).
  */
 sealed interface ChangeTables extends Task {
   int SINCE = 5;
@@ -43,6 +48,16 @@ sealed interface ChangeTables extends Task {
       return Stream.concat(marked.stream(), prepared.stream().map(Prepared::tableId))
           .distinct()
           .toList();
+    }
+
+    Job correctingAs(long id) {
+      return new Job(
+          block,
+          marked,
+          prepared,
+          corrections.stream()
+              .map(each -> new CorrectRows.Job(id, each.tableId(), each.keys()))
+              .toList());
     }
   }
 
@@ -78,17 +93,45 @@ sealed interface ChangeTables extends Task {
     }
   }
 
-  /** Once this has passed, no region serves an old version without asking the coordinator. */
+  /**
+   * Once this has passed, no region serves an old version without asking the coordinator.
+   *
+   * <p>A block that holds tables comes here a second time, to check and commit under the hold. That
+   * is no step of its own, because a leader of 0.5.0 stages corrections only at this one.
+   *
+   * @param heldSince the wall time at which the hold began, or null the first time
+   */
   @Since(SINCE)
-  record AwaitMarks(Job job) implements ChangeTables, Reversible {
+  record AwaitMarks(Job job, @Since(value = SINCE, hint = true) @Nullable Long heldSince)
+      implements ChangeTables, Reversible {
+    AwaitMarks(Job job) {
+      this(job, null);
+    }
+
     @Override
     public String name() {
+      if (heldSince != null) {
+        return "check_writes";
+      }
       return job.marked().isEmpty() ? "await_regions" : "await_marks";
     }
 
     @Override
-    public Outcome<Task, Change> run(Context context) {
+    public boolean interruptsService() {
+      return heldSince != null;
+    }
 
+    @Override
+    public Outcome<Task, Change> pause(Context context) {
+      return new BlockHold(context, job).release();
+    }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      if (heldSince != null) {
+        return new BlockHold(context, job)
+            .check(heldSince, () -> new Commit(job).underHold(context));
+      }
       boolean isMarked =
           job.marked().stream()
               .allMatch(id -> context.catalog().table(id).mark() != RegionSpec.Mark.NONE);
@@ -110,23 +153,7 @@ sealed interface ChangeTables extends Task {
                           .filter(Prepared::isOfNewTable)
                           .map(Prepared::tableId)
                           .toList()),
-                  () -> isMarked ? prepareCorrections(context, 0) : markAgain(context)));
-    }
-
-    private Outcome<Task, Change> prepareCorrections(Context context, int from) {
-      if (from == job.corrections().size()) {
-        List<Change> holds =
-            UnwrittenTables.of(context, job.block()).markings(RegionSpec.Mark.HELD);
-        return next(context, holds.isEmpty() ? new Commit(job) : new CheckWrites(job), holds);
-      }
-      CorrectRows.Job correction = job.corrections().get(from);
-      byte[] encoded = new BlockPlan(context, job.block()).encodedCorrection(correction.tableId());
-      return new CorrectionRounds(context, correction)
-          .prepare(
-              job.block().database(),
-              encoded,
-              Supplier::get,
-              _ -> prepareCorrections(context, from + 1));
+                  () -> isMarked ? next(context, new Commit(job), List.of()) : markAgain(context)));
     }
 
     private boolean onlyAlters() {
@@ -146,11 +173,11 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Task rollback() {
-      return new Rollback(job.marked(), job.prepared(), job.corrections());
+      return new Rollback(job.marked(), job.prepared(), job.corrections(), heldSince != null);
     }
   }
 
-  /** In place of {@link Commit}, while the tables that get a new constraint are held. */
+  /** Only 0.5.0 begins this step, which holds too few of the block's tables. */
   @Since(SINCE)
   record CheckWrites(Job job) implements ChangeTables, Reversible {
     @Override
@@ -160,54 +187,67 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return UnwrittenTables.of(context, job.block()).confirm(() -> new Commit(job).run(context));
-    }
-
-    @Override
-    public Outcome<Task, Change> pause(Context context) {
-      return context.next(
-          new AwaitMarks(job),
-          UnwrittenTables.of(context, job.block()).markings(RegionSpec.Mark.FULL));
+      return new BlockHold(context, job).release();
     }
 
     @Override
     public Task rollback() {
-      return new Commit(job).rollback();
+      return new Rollback(job.marked(), job.prepared(), job.corrections(), true);
     }
   }
 
-  /** The commit point: one entry makes all the new versions the only current ones. */
+  /**
+   * Waits for backups and for the hosts' time, while the tables serve. One entry then makes all the
+   * new versions the only current ones: at once, or else after the checks under a hold.
+   */
   @Since(SINCE)
   record Commit(Job job) implements ChangeTables, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Long> reshaped =
-          job.marked().stream()
-              .filter(id -> context.catalog().table(id).mark() != RegionSpec.Mark.ADDITIVE)
-              .toList();
-      return context.cuts().beforeChanging(reshaped, () -> commit(context));
+      return context
+          .cuts()
+          .beforeChanging(
+              reshaped(context),
+              () -> {
+                var plan = new BlockPlan(context, job.block());
+                if (lacksTime(context, plan)) {
+                  return context.waitForTime();
+                }
+                return BlockHold.isNeededBy(plan)
+                    ? new BlockHold(context, job).begin()
+                    : commit(context, plan);
+              });
     }
 
-    private Outcome<Task, Change> commit(Context context) {
+    /** Nothing is waited for while tables are held. */
+    Outcome<Task, Change> underHold(Context context) {
       var plan = new BlockPlan(context, job.block());
-      if (plan.changesTtl() && context.expiryTime() == Probe.UNKNOWN_TIME) {
-        return context.waitForTime();
+      return context.cuts().lackAny(reshaped(context)) || lacksTime(context, plan)
+          ? new BlockHold(context, job).release()
+          : commit(context, plan);
+    }
+
+    private List<Long> reshaped(Context context) {
+      return job.marked().stream()
+          .filter(id -> context.catalog().table(id).mark() != RegionSpec.Mark.ADDITIVE)
+          .toList();
+    }
+
+    private static boolean lacksTime(Context context, BlockPlan plan) {
+      return plan.changesTtl() && context.expiryTime() == Probe.UNKNOWN_TIME;
+    }
+
+    private Outcome<Task, Change> commit(Context context, BlockPlan plan) {
+      List<Change> changes = new BlockCommit(context, plan, job.prepared()).changes();
+      List<Long> altered = plan.alteredTables();
+      if (!plan.tablesWithRows().isEmpty()) {
+        changes.addAll(countings(context, job.corrections()));
+        return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
       }
-      // A table is not held for rows that one of its regions is known to be unable to take.
-      return context.whenConfirmed(
-          regionsOf(context, plan.tablesWithRows()),
-          () -> {
-            List<Change> changes = new BlockCommit(context, plan, job.prepared()).changes();
-            List<Long> altered = plan.alteredTables();
-            if (!plan.tablesWithRows().isEmpty()) {
-              changes.addAll(countings(job.corrections()));
-              return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
-            }
-            // A dropped table needs no news: its marked regions ask until they are closed.
-            return altered.isEmpty()
-                ? context.done(changes)
-                : next(context, new Publish(altered), changes);
-          });
+      // A dropped table needs no news: its marked regions ask until they are closed.
+      return altered.isEmpty()
+          ? context.done(changes)
+          : next(context, new Publish(altered), changes);
     }
 
     @Override
@@ -227,35 +267,110 @@ sealed interface ChangeTables extends Task {
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      List<Long> held = rows.stream().map(TableRows::tableId).toList();
-      List<Change> release = new ArrayList<>(countings(corrections));
-      release.addAll(unmarkings(held));
-      Supplier<Outcome<Task, Change>> store =
-          () -> TableRows.store(context, rows, () -> context.next(new Publish(altered), release));
+      List<Change> holds = lostHolds(context);
+      if (!holds.isEmpty()) {
+        return context.next(this, holds);
+      }
       return settle(
-          context, corrections, true, () -> context.whenConfirmed(regionsOf(context, held), store));
+          context,
+          corrections,
+          true,
+          () ->
+              context.whenConfirmed(
+                  regionsOf(context, held(context)),
+                  () ->
+                      RowRounds.store(context, rows, sealedRows -> release(context, sealedRows))));
+    }
+
+    private List<Long> held(Context context) {
+      return existing(context, rows.stream().map(TableRows::tableId).toList());
+    }
+
+    /**
+     * Under 0.5.0, a view's new TTL could take the hold off. Regions take a block's rows only under
+     * a version that they have never served, so the table gets another.
+     */
+    private List<Change> lostHolds(Context context) {
+      List<Change> changes = new ArrayList<>();
+      for (long id : held(context)) {
+        Table table = context.catalog().table(id);
+        if (table.mark() != RegionSpec.Mark.HELD) {
+          changes.add(new Change.TableAltered(table.schema().after(TableChange.Kind.ROWS_ADDED)));
+          changes.add(new Change.TableMarked(id, RegionSpec.Mark.HELD));
+        }
+      }
+      return changes;
+    }
+
+    private Outcome<Task, Change> release(Context context, long sealedRows) {
+      List<Change> changes = new ArrayList<>(countings(context, corrections));
+      changes.addAll(unmarkings(held(context)));
+      return context.next(new Publish(altered, sealedRows), changes);
     }
   }
 
-  /** The client is answered once every region has the new version. */
+  /**
+   * The client is answered once every region has the new version, and has applied the writes that
+   * it took under the old one.
+   *
+   * @param sealedRows how many of the block's rows came too late to be stored
+   */
   @Since(SINCE)
-  record Publish(List<Long> tableIds) implements ChangeTables, Final {
+  record Publish(List<Long> tableIds, @Since(value = SINCE, hint = true) long sealedRows)
+      implements ChangeTables, Final {
+    Publish(List<Long> tableIds) {
+      this(tableIds, 0);
+    }
+
     @Override
     public Outcome<Task, Change> run(Context context) {
       return whenInformed(context, tableIds, context::done);
     }
+
+    @Override
+    public @Nullable Failure shortfall() {
+      return sealedRows == 0
+          ? null
+          : new Failure(
+              ErrorCode.INVALID_VALUE.name(),
+              "the transaction committed without "
+                  + sealedRows
+                  + " of its rows, which had expired and which no materialized view counts");
+    }
   }
 
-  /** A region that has not yet heard that its mark is gone merely goes on asking. */
+  /**
+   * Takes the marks off, and only then waits for the owners to discard what they have staged. A
+   * region that has not yet heard that its mark is gone merely goes on asking.
+   */
   @Since(SINCE)
-  record Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections)
+  record Rollback(
+      List<Long> marked,
+      List<Prepared> prepared,
+      List<CorrectRows.Job> corrections,
+      @Since(value = SINCE, hint = true) boolean holdsTables)
       implements ChangeTables, Final {
-    @Override
-    public Outcome<Task, Change> run(Context context) {
-      return settle(context, corrections, false, () -> undo(context));
+    Rollback(List<Long> marked, List<Prepared> prepared, List<CorrectRows.Job> corrections) {
+      this(marked, prepared, corrections, false);
     }
 
-    private Outcome<Task, Change> undo(Context context) {
+    @Override
+    public boolean interruptsService() {
+      return holdsTables;
+    }
+
+    @Override
+    public Outcome<Task, Change> run(Context context) {
+      List<Change> changes = undo(context);
+      if (corrections.isEmpty()) {
+        return context.done(changes);
+      }
+      return changes.isEmpty()
+          ? settle(context, corrections, false, context::done)
+          : context.next(new Rollback(List.of(), List.of(), corrections), changes);
+    }
+
+    private List<Change> undo(Context context) {
       List<Change> changes = new ArrayList<>();
       for (Prepared each : prepared) {
         if (each.isOfNewTable()) {
@@ -266,8 +381,8 @@ sealed interface ChangeTables extends Task {
               .forEach(region -> changes.add(new Change.RegionRemoved(region.id())));
         }
       }
-      changes.addAll(unmarkings(marked));
-      return context.done(changes);
+      changes.addAll(unmarkings(existing(context, marked)));
+      return changes;
     }
   }
 
@@ -315,10 +430,12 @@ sealed interface ChangeTables extends Task {
                     settle(context, corrections.subList(1, corrections.size()), takeEffect, then));
   }
 
-  private static List<Change> countings(List<CorrectRows.Job> corrections) {
-    return corrections.stream()
-        .<Change>map(each -> new Change.CorrectionCounted(each.tableId()))
-        .toList();
+  private static List<Change> countings(Context context, List<CorrectRows.Job> corrections) {
+    return corrections.stream().flatMap(each -> each.counting(context).stream()).toList();
+  }
+
+  private static List<Long> existing(Context context, List<Long> tableIds) {
+    return tableIds.stream().filter(id -> context.catalog().findTable(id) != null).toList();
   }
 
   private static List<Change> unmarkings(List<Long> tableIds) {

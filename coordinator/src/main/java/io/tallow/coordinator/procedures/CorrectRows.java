@@ -45,6 +45,13 @@ public sealed interface CorrectRows extends Task {
           .filter(region -> keys.stream().anyMatch(region.range()::overlaps))
           .toList();
     }
+
+    /** Counts it in its table, unless that is gone. */
+    List<Change> counting(Context context) {
+      return context.catalog().findTable(tableId) == null
+          ? List.of()
+          : List.of(new Change.CorrectionCounted(tableId));
+    }
   }
 
   @Since(5)
@@ -116,9 +123,7 @@ public sealed interface CorrectRows extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new CorrectionRounds(context, job)
-          .settle(
-              true,
-              () -> new Outcome.Done<>(List.of(new Change.CorrectionCounted(job.tableId())), rows));
+          .settle(true, () -> new Outcome.Done<>(job.counting(context), rows));
     }
   }
 

@@ -37,6 +37,7 @@ import java.util.function.Supplier;
 final class CorrectionRounds {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration LONGEST_ROLLBACK = Duration.ofSeconds(10);
   private static final int REGIONS_PER_OWNER = 4;
 
   /** If owners go on dying while they prepare it, the statement may be what kills them. */
@@ -44,6 +45,7 @@ final class CorrectionRounds {
 
   private final Context context;
   private final CorrectRows.Job job;
+  private final long begunAt;
 
   /** The first and last keys of the regions that have done their part. */
   private final NavigableMap<Long, Long> done = new TreeMap<>();
@@ -55,6 +57,11 @@ final class CorrectionRounds {
   CorrectionRounds(Context context, CorrectRows.Job job) {
     this.context = context;
     this.job = job;
+    begunAt = now();
+  }
+
+  private long now() {
+    return context.environment().loop().nanoTime();
   }
 
   /** Has it staged everywhere, and goes on with the number of rows that it changes. */
@@ -100,11 +107,16 @@ final class CorrectionRounds {
     return reply.complete();
   }
 
-  /** What a region that cannot open has staged is harmless, and the next correction replaces it. */
+  /**
+   * Discarding needs room on the disks and a region that opens, so a rollback waits only so long.
+   * What stays staged is harmless: its owner discards it later, or the next correction replaces it.
+   */
   Outcome<Task, Change> settle(boolean takesEffect, Supplier<Outcome<Task, Change>> then) {
+    boolean isLate = now() - begunAt > LONGEST_ROLLBACK.toNanos();
     List<Region> left =
         left().stream()
-            .filter(region -> takesEffect || !context.stalledOpenings().isStalled(region))
+            .filter(
+                region -> takesEffect || !(isLate || context.stalledOpenings().isStalled(region)))
             .toList();
     return left.isEmpty()
         ? then.get()

@@ -34,6 +34,13 @@ public final class Locks {
         Lock.exclusive(part + "/" + name));
   }
 
+  /** Whether their holder is the only one who can mark the table or give it a version (S6). */
+  public static boolean allowChanging(List<Lock> held, String database, String table) {
+    return held.containsAll(database(database))
+        || held.containsAll(tables(database, List.of(table)))
+        || held.containsAll(partOfTable(database, table, "columns"));
+  }
+
   /**
    * A backup may delete earlier ones from its folder, so it is alone there. Restores share it. One
    * that comes under another name, as through a link, is stopped by {@link BackupIndex#complete}.

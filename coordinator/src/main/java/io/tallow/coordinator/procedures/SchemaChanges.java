@@ -2,7 +2,9 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.AlterAction;
+import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.procedure.Submission;
 import java.util.List;
@@ -17,6 +19,31 @@ public final class SchemaChanges {
   public static final String DROP_DATABASE = "drop_database";
 
   private SchemaChanges() {}
+
+  /**
+   * For a client's change. Only the catalog tells that an ALTER names a materialized view, and so
+   * changes that view's table.
+   */
+  public static Submission<Task> submission(SchemaChange change, ClusterState state) {
+    Submission<Task> byNames = submission(change, state.version());
+    Database database = state.catalog().findDatabase(change.database());
+    boolean altersView =
+        database != null
+            && SchemaChange.Block.of(change).changes().stream()
+                .filter(SchemaChange.AlterTable.class::isInstance)
+                .flatMap(SchemaChanges::namesIn)
+                .map(name -> state.catalog().findTable(database.id(), name))
+                .anyMatch(table -> table != null && table.schema().isMaterialized());
+    return altersView
+        ? new Submission<>(
+            byNames.type(),
+            byNames.subject(),
+            byNames.tenant(),
+            null,
+            Locks.database(change.database()),
+            byNames.firstStep())
+        : byNames;
+  }
 
   public static Submission<Task> submission(SchemaChange change, int clusterVersion) {
     return switch (change) {

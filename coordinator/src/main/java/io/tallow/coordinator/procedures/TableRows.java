@@ -2,31 +2,20 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.Region;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.NetRows;
 import io.tallow.model.version.Since;
-import io.tallow.procedure.Outcome;
-import io.tallow.wire.Address;
-import io.tallow.wire.Done;
-import io.tallow.wire.RegionSpec;
-import io.tallow.wire.StorageRequest;
-import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 
 /**
  * A block's rows for one table, as one row batch. The table is held while they are stored, and its
@@ -35,65 +24,64 @@ import java.util.function.Supplier;
 @Since(5)
 @SuppressWarnings("ArrayRecordComponent")
 record TableRows(long tableId, byte[] batch) {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
-
   static TableRows of(DraftTable table) {
     return new TableRows(table.schema().id(), new NetRows(table).batch());
   }
 
-  /**
-   * Yields {@code then} once every region has stored its share. After a failure all are sent again.
-   */
-  static Outcome<Task, Change> store(
-      Context context, List<TableRows> all, Supplier<Outcome<Task, Change>> then) {
-    List<Function<Environment, CompletableFuture<Done>>> calls = new ArrayList<>();
-    all.forEach(rows ->
-        rows.byRegion(context)
-            .forEach((region, share) -> calls.add(write(context, region, share))));
-    return context.callAll(
-        "the block's rows in " + calls.size() + " regions", calls, _ -> then.get());
+  long weight() {
+    return RowBatchReader.weightOf(batch);
   }
 
-  /** By the regions of this moment, since one may have split. */
-  private Map<Long, RowBatchWriter> byRegion(Context context) {
+  long countBefore(long time) {
+    long count = 0;
+    for (var rows = new RowBatchReader(batch); rows.next(); ) {
+      count += rows.time() < time ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Those of this time or later, if there are any. */
+  Optional<TableRows> from(long first) {
+    return Optional.ofNullable(groupedBy((_, time) -> time >= first).get(true));
+  }
+
+  /** By the regions of this moment, since one may have split. A dropped table has none. */
+  Map<Long, TableRows> byRegion(Context context) {
     TreeMap<Long, Long> idByFirstKey = new TreeMap<>();
     DroppedTables.visibleRegions(context, tableId)
         .forEach(region -> idByFirstKey.put(region.range().first(), region.id()));
-    Map<Long, RowBatchWriter> shares = new TreeMap<>();
+    int firstTagId = new RowBatchReader(batch).firstTagId();
+    return idByFirstKey.isEmpty()
+        ? Map.of()
+        : groupedBy(
+            (row, _) -> requireNonNull(idByFirstKey.floorEntry(row.key(firstTagId))).getValue());
+  }
+
+  /** All writes to one row share a piece, so the pieces can be stored in any order. */
+  Collection<TableRows> inPieces(long usualWeight) {
+    long count = Math.ceilDiv(weight(), usualWeight);
+    return count <= 1
+        ? List.of(this)
+        : groupedBy((row, time) ->
+                new SplittableRandom(31 * time + Arrays.hashCode(row.tagSet())).nextLong(count))
+            .values();
+  }
+
+  private <K extends Comparable<K>> Map<K, TableRows> groupedBy(
+      BiFunction<RowBuilder, Long, K> key) {
+    Map<K, RowBatchWriter> writers = new TreeMap<>();
     var row = new RowBuilder();
     var rows = new RowBatchReader(batch);
     while (rows.next()) {
       rows.copyTo(row);
-      long regionId =
-          requireNonNull(idByFirstKey.floorEntry(row.key(rows.firstTagId()))).getValue();
-      shares
-          .computeIfAbsent(regionId, _ -> new RowBatchWriter(rows.firstTagId(), 256))
+      writers
+          .computeIfAbsent(
+              key.apply(row, rows.time()), _ -> new RowBatchWriter(rows.firstTagId(), 256))
           .append(row, rows.time());
     }
-    return shares;
-  }
-
-  private static Function<Environment, CompletableFuture<Done>> write(
-      Context context, long regionId, RowBatchWriter rows) {
-    Region region = context.regions().get(regionId);
-    long version = context.catalog().table(region.tableId()).schema().version();
-    var target =
-        new StorageRequest.Target(
-            regionId, region.epoch(), region.tableId(), RegionSpec.passFor(version));
-    var request =
-        new StorageRequest.Write(List.of(new StorageRequest.Batch(target, rows.toBytes())));
-    Address owner = context.state().addressOf(region.lease());
-    return io ->
-        io.network()
-            .call(owner, request, CALL_TIMEOUT)
-            .thenApply(written -> {
-              StorageRequest.Outcome outcome = written.outcomes().getFirst();
-              if (outcome != StorageRequest.Outcome.DONE) {
-                throw new TallowException(
-                    ErrorCode.UNAVAILABLE, "region " + regionId + " answered " + outcome);
-              }
-              return Done.DONE;
-            });
+    Map<K, TableRows> groups = new TreeMap<>();
+    writers.forEach((each, writer) -> groups.put(each, new TableRows(tableId, writer.toBytes())));
+    return groups;
   }
 
   @Override

@@ -21,9 +21,9 @@ final class Version4Steps {
   static Task of(ChangeTables step) {
     return switch (step) {
       case ChangeTables.Plan(SchemaChange.Block block) -> planOf(block.changes().getFirst());
-      case ChangeTables.AwaitMarks(Job job) -> of(job, false);
+      case ChangeTables.AwaitMarks(Job job, _) -> of(job, false);
       case ChangeTables.Commit(Job job) -> of(job, true);
-      case ChangeTables.Publish(List<Long> ids) -> new AlterTable.Publish(ids.getFirst());
+      case ChangeTables.Publish(List<Long> ids, _) -> new AlterTable.Publish(ids.getFirst());
       default -> throw new IllegalArgumentException("no step before version 5: " + step);
     };
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.LastHandOver;
+import io.tallow.coordinator.leader.FaultySteps;
 import io.tallow.coordinator.leader.Leader;
 import io.tallow.coordinator.leader.Relocation;
 import io.tallow.coordinator.replica.Committed;
@@ -122,6 +123,7 @@ final class PaperFleet implements Network {
             new Committed(committed.snapshot()),
             new HostClocks(loop),
             new LastHandOver(),
+            new FaultySteps(),
             () -> {});
     leader.start(null, Duration.ZERO, new Relocation(config));
     await(new CoordinatorRequest.Register(self));

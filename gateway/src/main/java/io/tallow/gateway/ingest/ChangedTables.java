@@ -10,6 +10,7 @@ import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.draft.NewConstraints;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Target;
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ import java.util.Set;
  *
  * <p>The first region that stores a batch fixes the version for all of that table's lines: the
  * request then counts as older than the change. Batches name columns by id, so the rest are sent on
- * as they are. A table that no region has taken is withdrawn, and planned again.
+ * as they are, unless the change relies on having seen every earlier write. A table that no region
+ * has taken is withdrawn, and planned again.
  */
 final class ChangedTables {
   private final WritePlan plan;
@@ -80,11 +82,26 @@ final class ChangedTables {
     if (table == null) {
       throw undecided(planned);
     }
+    if (!mayArriveLate(planned, table.schema())) {
+      throw undecided(planned);
+    }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
     if (!hasItsRegion(batch) && !(mayOutliveTruncation && keepsNames(planned, table))) {
       throw undecided(planned);
     }
     return addressedTo(table, batch);
+  }
+
+  /**
+   * Whether rows can still count as older than the table's changes, once those have been answered.
+   * A renamed table may since have been copied, a new constraint has been checked without the rows,
+   * and a longer TTL would keep rows that the old one had removed.
+   */
+  private static boolean mayArriveLate(TableSchema planned, TableSchema current) {
+    long ttl = current.ttlNanos();
+    return planned.name().equals(current.name())
+        && NewConstraints.between(planned, current).isEmpty()
+        && (planned.ttlNanos() == 0 || (ttl != 0 && ttl <= planned.ttlNanos()));
   }
 
   /** Sending it again would not help, and the table's other batches are stored (S23). */
@@ -102,8 +119,7 @@ final class ChangedTables {
   }
 
   private static boolean keepsNames(TableSchema planned, TableView table) {
-    return planned.name().equals(table.schema().name())
-        && planned.columns().stream().allMatch(old -> old.equals(table.column(old.name())));
+    return planned.columns().stream().allMatch(old -> old.equals(table.column(old.name())));
   }
 
   private List<RegionBatch> addressedTo(TableView table, RegionBatch batch) {
@@ -115,6 +131,6 @@ final class ChangedTables {
   private static TallowException undecided(TableSchema planned) {
     return new TallowException(
         ErrorCode.UNAVAILABLE,
-        "table '" + planned.name() + "' and its regions changed while the rows were on their way");
+        "table '" + planned.name() + "' changed while the rows were on their way");
   }
 }

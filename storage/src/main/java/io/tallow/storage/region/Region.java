@@ -1,6 +1,7 @@
 package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowRules;
 import io.tallow.model.scan.ScanPlan;
@@ -31,6 +32,9 @@ public final class Region {
   private RegionState state = RegionState.OPENING;
   private CompletableFuture<Done> settled = new CompletableFuture<>();
   private @Nullable RegionStore store;
+  private CompletableFuture<Done> earlierWrites = CompletableFuture.completedFuture(Done.DONE);
+  private long indexBeforeBarrier;
+  private long lastServedVersion;
   private long writesApplied;
   private long writtenBytes;
   private long scans;
@@ -134,7 +138,39 @@ public final class Region {
     return settled;
   }
 
+  public boolean isHeld() {
+    return spec.mark() == RegionSpec.Mark.HELD;
+  }
+
+  /**
+   * Whether a write that gives this version brings the rows of the block that holds the region. A
+   * version that has served has had its rows, and is held by a later block (S19).
+   */
+  boolean isPassedBy(long version) {
+    long held = spec.schema().version();
+    return version == RegionSpec.passFor(held) && held > lastServedVersion;
+  }
+
+  /** Completes once the writes from before the latest version or hold have left the log. */
+  CompletableFuture<Done> earlierWrites() {
+    return earlierWrites;
+  }
+
+  /** Returns the index of the latest orders that it may confirm (S6). */
+  long followedIndex() {
+    return earlierWrites.isDone() ? spec.index() : indexBeforeBarrier;
+  }
+
   public void adopt(RegionSpec newer) {
+    boolean holds = newer.mark() == RegionSpec.Mark.HELD;
+    if (!newer.schema().holds(spec.schema().version(), Reliance.WRITE, null)
+        || (holds && !isHeld())) {
+      indexBeforeBarrier = followedIndex();
+      earlierWrites = writesApplied();
+    }
+    if (!holds) {
+      lastServedVersion = newer.schema().version();
+    }
     spec = newer;
     learn(newer.schema());
     folder.learn(newer.placement());

@@ -116,17 +116,28 @@ public final class Regions {
         settling.add(region.settled());
       }
     }
-    return within(COMMAND_WAIT, settling)
-        .thenApply(_ -> new Applied(named.stream().flatMap(this::status).toList()));
+    return answer(named, settling);
   }
 
   public CompletableFuture<Applied> apply(ApplyTables command) {
-    List<RegionStatus> statuses = new ArrayList<>();
+    List<Long> named = new ArrayList<>();
     for (TableOrders table : command.tables()) {
       table.specs(command.index(), this::lastSpec).forEach(this::adopt);
-      table.regionIds().forEach(id -> status(id).forEach(statuses::add));
+      named.addAll(table.regionIds());
     }
-    return CompletableFuture.completedFuture(new Applied(statuses));
+    return answer(named, List.of());
+  }
+
+  private CompletableFuture<Applied> answer(List<Long> named, List<CompletableFuture<?>> settling) {
+    List<CompletableFuture<?>> awaited = new ArrayList<>(settling);
+    for (long id : named) {
+      Region region = held.get(id);
+      if (region != null && !region.earlierWrites().isDone()) {
+        awaited.add(region.earlierWrites());
+      }
+    }
+    return within(COMMAND_WAIT, awaited)
+        .thenApply(_ -> new Applied(named.stream().flatMap(this::status).toList()));
   }
 
   private @Nullable RegionSpec lastSpec(long regionId) {
@@ -193,9 +204,13 @@ public final class Regions {
   private Stream<RegionStatus> status(long regionId) {
     Region region = held.get(regionId);
     if (region != null) {
-      RegionSpec spec = region.spec();
       return Stream.of(
-          new RegionStatus(regionId, spec.epoch(), spec.index(), region.state(), logEnd.entry()));
+          new RegionStatus(
+              regionId,
+              region.spec().epoch(),
+              region.followedIndex(),
+              region.state(),
+              logEnd.entry()));
     }
     Long index = closedAtIndex.get(regionId);
     return index == null

@@ -22,8 +22,13 @@ public final class SealedTimes {
     this.region = region;
   }
 
+  /** Returns the earliest time that a row may have, if the table has a rollup. */
+  public long firstOpen() {
+    return Math.max(closedBefore, region.store().sealedBefore());
+  }
+
   public boolean admits(byte[] batch) {
-    long first = Math.max(closedBefore, region.store().sealedBefore());
+    long first = firstOpen();
     if (first == Long.MIN_VALUE || region.schema().allRollups().isEmpty()) {
       return true;
     }

@@ -10,7 +10,6 @@ import io.tallow.model.TableSchema;
 import io.tallow.wire.CoordinatorRequest.CheckVersions;
 import io.tallow.wire.CoordinatorRequest.TableVersion;
 import io.tallow.wire.CoordinatorRequest.Versions;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.RegionSpec.Mark;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.TableRevision;
@@ -51,6 +50,20 @@ public final class VersionCheck {
   }
 
   /**
+   * Says what has become of a write's check when the write enters the log. The region may since
+   * have confirmed a hold or a version, which no earlier write may follow (S6, S19).
+   */
+  public static Outcome again(
+      Region region, long version, @Nullable ColumnUse use, Outcome checked) {
+    if (region.isHeld()) {
+      return region.isPassedBy(version) ? checked : Outcome.NOT_SERVING;
+    }
+    return checked == Outcome.DONE && !region.schema().holds(version, Reliance.WRITE, use)
+        ? Outcome.STALE_SCHEMA
+        : checked;
+  }
+
+  /**
    * A region that knows no later version holds no row of one, so it may finish a scan that is
    * vouched for even if its change has just committed. But that change may have raised a TTL.
    */
@@ -76,8 +89,8 @@ public final class VersionCheck {
 
   private CompletableFuture<Outcome> check(
       Region region, long version, Reliance reliance, @Nullable ColumnUse use, boolean marked) {
-    if (region.spec().mark() == Mark.HELD) {
-      return version == RegionSpec.passFor(region.spec().schema().version()) ? CURRENT : HELD;
+    if (region.isHeld()) {
+      return region.isPassedBy(version) ? CURRENT : HELD;
     }
     if (!region.schema().holds(version, reliance, use)) {
       return STALE;

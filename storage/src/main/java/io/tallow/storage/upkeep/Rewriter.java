@@ -160,6 +160,10 @@ public final class Rewriter {
   }
 
   private RegionStore.@Nullable Rewrite rollUp(boolean full) {
+    // A block has checked its rows against the times that are sealed now (S19).
+    if (region.isHeld()) {
+      return null;
+    }
     TableSchema schema = keptSchema();
     long now = expiryClock();
     return region
@@ -239,7 +243,9 @@ public final class Rewriter {
 
   /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
   private long expiryClock() {
-    return region.spec().mark() == RegionSpec.Mark.FULL ? 0 : services.clock().wallNanos();
+    return region.spec().mark() == RegionSpec.Mark.FULL || region.isHeld()
+        ? 0
+        : services.clock().wallNanos();
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {

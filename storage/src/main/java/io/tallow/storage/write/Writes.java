@@ -16,7 +16,6 @@ import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.storage.upkeep.Housekeeper;
 import io.tallow.wire.ChangeId;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -83,6 +82,10 @@ public final class Writes {
     PendingWrite write = new PendingWrite(request);
     write.start();
     return write;
+  }
+
+  public boolean hasRoomFor(Region region) {
+    return !log.lacksRoom() && housekeeper.hasRoomFor(region);
   }
 
   /**
@@ -244,7 +247,7 @@ public final class Writes {
     }
 
     /** Looks the region up again, since it may have been released during the check (S8). */
-    private Outcome admit(Batch batch, Outcome ofVersion, long now, List<ChangeLog.Item> admitted) {
+    private Outcome admit(Batch batch, Outcome checked, long now, List<ChangeLog.Item> admitted) {
       Region region = regions.serving(batch.target());
       if (region == null) {
         return Outcome.NOT_SERVING;
@@ -259,17 +262,10 @@ public final class Writes {
       if (dictated != null) {
         return dictated;
       }
-      // The table may have come to be held while the version was checked (S19).
-      RegionSpec spec = region.spec();
-      if (spec.mark() == RegionSpec.Mark.HELD
-          && batch.target().version() != RegionSpec.passFor(spec.schema().version())) {
-        return Outcome.NOT_SERVING;
-      }
+      Outcome ofVersion =
+          VersionCheck.again(region, batch.target().version(), batch.use(), checked);
       boolean isTaken = ofVersion == Outcome.DONE;
-      if (isTaken
-          && (log.lacksRoom()
-              || !housekeeper.hasRoomFor(region)
-              || !region.sealedTimes().admits(batch.rows()))) {
+      if (isTaken && !(hasRoomFor(region) && region.sealedTimes().admits(batch.rows()))) {
         return Outcome.BUSY;
       }
       long notAfter = Objects.requireNonNullElse(request.notAfter(), now);

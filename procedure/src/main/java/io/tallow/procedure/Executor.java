@@ -140,6 +140,14 @@ public final class Executor<P extends Step<P>, C> {
     return scheduler.blockerOf(procedure);
   }
 
+  /**
+   * Lets a procedure run beside the earlier ones that hold its locks, for the rest of this term.
+   */
+  public void letOvertake(long id) {
+    scheduler.letOvertake(id);
+    wake(id);
+  }
+
   /** Stops a procedure before its next step, or lets it go on. It keeps its locks meanwhile. */
   public void suspend(long id, boolean suspended) {
     host.record(new Event.Suspended<>(id, suspended));

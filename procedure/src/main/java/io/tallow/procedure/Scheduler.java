@@ -1,6 +1,7 @@
 package io.tallow.procedure;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Scheduler<P extends Step<P>> {
 
   private final Ledger<P> ledger;
   private final LockTable locks = new LockTable();
+  private final Set<Long> overtaking = new HashSet<>();
   private final Admission admission;
   private final Map<Long, TreeSet<Long>> children = new HashMap<>();
   private final Map<String, Integer> unfinishedByTenant = new HashMap<>();
@@ -54,6 +56,7 @@ final class Scheduler<P extends Step<P>> {
   }
 
   void remove(Procedure<P> procedure) {
+    overtaking.remove(procedure.id());
     locks.release(procedure.id(), procedure.locks(), this::wake);
     TreeSet<Long> siblings = children.get(procedure.parent());
     if (siblings != null && siblings.remove(procedure.id()) && siblings.isEmpty()) {
@@ -65,6 +68,10 @@ final class Scheduler<P extends Step<P>> {
       admission.leave(tenant, procedure.id());
       unfinishedByTenant.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
     }
+  }
+
+  void letOvertake(long id) {
+    overtaking.add(id);
   }
 
   void wake(long id) {
@@ -147,7 +154,7 @@ final class Scheduler<P extends Step<P>> {
       return "operator (suspended)";
     }
     LockTable.Blocker blocker = locks.blocker(procedure.id(), procedure.locks());
-    if (blocker != null) {
+    if (blocker != null && !overtaking.contains(procedure.id())) {
       return "lock " + blocker.lock() + " (procedure " + blocker.procedure() + ")";
     }
     TreeSet<Long> unfinished = children.get(procedure.id());

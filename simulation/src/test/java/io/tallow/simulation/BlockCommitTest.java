@@ -107,11 +107,84 @@ final class BlockCommitTest {
 
   @Test
   void aBlockOnFullDisksIsRefusedAndItsTableServes() {
-    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(FULL));
+    leaveFree(FULL);
     stage.world.runFor(Duration.ofSeconds(3));
     assertThat(client.decide(DATABASE, "BEGIN; INSERT INTO assets VALUES ('a', 1); COMMIT").error())
         .contains("disks are full");
     assertThat(run("SELECT k FROM assets")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE assets PURGE", "DROP DATABASE south"})
+  void aBlockWhoseDisksFillAfterItsCommitHoldsUpNoDrop(String drop) {
+    long block = stuckAt("block", "store_rows", "BEGIN; UPDATE assets SET n = 2; COMMIT");
+    client.sql(DATABASE, "ALTER DATABASE south SET (undrop_window = 'none')");
+    stage.world.runFor(Duration.ofSeconds(1));
+    run("DROP TABLE spare PURGE");
+    assertThat(stage.ledger().result(block)).isNull();
+    run(drop);
+    stage.until("the block ends", () -> stage.ledger().result(block) != null);
+  }
+
+  @Test
+  void aBlockIsStillWholeIfTheDropThatOvertookItIsCancelled() {
+    stuckAt(
+        "block", "store_rows", "ALTER TABLE assets ADD m BIGINT; UPDATE assets SET n = 2, m = 3");
+    stage.hold("commit", true);
+    client.sql(DATABASE, "DROP TABLE assets PURGE");
+    stage.until("the drop has begun", () -> stage.isAt("drop_table", "commit"));
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("drop_table").id())));
+    stage.until("the drop has ended", () -> stage.running("drop_table") == null);
+    assertThat(stage.await(client.sql(DATABASE, "SELECT * FROM assets")).succeeded()).isFalse();
+    leaveFree(1L << 40);
+    assertThat(run("SELECT n, m FROM assets")).hasToString("[[2, 3]]");
+  }
+
+  @Test
+  void anUpdateWhoseDisksFillAfterItsCommitHoldsUpNoDrop() {
+    long update = stuckAt("correct_rows", "publish", "UPDATE assets SET n = 2");
+    run("DROP TABLE assets PURGE");
+    stage.until("the update ends", () -> stage.ledger().result(update) != null);
+  }
+
+  @Test
+  void anUpdateRollsBackOnFullDisks() {
+    run("INSERT INTO assets VALUES ('a', 1)");
+    stage.hold("commit", true);
+    client.sql(DATABASE, "UPDATE assets SET n = 2");
+    stage.until("it is staged", () -> stage.isAt("correct_rows", "commit"));
+    leaveFree(1);
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("correct_rows").id())));
+    stage.hold("commit", false);
+    stage.until("it has rolled back", () -> stage.running("correct_rows") == null);
+    leaveFree(1L << 40);
+    stage.world.runFor(Duration.ofSeconds(3));
+    run("UPDATE assets SET n = n + 10");
+    assertThat(run("SELECT n FROM assets")).hasToString("[[11]]");
+  }
+
+  /** The owners hear of the commit only once the disks know that they are full. */
+  private long stuckAt(String type, String step, String statements) {
+    run("INSERT INTO assets VALUES ('a', 1)");
+    CompletableFuture<?> answer = client.sql(DATABASE, statements);
+    stage.atCommit(
+        () -> stage.isAt(type, step),
+        () -> {
+          leaveFree(1);
+          for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
+            owner.pause();
+            stage.world.schedule(Duration.ofMillis(1500), owner::resume);
+          }
+        });
+    stage.await(answer);
+    assertThat(stage.isAt(type, step)).isTrue();
+    return stage.running(type).id();
+  }
+
+  private void leaveFree(long bytes) {
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(bytes));
   }
 
   @Test

@@ -224,8 +224,9 @@ public final class Workspace implements Host<Task, Change> {
 
   @Override
   public Outcome<Task, Change> check(Procedure<Task> procedure, Outcome<Task, Change> outcome) {
-    return context.attempt(
-        () -> new OutcomeCheck(state.catalog(), version, procedure).require(outcome));
+    return context.attempt(() ->
+        new OutcomeCheck(state.catalog(), version, procedure)
+            .require(new Overtaking(this).keepingMarks(procedure, outcome)));
   }
 
   @Override

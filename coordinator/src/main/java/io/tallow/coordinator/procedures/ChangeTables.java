@@ -79,6 +79,11 @@ sealed interface ChangeTables extends Task {
 
   @Since(SINCE)
   record Plan(SchemaChange.Block block) implements ChangeTables, First {
+    @Override
+    public boolean purges() {
+      return onlyPurges(block);
+    }
+
     /**
      * Each change is weighed three times, and a message's encoding is far quicker than the log's.
      */
@@ -261,6 +266,11 @@ sealed interface ChangeTables extends Task {
   record StoreRows(List<TableRows> rows, List<CorrectRows.Job> corrections, List<Long> altered)
       implements ChangeTables, Final {
     @Override
+    public boolean storesRows() {
+      return true;
+    }
+
+    @Override
     public boolean interruptsService() {
       return true;
     }
@@ -432,6 +442,11 @@ sealed interface ChangeTables extends Task {
 
   private static List<Change> countings(Context context, List<CorrectRows.Job> corrections) {
     return corrections.stream().flatMap(each -> each.counting(context).stream()).toList();
+  }
+
+  private static boolean onlyPurges(SchemaChange.Block block) {
+    return block.changes().stream()
+        .allMatch(change -> change instanceof SchemaChange.DropTable drop && drop.purge());
   }
 
   private static List<Long> existing(Context context, List<Long> tableIds) {

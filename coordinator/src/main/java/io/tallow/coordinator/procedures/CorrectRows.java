@@ -121,6 +121,11 @@ public sealed interface CorrectRows extends Task {
   @Since(5)
   record Publish(Job job, long rows) implements CorrectRows, Final {
     @Override
+    public boolean storesRows() {
+      return true;
+    }
+
+    @Override
     public Outcome<Task, Change> run(Context context) {
       return new CorrectionRounds(context, job)
           .settle(true, () -> new Outcome.Done<>(job.counting(context), rows));

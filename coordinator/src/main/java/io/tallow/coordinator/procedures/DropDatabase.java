@@ -11,6 +11,11 @@ import java.util.List;
 sealed interface DropDatabase extends Task {
   record Plan(SchemaChange.DropDatabase request) implements DropDatabase, First {
     @Override
+    public boolean purges() {
+      return true;
+    }
+
+    @Override
     public Outcome<Task, Change> run(Context context) {
       if (request.ifExists() && context.catalog().findDatabase(request.database()) == null) {
         return context.done();

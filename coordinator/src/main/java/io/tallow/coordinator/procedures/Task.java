@@ -22,6 +22,16 @@ public interface Task extends Step<Task> {
     return run(context);
   }
 
+  /** Whether it comes after a commit, and cannot end until regions have stored something. */
+  default boolean storesRows() {
+    return false;
+  }
+
+  /** Whether it begins a procedure that does nothing but remove tables for good. */
+  default boolean purges() {
+    return false;
+  }
+
   /** The record's name in snake case. */
   @Override
   default String name() {

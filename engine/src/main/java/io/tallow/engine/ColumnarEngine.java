@@ -55,6 +55,7 @@ public final class ColumnarEngine implements Engine {
       MemoryBudget rewriteMemory,
       MemoryBudget scanMemory,
       MemtableMemory memtables,
+      MaskMemory masks,
       LongSupplier nanoClock,
       int objectBytes) {
     static Resources of(
@@ -74,6 +75,7 @@ public final class ColumnarEngine implements Engine {
           new MemoryBudget(
               "a storage node's memory for queries", limits.scans(), ErrorCode.LIMIT_EXCEEDED),
           new MemtableMemory(limits, caches),
+          new MaskMemory(limits, caches),
           nanoClock,
           objectBytes);
     }

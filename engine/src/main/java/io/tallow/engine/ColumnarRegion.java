@@ -88,7 +88,7 @@ final class ColumnarRegion implements RegionStore {
     this.range = range;
     memory = resources.memtables().new Share();
     readers = new MemtableReaders(resources.memtables());
-    rollups = new RollupKeeper(resources, scanner, range, folder);
+    rollups = new RollupKeeper(resources, scanner, range, folder, this::hasTooManyMasks);
     this.folder = folder;
     this.manifest = manifest;
     // The child of a split starts from its parent's manifest.
@@ -100,7 +100,7 @@ final class ColumnarRegion implements RegionStore {
     listsObjectsGivenUp =
         contents.allObjects().stream().map(StoredObject::extent).filter(isOwn).count()
             > own.allObjects().size();
-    versions = new Versions(resources.caches(), own);
+    versions = new Versions(resources.caches(), resources.masks(), own);
     digestCheck = new DigestCheck(folder);
     active = newMemtable();
     minutes = new RecentMinutes(resources.minutes(), range, 0, own.maxTime());
@@ -308,7 +308,8 @@ final class ColumnarRegion implements RegionStore {
                 RollupKeeper.sparingUnsealed(schema, contents, nowNanos),
                 nowNanos,
                 mostRuns,
-                held)
+                held,
+                hasTooManyMasks())
             .plan(full);
     if (active.isEmpty() && active.knownSeries() > 0) {
       // Nothing was written since the last flush, so other regions need the room more.
@@ -444,6 +445,11 @@ final class ColumnarRegion implements RegionStore {
   public OptionalLong stagedCorrection() {
     Corrections.Staged staged = versions.current().manifest.corrections().staged();
     return staged == null ? OptionalLong.empty() : OptionalLong.of(staged.id());
+  }
+
+  @Override
+  public boolean hasTooManyMasks() {
+    return resources.masks().isTooMuch(versions.current().maskBytes);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mostRuns how many runs one rewrite may read
  * @param heldRuns how many of the oldest runs a correction needs as they are
+ * @param masksMustGo whether masks take too much memory to wait for further ones
  */
 record CompactionPolicy(
     KeyRange range,
@@ -25,7 +26,8 @@ record CompactionPolicy(
     TableSchema schema,
     long nowNanos,
     int mostRuns,
-    int heldRuns) {
+    int heldRuns,
+    boolean masksMustGo) {
   /** Rows this recent are meant to be served from memory. */
   static final long HOT_NANOS = TimeUnit.MINUTES.toNanos(65);
 
@@ -90,7 +92,7 @@ record CompactionPolicy(
 
   private boolean isDueForMasks(StoredObject object) {
     List<Corrections.Applied> masks = manifest.corrections().of(object);
-    return masks.size() >= MOST_MASKS_ON_OBJECT
+    return masks.size() >= (masksMustGo ? 1 : MOST_MASKS_ON_OBJECT)
         || (!masks.isEmpty() && Math.abs(nowNanos - masks.getLast().atNanos()) >= MASK_REST_NANOS);
   }
 

@@ -26,6 +26,10 @@ final class CorrectionReader {
   private final KeyRange range;
   private final Executor turns;
   private final Supplier<Reservation> accounts;
+
+  /** The account of what the correction keeps between scans. */
+  private final Reservation kept;
+
   private volatile @Nullable Reservation current;
   private volatile boolean isStopped;
 
@@ -34,12 +38,14 @@ final class CorrectionReader {
       Scanner scanner,
       KeyRange range,
       Executor turns,
-      Supplier<Reservation> accounts) {
+      Supplier<Reservation> accounts,
+      Reservation kept) {
     this.resources = resources;
     this.scanner = scanner;
     this.range = range;
     this.turns = turns;
     this.accounts = accounts;
+    this.kept = kept;
   }
 
   Editor.Reader of(Manifest manifest) {
@@ -49,16 +55,25 @@ final class CorrectionReader {
       public <T> CompletableFuture<T> read(ScanPlan plan, Function<ScanResult.Page, T> use) {
         return scan(view, plan, use);
       }
+
+      @Override
+      public <T> CompletableFuture<T> compute(Supplier<T> turn) {
+        return CompletableFuture.supplyAsync(() -> Scratch.during(stoppable(kept), turn), turns);
+      }
     };
   }
 
-  private <T> CompletableFuture<T> scan(
-      RegionView view, ScanPlan plan, Function<ScanResult.Page, T> use) {
-    Reservation memory = accounts.get();
+  private Reservation stoppable(Reservation memory) {
     current = memory;
     if (isStopped) {
       stop();
     }
+    return memory;
+  }
+
+  private <T> CompletableFuture<T> scan(
+      RegionView view, ScanPlan plan, Function<ScanResult.Page, T> use) {
+    Reservation memory = stoppable(accounts.get());
     return scanner
         .scan(plan, List.of(view), resources.allot(turns, memory))
         .thenApplyAsync(

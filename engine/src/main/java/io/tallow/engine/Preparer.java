@@ -70,10 +70,19 @@ final class Preparer implements RegionStore.Preparation {
             .notBefore(table.oldestLiveTime(request.nowNanos()))
             .withoutSeriesOfLostTags(table);
     keys = request.correction().keysIn(table, view.range());
-    reader =
-        new CorrectionReader(resources, scanner, view.range(), request.turns(), request.accounts());
-    editor = Editor.of(request.correction(), scan, table, view.range(), reader.of(manifest));
     memory = request.accounts().get();
+    reader =
+        new CorrectionReader(
+            resources, scanner, view.range(), request.turns(), request.accounts(), memory);
+    editor =
+        Editor.of(
+            request.correction(),
+            scan,
+            table,
+            view.range(),
+            reader.of(manifest),
+            resources.masks().allowance());
+
     piece = newPiece();
   }
 
@@ -83,7 +92,7 @@ final class Preparer implements RegionStore.Preparation {
 
   @Override
   public CompletableFuture<?> advance() {
-    memory.release(memory.held());
+    memory.release(memory.held() - editor.heldBytes());
     return completedFuture(this)
         .thenComposeAsync(_ -> survey == null ? survey() : completedFuture(survey), request.turns())
         .thenCompose(found -> {
@@ -98,6 +107,14 @@ final class Preparer implements RegionStore.Preparation {
         .thenCompose(found -> {
           erasure = found;
           return editor.survey();
+        })
+        .thenApply(found -> {
+          resources
+              .masks()
+              .requireRoom(
+                  erasure.heapBytes()
+                      + found.masks().stream().mapToLong(mask -> mask.cover().heapBytes()).sum());
+          return found;
         });
   }
 
@@ -107,7 +124,9 @@ final class Preparer implements RegionStore.Preparation {
         .writeSome(piece)
         .thenCompose(more -> {
           isComplete = !more;
-          memory.charge(Math.max(0, piece.heapBytes() - memory.held()));
+          long bytes = piece.heapBytes() + editor.heldBytes();
+          memory.release(memory.held() - bytes);
+          memory.growTo(bytes);
           return more && piece.heapBytes() < mostBytes ? fillPiece() : completedFuture(more);
         });
   }

@@ -98,6 +98,9 @@ public interface RegionStore {
   /** Returns the id of the correction that is staged, if there is one. */
   OptionalLong stagedCorrection();
 
+  /** Tells whether it should compact before another correction, to free the memory of masks. */
+  boolean hasTooManyMasks();
+
   /** Makes the rewrite that is under way fail soon, unless it is nearly written. */
   void interruptRewrite();
 

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -61,6 +62,7 @@ final class RollupKeeper {
   private final Scanner scanner;
   private final KeyRange range;
   private final RegionObjects folder;
+  private final BooleanSupplier masksMustGo;
 
   /** By rollup, the buckets whose aggregates fail, as on an overflow. They stay stale. */
   private final Map<Integer, TimeSet> failing = new ConcurrentHashMap<>();
@@ -72,7 +74,12 @@ final class RollupKeeper {
   private volatile boolean isStopped;
 
   RollupKeeper(
-      ColumnarEngine.Resources resources, Scanner scanner, KeyRange range, RegionObjects folder) {
+      ColumnarEngine.Resources resources,
+      Scanner scanner,
+      KeyRange range,
+      RegionObjects folder,
+      BooleanSupplier masksMustGo) {
+    this.masksMustGo = masksMustGo;
     this.resources = resources;
     this.scanner = scanner;
     this.range = range;
@@ -267,7 +274,15 @@ final class RollupKeeper {
         return () -> refresh(new StaleBuckets(rows, stored, range, due));
       }
       RewritePlan plan =
-          new CompactionPolicy(range, stored.buckets(), table, nowNanos, MOST_RUNS, 0).plan(false);
+          new CompactionPolicy(
+                  range,
+                  stored.buckets(),
+                  table,
+                  nowNanos,
+                  MOST_RUNS,
+                  0,
+                  masksMustGo.getAsBoolean())
+              .plan(false);
       return plan == null
           ? null
           : () ->

@@ -3,6 +3,8 @@ package io.tallow.engine;
 import io.tallow.engine.object.CacheRoom;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.StoredObject;
+import io.tallow.engine.object.StoredRollup;
+import io.tallow.engine.series.Cover;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ final class Versions {
   private static final long BYTES_PER_OBJECT = 256;
 
   private final CacheRoom caches;
+  private final MaskMemory masks;
   private final List<Version> retired = new ArrayList<>();
   private Version current;
 
@@ -21,18 +24,31 @@ final class Versions {
   static final class Version {
     final long number;
     final Manifest manifest;
+    final long maskBytes;
     private int pins;
 
     private Version(long number, Manifest manifest) {
       this.number = number;
       this.manifest = manifest;
+      maskBytes = maskBytesOf(manifest);
+    }
+
+    private static long maskBytesOf(Manifest manifest) {
+      long bytes = manifest.corrections().maskBytes();
+      for (StoredRollup rollup : manifest.rollups()) {
+        bytes += maskBytesOf(rollup.buckets());
+        bytes += rollup.erasing().stream().mapToLong(Cover::heapBytes).sum();
+      }
+      return bytes;
     }
   }
 
-  Versions(CacheRoom caches, Manifest manifest) {
+  Versions(CacheRoom caches, MaskMemory masks, Manifest manifest) {
+    this.masks = masks;
     this.caches = caches;
     charge(manifest.allObjects().size());
     current = new Version(0, manifest);
+    masks.add(current.maskBytes);
   }
 
   Version current() {
@@ -61,6 +77,7 @@ final class Versions {
     Version previous = pin();
     retired.add(previous);
     current = new Version(previous.number + 1, manifest);
+    masks.add(current.maskBytes - previous.maskBytes);
     release(previous);
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What a DELETE by tags and time takes from rollups where the rows have expired. It removes the
@@ -33,6 +34,12 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
 
   /** Each becomes a mask. */
   private static final int MOST_RANGES = 1024;
+
+  /** Expired rows cannot be written again, so unlike a rule's these masks must be exact. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  /** Past this, the series that match are likely to take less room than the filters. */
+  private static final int MOST_FILTER_BYTES = 64 << 10;
 
   /** Takes a reader for any manifest of the region. */
   public static CompletableFuture<Erasure> of(
@@ -80,9 +87,9 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
         ScanPlan series = part.seriesIn(scan);
         done =
             done.thenCompose(_ -> coversOf(series, sealed, stored.buckets(), readers))
-                .thenAccept(ofRollup::addAll)
+                .thenAccept(covers -> addWithinLimit(ofRollup, covers))
                 .thenCompose(_ -> coversOf(series, hidden, manifest, readers))
-                .thenAccept(rows::addAll);
+                .thenAccept(covers -> addWithinLimit(rows, covers));
       }
     }
     return done;
@@ -100,6 +107,22 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
     return parts;
   }
 
+  private void addWithinLimit(List<Cover> list, List<Cover> more) {
+    list.addAll(more);
+    if (heapBytes() > MOST_BYTES) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the DELETE matches too many series in the expired part of a materialized view: listing them takes over %d bytes in one region; delete fewer at once"
+              .formatted(MOST_BYTES));
+    }
+  }
+
+  public long heapBytes() {
+    return Stream.concat(rows.stream(), buckets.values().stream().flatMap(List::stream))
+        .mapToLong(Cover::heapBytes)
+        .sum();
+  }
+
   public boolean isEmpty() {
     return rows.isEmpty() && buckets.values().stream().allMatch(List::isEmpty);
   }
@@ -107,7 +130,11 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
   private static CompletableFuture<List<Cover>> coversOf(
       ScanPlan scan, TimeSet wanted, Manifest manifest, Function<Manifest, Editor.Reader> readers) {
     TimeSet times = wanted.within(manifest.minTime(), manifest.maxTime());
-    if (times.isEmpty() || scan.seriesFilter() == null) {
+    if (times.isEmpty()
+        || (scan.seriesFilter() == null
+            && (scan.tagFilters().isEmpty()
+                || Cover.bytesOf(scan.tagFilters()) * times.ranges().size()
+                    <= MOST_FILTER_BYTES))) {
       return completedFuture(
           times.ranges().stream()
               .map(each -> Cover.of(scan.tagFilters(), each.first(), each.last()))
@@ -129,11 +156,7 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
       series.moveTo(row);
       times.ranges().forEach(each -> cover.add(series.row.tagSet(), each.first(), each.last()));
     }
-    if (cover.bytes() > RuleEditor.MOST_COVER_BYTES) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the DELETE matches too many series in the expired part of a materialized view; choose them with = or IN, or delete fewer at once");
-    }
+
     return found.size() == 0 ? List.of() : List.of(cover.build());
   }
 }

@@ -10,10 +10,11 @@ import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Vector;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanResult;
 import java.util.List;
 
-/** Collects computed rows in a memtable of their own. */
+/** Collects computed rows in a memtable of their own. Each is first charged to {@link Scratch}. */
 public final class NewRows {
   private static final int MOST_TEXT_BYTES = 64 << 10;
   private static final int BATCH_BYTES = 64 << 10;
@@ -43,12 +44,22 @@ public final class NewRows {
               ErrorCode.LIMIT_EXCEEDED,
               "a text field can hold at most " + MOST_TEXT_BYTES + " bytes");
         }
+        requireRoomToCopy((long) row.size() + text.length);
         row.textField(columnId, text, 0, text.length);
       }
     }
   }
 
+  /** A row passes through a builder and a batch on its way. */
+  private static void requireRoomToCopy(long rowBytes) {
+    if (rowBytes > BATCH_BYTES) {
+      Scratch.charge(2 * rowBytes);
+      Scratch.refund(2 * rowBytes);
+    }
+  }
+
   void add(RowBuilder row, long time) {
+    Scratch.charge(row.size());
     batch.append(row, time);
     if (batch.size() >= BATCH_BYTES) {
       endBatch();

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Mask;
+import io.tallow.engine.series.TagMatcher;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
@@ -41,31 +42,39 @@ import org.jspecify.annotations.Nullable;
  */
 final class RuleEditor implements Editor {
   private static final int MOST_STRETCHES = 16 << 10;
-  static final int MOST_COVER_BYTES = 512 << 10;
 
   /** A cover of single rows pays only while it is much smaller than they are. */
   private static final int MOST_SINGLE_ROWS = 1024;
 
+  /** Longer filters mostly name series of other regions, or of none. */
+  private static final int SHORT_FILTER_BYTES = 2 << 10;
+
   private final List<Correction.Assignment> assignments;
   private final TableSchema table;
   private final Reader reader;
+  private final long mostCoverBytes;
   private ScanPlan matching;
   private @Nullable Cover cover;
 
   /** Whether the cover holds no row but those that match. */
   private boolean isExact;
 
-  private @Nullable PagedRows pages;
+  /** The tag filters, if they are too long for the cover and so must be tested row by row. */
+  private @Nullable TagMatcher uncoveredFilters;
+
+  private @Nullable SlicedRows slices;
 
   RuleEditor(
       List<Correction.Assignment> assignments,
       ScanPlan matching,
       TableSchema table,
-      Reader reader) {
+      Reader reader,
+      long mostCoverBytes) {
     this.assignments = assignments;
     this.matching = matching;
     this.table = table;
     this.reader = reader;
+    this.mostCoverBytes = mostCoverBytes;
   }
 
   @Override
@@ -102,10 +111,8 @@ final class RuleEditor implements Editor {
   }
 
   private CompletableFuture<Cover> coverOf(long count) {
-    Cover whole = Cover.of(matching.tagFilters(), matching.minTime(), matching.maxTime());
-    if (matching.seriesFilter() == null && matching.rowFilter() == null) {
-      isExact = true;
-      return completedFuture(whole);
+    if (isByFiltersAlone() && filterBytes() <= Math.min(SHORT_FILTER_BYTES, mostCoverBytes)) {
+      return completedFuture(wholeCover());
     }
     boolean byRow = matching.rowFilter() != null && count <= MOST_SINGLE_ROWS;
     List<Expression> keys = new ArrayList<>(PagedRows.tagsOf(matching));
@@ -114,18 +121,38 @@ final class RuleEditor implements Editor {
     }
     return reader
         .read(spansBy(keys), spans -> stretchesOf(spans, keys.size()))
-        .thenApply(stretches -> {
-          boolean fits = stretches.bytes() <= MOST_COVER_BYTES;
-          isExact = fits && (byRow || matching.rowFilter() == null);
-          return fits ? stretches.build() : whole;
+        .thenApply(listed -> {
+          long most = isByFiltersAlone() ? Math.min(filterBytes(), mostCoverBytes) : mostCoverBytes;
+          isExact = byRow || matching.rowFilter() == null;
+          return listed.heapBytes() <= most ? listed : wholeCover();
         })
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
-                ? completedFuture(whole)
+                ? completedFuture(wholeCover())
                 : failedFuture(failure));
   }
 
-  private Cover.Builder stretchesOf(ScanResult.Page spans, int keyCount) {
+  private boolean isByFiltersAlone() {
+    return matching.seriesFilter() == null && matching.rowFilter() == null;
+  }
+
+  private long filterBytes() {
+    return Cover.bytesOf(matching.tagFilters());
+  }
+
+  /** Covers the range of time in all series that pass the tag filters, or else in all series. */
+  private Cover wholeCover() {
+    boolean fits = filterBytes() <= mostCoverBytes;
+    isExact = fits && isByFiltersAlone();
+    uncoveredFilters = fits ? null : new TagMatcher(matching.tagFilters(), matching.table());
+    return Cover.of(coveredFilters(), matching.minTime(), matching.maxTime());
+  }
+
+  private List<ScanPlan.TagFilter> coveredFilters() {
+    return uncoveredFilters == null ? matching.tagFilters() : List.of();
+  }
+
+  private Cover stretchesOf(ScanResult.Page spans, int keyCount) {
     List<Integer> tagIds = matching.table().tagIds();
     var series = SeriesCursor.overFirstColumns(tagIds, spans);
     var stretches = new Cover.Builder();
@@ -134,7 +161,7 @@ final class RuleEditor implements Editor {
       stretches.add(
           series.row.tagSet(), longAt(spans, keyCount, row), longAt(spans, keyCount + 1, row));
     }
-    return stretches;
+    return stretches.build();
   }
 
   private Survey plan(long count, Cover found) {
@@ -146,14 +173,16 @@ final class RuleEditor implements Editor {
     if (!isExact) {
       var covered =
           new Correction.Where(
-              matching.minTime(), matching.maxTime(), matching.tagFilters(), null, null);
-      pages =
-          new PagedRows(
-              reader, covered.scanOf(table).withoutSeriesOfLostTags(table), fieldsToRead());
+              matching.minTime(), matching.maxTime(), coveredFilters(), null, null);
+      slices = slicesOf(covered.scanOf(table).withoutSeriesOfLostTags(table));
     } else if (!leavesNothing) {
-      pages = new PagedRows(reader, matching, fieldsToRead());
+      slices = slicesOf(matching);
     }
     return new Survey(count, List.of(new Mask(found, assignedIds())));
+  }
+
+  private SlicedRows slicesOf(ScanPlan scan) {
+    return new SlicedRows(reader, new PagedRows(reader, scan, fieldsToRead()), hiddenIds().size());
   }
 
   private List<Integer> assignedIds() {
@@ -190,10 +219,16 @@ final class RuleEditor implements Editor {
 
   @Override
   public CompletableFuture<Boolean> writeSome(NewRows rows) {
-    return pages == null ? completedFuture(false) : pages.next(page -> write(page, rows));
+    return slices == null ? completedFuture(false) : slices.next(slice -> write(slice, rows));
   }
 
-  private void write(Rows page, NewRows rows) {
+  @Override
+  public long heldBytes() {
+    return slices == null ? 0 : slices.heldBytes();
+  }
+
+  /** Returns how many of the rows it has dealt with. */
+  private int write(Rows page, NewRows rows) {
     int[] matches = matchesIn(page);
     Rows matched = page.subset(matches);
     List<Integer> ids = hiddenIds();
@@ -205,7 +240,9 @@ final class RuleEditor implements Editor {
     long[] times = ((Vector.Longs) page.column(matching.table().timeColumnId())).values();
     var series = new SeriesCursor(matching.table().tagIds(), page);
     long[] stretches = {};
-    for (int row = 0, match = 0; row < page.size(); row++) {
+    long written = 0;
+    int row = 0;
+    for (int match = 0; row < page.size() && written < SlicedRows.SLICE_BYTES; row++) {
       if (series.moveTo(row)) {
         byte[] tagSet = series.row.tagSet();
         stretches = requireNonNull(cover).stretchesOf(tagSet, 0, tagSet.length);
@@ -220,14 +257,16 @@ final class RuleEditor implements Editor {
               isMatch ? match : row);
         }
         rows.add(series.row, times[row]);
+        written += series.row.size();
       }
       match += isMatch ? 1 : 0;
     }
+    return row;
   }
 
   /** As in a scan, a later condition never sees a row that an earlier one has refused. */
   private int[] matchesIn(Rows page) {
-    int[] matches = IntStream.range(0, page.size()).toArray();
+    int[] matches = passingFilters(page);
     for (Expression condition : isExact ? List.<Expression>of() : conditions()) {
       int[] earlier = matches;
       if (earlier.length > 0) {
@@ -238,5 +277,24 @@ final class RuleEditor implements Editor {
       }
     }
     return matches;
+  }
+
+  private int[] passingFilters(Rows page) {
+    if (uncoveredFilters == null) {
+      return IntStream.range(0, page.size()).toArray();
+    }
+    var series = new SeriesCursor(matching.table().tagIds(), page);
+    IntStream.Builder passing = IntStream.builder();
+    boolean passes = false;
+    for (int row = 0; row < page.size(); row++) {
+      if (series.moveTo(row)) {
+        byte[] tagSet = series.row.tagSet();
+        passes = uncoveredFilters.matches(tagSet, 0, tagSet.length);
+      }
+      if (passes) {
+        passing.add(row);
+      }
+    }
+    return passing.build().toArray();
   }
 }

@@ -54,6 +54,13 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
         : masks.stream().filter(each -> each.objects.contains(object.name())).toList();
   }
 
+  /** Returns the memory that the covers of its masks take, the staged ones included. */
+  public long maskBytes() {
+    return Stream.concat(masks.stream(), staged == null ? Stream.empty() : staged.masks.stream())
+        .mapToLong(each -> each.mask.cover().heapBytes())
+        .sum();
+  }
+
   List<StoredObject> stagedRows() {
     return staged == null ? List.of() : staged.rows;
   }

@@ -2,9 +2,10 @@ package io.tallow.engine.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallow.model.TableSchema;
+import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
+import io.tallow.model.memory.Scratch;
 import io.tallow.model.scan.ScanPlan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -23,32 +24,79 @@ import java.util.stream.Stream;
 public final class Cover {
   private static final long[] NO_STRETCHES = {};
 
+  /** The objects of a cover, apart from its entries. */
+  private static final int FIXED_BYTES = 128;
+
+  /** An entry's length, and its place in the order. */
+  private static final int ENTRY_BYTES = 6;
+
+  private record Filter(int columnId, PackedEntries values) {
+    static Filter readFrom(ByteSource source) {
+      return new Filter(source.getCount(), PackedEntries.readFrom(source, _ -> {}));
+    }
+
+    boolean passes(byte[] tagSet, int offset, int length) {
+      var tags = new ByteSource(tagSet, offset);
+      int valueLength = SeriesKey.findTag(tags, length, columnId);
+      return valueLength >= 0 && values.find(tagSet, tags.position(), valueLength) != null;
+    }
+  }
+
   private final long minTime;
   private final long maxTime;
-  private final List<ScanPlan.TagFilter> filters;
-  private final TagMatcher matcher;
+  private final List<Filter> filters = new ArrayList<>(0);
 
-  /** By tag set. Empty if the filters choose the series. */
-  private final Map<ByteBuffer, long[]> listed;
+  /** The stretches by tag set. Empty if the filters choose the series. */
+  private final PackedEntries listed;
 
-  private Cover(
-      long minTime,
-      long maxTime,
-      List<ScanPlan.TagFilter> filters,
-      Map<ByteBuffer, long[]> listed) {
-    this.minTime = minTime;
-    this.maxTime = maxTime;
-    this.filters = filters;
-    this.listed = listed;
-    matcher = new TagMatcher(filters, new ScanPlan.Table(0, TableSchema.NO_TAG, List.of(), false));
+  private Cover(ByteSource source) {
+    minTime = source.getLong();
+    maxTime = source.getLong();
+    for (int left = source.getCount(); left > 0; left--) {
+      filters.add(Filter.readFrom(source));
+    }
+    listed = PackedEntries.readFrom(source, this::readStretches);
   }
 
   public static Cover of(List<ScanPlan.TagFilter> filters, long minTime, long maxTime) {
-    return new Cover(minTime, maxTime, filters, Map.of());
+    ByteSink sink = start(minTime, maxTime, filters);
+    sink.putUnsigned(0);
+    return readFrom(new ByteSource(sink.array(), 0));
+  }
+
+  /** Returns about the {@link #heapBytes} of a cover with these filters, without making it. */
+  public static long bytesOf(List<ScanPlan.TagFilter> filters) {
+    return FIXED_BYTES
+        + filters.stream()
+            .flatMap(filter -> filter.values().stream())
+            .mapToLong(value -> ENTRY_BYTES + value.getBytes(UTF_8).length)
+            .sum();
+  }
+
+  /** Encodes all that comes before the listed series. */
+  private static ByteSink start(long minTime, long maxTime, List<ScanPlan.TagFilter> filters) {
+    var sink = new ByteSink(64);
+    sink.putLong(minTime);
+    sink.putLong(maxTime);
+    sink.putUnsigned(filters.size());
+    for (ScanPlan.TagFilter filter : filters) {
+      sink.putUnsigned(filter.columnId());
+      sink.putUnsigned(filter.values().size());
+      for (String value : filter.values()) {
+        byte[] text = value.getBytes(UTF_8);
+        sink.putSized(text, 0, text.length);
+      }
+    }
+    return sink;
   }
 
   /** Collects at least one stretch. Those of one series must not overlap. */
   public static final class Builder {
+    /** A stretch is held in a growing list, then sorted, and then twice in its encoded form. */
+    private static final int WORK_PER_STRETCH = 64;
+
+    private static final int WORK_PER_SERIES = 160;
+
     private final Map<ByteBuffer, LongArrayList> ends = new LinkedHashMap<>();
     private long minTime = Long.MAX_VALUE;
     private long maxTime = Long.MIN_VALUE;
@@ -58,6 +106,8 @@ public final class Cover {
     public void add(byte[] tagSet, long from, long to) {
       LongArrayList ofSeries =
           ends.computeIfAbsent(ByteBuffer.wrap(tagSet), _ -> new LongArrayList(2));
+      Scratch.charge(
+          WORK_PER_STRETCH + (ofSeries.isEmpty() ? WORK_PER_SERIES + 3L * tagSet.length : 0));
       bytes += Long.BYTES + (ofSeries.isEmpty() ? tagSet.length : 0);
       ofSeries.add(from);
       ofSeries.add(to);
@@ -71,9 +121,20 @@ public final class Cover {
     }
 
     public Cover build() {
-      Map<ByteBuffer, long[]> listed = new LinkedHashMap<>();
-      ends.forEach((tagSet, times) -> listed.put(tagSet, times.longStream().sorted().toArray()));
-      return new Cover(minTime, maxTime, List.of(), listed);
+      ByteSink sink = start(minTime, maxTime, List.of());
+      sink.putUnsigned(ends.size());
+      ends.forEach((tagSet, times) -> {
+        byte[] tags = new byte[tagSet.limit()];
+        tagSet.get(0, tags);
+        sink.putSized(tags, 0, tags.length);
+        sink.putUnsigned(times.size());
+        long previous = minTime;
+        for (long time : times.longStream().sorted().toArray()) {
+          sink.putUnsigned(time - previous);
+          previous = time;
+        }
+      });
+      return readFrom(new ByteSource(sink.array(), 0));
     }
   }
 
@@ -81,11 +142,20 @@ public final class Cover {
     return minTime;
   }
 
+  /** Returns about its size in memory, which is a little more than that in a manifest. */
+  public long heapBytes() {
+    return FIXED_BYTES
+        + listed.heapBytes()
+        + filters.stream().mapToLong(filter -> filter.values.heapBytes()).sum();
+  }
+
   /** Returns the stretches of all series. */
   public Stream<TimeSet.Range> times() {
     return listed.isEmpty()
         ? Stream.of(new TimeSet.Range(minTime, maxTime))
-        : listed.values().stream()
+        : listed
+            .values()
+            .map(this::readStretches)
             .flatMap(ends ->
                 IntStream.range(0, ends.length / 2)
                     .mapToObj(i -> new TimeSet.Range(ends[2 * i], ends[2 * i + 1])));
@@ -94,9 +164,21 @@ public final class Cover {
   /** Returns the first and the last time of each of a series' stretches, ascending. */
   public long[] stretchesOf(byte[] tagSet, int offset, int length) {
     if (!listed.isEmpty()) {
-      return listed.getOrDefault(ByteBuffer.wrap(tagSet, offset, length), NO_STRETCHES);
+      ByteSource stretches = listed.find(tagSet, offset, length);
+      return stretches == null ? NO_STRETCHES : readStretches(stretches);
     }
-    return matcher.matches(tagSet, offset, length) ? new long[] {minTime, maxTime} : NO_STRETCHES;
+    for (Filter filter : filters) {
+      if (!filter.passes(tagSet, offset, length)) {
+        return NO_STRETCHES;
+      }
+    }
+    return new long[] {minTime, maxTime};
+  }
+
+  private long[] readStretches(ByteSource source) {
+    long[] stretches = new long[source.getCount()];
+    Arrays.setAll(stretches, i -> (i == 0 ? minTime : stretches[i - 1]) + source.getUnsigned());
+    return stretches;
   }
 
   /** Returns where in some stretches the one that holds a time begins, or a negative number. */
@@ -124,51 +206,14 @@ public final class Cover {
     sink.putLong(minTime);
     sink.putLong(maxTime);
     sink.putUnsigned(filters.size());
-    for (ScanPlan.TagFilter filter : filters) {
-      sink.putUnsigned(filter.columnId());
-      sink.putUnsigned(filter.values().size());
-      for (String value : filter.values()) {
-        byte[] text = value.getBytes(UTF_8);
-        sink.putSized(text, 0, text.length);
-      }
+    for (Filter filter : filters) {
+      sink.putUnsigned(filter.columnId);
+      filter.values.writeTo(sink);
     }
-    sink.putUnsigned(listed.size());
-    listed.forEach((tagSet, stretches) -> {
-      byte[] tags = new byte[tagSet.limit()];
-      tagSet.get(0, tags);
-      sink.putSized(tags, 0, tags.length);
-      sink.putUnsigned(stretches.length);
-      long previous = minTime;
-      for (long time : stretches) {
-        sink.putUnsigned(time - previous);
-        previous = time;
-      }
-    });
+    listed.writeTo(sink);
   }
 
   public static Cover readFrom(ByteSource source) {
-    long minTime = source.getLong();
-    long maxTime = source.getLong();
-    List<ScanPlan.TagFilter> filters = new ArrayList<>();
-    for (int left = source.getCount(); left > 0; left--) {
-      int columnId = source.getCount();
-      String[] values = new String[source.getCount()];
-      Arrays.setAll(values, _ -> new String(sized(source), UTF_8));
-      filters.add(new ScanPlan.TagFilter(columnId, List.of(values)));
-    }
-    Map<ByteBuffer, long[]> listed = new LinkedHashMap<>();
-    for (int left = source.getCount(); left > 0; left--) {
-      byte[] tagSet = sized(source);
-      long[] stretches = new long[source.getCount()];
-      Arrays.setAll(stretches, i -> (i == 0 ? minTime : stretches[i - 1]) + source.getUnsigned());
-      listed.put(ByteBuffer.wrap(tagSet), stretches);
-    }
-    return new Cover(minTime, maxTime, filters, listed);
-  }
-
-  private static byte[] sized(ByteSource source) {
-    int length = source.getCount();
-    int start = source.skip(length);
-    return Arrays.copyOfRange(source.array(), start, start + length);
+    return new Cover(source);
   }
 }

@@ -103,8 +103,20 @@ public final class Corrector {
             // Each correction adds a run, and they can come much faster than the compactor looks.
             var _ = housekeeper.rewriterOf(region).compactUnlessHeld();
           }
+          var _ = shedMasks(region);
           return Done.DONE;
         });
+  }
+
+  /** Compacts for as long as the region has too many masks, and compactions succeed. */
+  private CompletableFuture<Done> shedMasks(Region region) {
+    if (region.state() != RegionState.SERVING || !region.store().hasTooManyMasks()) {
+      return completedFuture(Done.DONE);
+    }
+    return housekeeper
+        .rewriterOf(region)
+        .compactUnlessHeld()
+        .thenCompose(committed -> committed ? shedMasks(region) : completedFuture(Done.DONE));
   }
 
   private Work workOn(Region region, long id) {
@@ -188,7 +200,8 @@ public final class Corrector {
                 services.workers().of(job));
         // A write that failed for its client may still wait in the log, and counts as earlier (S9).
         prepared =
-            idle.thenCompose(_ -> services.loop().adopt(correction))
+            idle.thenCompose(_ -> shedMasks(region))
+                .thenCompose(_ -> services.loop().adopt(correction))
                 .thenAccept(decoded -> region.deletions().preparationBegan(id, decoded))
                 .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
                 .thenCompose(

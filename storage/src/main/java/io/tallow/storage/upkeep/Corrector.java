@@ -95,7 +95,8 @@ public final class Corrector {
         .thenCompose(_ ->
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
-          if (work.hasChangedRows) {
+          // An owner that has inherited the stage does not know whether it changes rows.
+          if (request.takesEffect() || work.hasChangedRows) {
             region.corrected();
           }
           if (work.hasChangedRows && ++work.uncompacted >= CORRECTIONS_PER_COMPACTION) {

@@ -10,13 +10,17 @@ import io.tallow.procedure.Failure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Author;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RecordedChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds clients' changes to the {@link ChangeHistory}, in the entry that submits them. */
 record ChangeRecorder(Workspace workspace) {
+  private static final Duration MOST_AHEAD = Duration.ofMinutes(1);
+
   private static final int SINCE = 5;
 
   /** The last leader may have gone before it had noted a failure. */
@@ -62,7 +66,7 @@ record ChangeRecorder(Workspace workspace) {
     workspace.change(
         new Change.ChangeRecorded(
             new RecordedChange(
-                workspace.context().wallNanos(),
+                now(),
                 databaseId,
                 database,
                 author == null ? null : author.token(),
@@ -90,9 +94,18 @@ record ChangeRecorder(Workspace workspace) {
             });
   }
 
+  /**
+   * An entry's date deletes the old ones, so the leader's clock counts only as far as the hosts'.
+   */
+  private long now() {
+    long own = workspace.context().wallNanos();
+    long agreed = workspace.context().expiryTime();
+    return agreed == Probe.UNKNOWN_TIME || own - agreed < MOST_AHEAD.toNanos() ? own : agreed;
+  }
+
   RecordedChange.Listing list(long databaseId) {
     ChangeHistory history = workspace.state().history();
-    long oldest = workspace.context().wallNanos() - ChangeHistory.KEPT_FOR.toNanos();
+    long oldest = now() - ChangeHistory.KEPT_FOR.toNanos();
     List<RecordedChange> changes = new ArrayList<>();
     List<Long> running = new ArrayList<>();
     for (RecordedChange change : databaseId == 0 ? history.all() : history.of(databaseId)) {

@@ -100,7 +100,7 @@ sealed interface AlterDatabase extends Task {
       changes.add(
           new Change.TableAltered(
               table
-                  .settledAt(context.expiryTime(), window)
+                  .withEachExpiry(each -> each.settledAt(context.expiryTime(), window))
                   .after(TableChange.Kind.LIMITS)
                   .storableAt(context.state().version())));
     }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota counts only what was taken under it. */
 final class QuotasTest {
@@ -37,6 +38,14 @@ final class QuotasTest {
 
     assertThat(write("t,k=x v=1i 1\nt,k=y v=1i 1")).isEqualTo(204);
     assertThat(write("t,k=z v=1i 1")).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail("an upsert only rehearses its write")
+  void theSeriesOfUpsertsCount() {
+    run("ALTER DATABASE south SET (max_series = 1)");
+    run("INSERT INTO t VALUES ('2020-01-01', 'a', 1) ON CONFLICT DO NOTHING");
+    assertThat(write("t,k=b v=1i 1")).isEqualTo(400);
   }
 
   @Test

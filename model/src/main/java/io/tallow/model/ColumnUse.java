@@ -4,6 +4,7 @@ import io.tallow.model.version.Since;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that a request's meaning rests on, so that a change to others need not stop it (S6).
@@ -13,16 +14,26 @@ import java.util.Collection;
  * @param ids a bit for each column that a write has found by its exact name
  * @param inMicroseconds whether a write's client cannot see nanoseconds. An owner refuses the write
  *     if one of its rows could mean a stored row later in the same microsecond.
+ * @param clearedIds the fields that a write's row clears by lacking them. An owner refuses the
+ *     write if one of them has a value there.
  */
-public record ColumnUse(int[] names, long[] ids, @Since(5) boolean inMicroseconds) {
+public record ColumnUse(
+    int[] names,
+    long[] ids,
+    @Since(5) boolean inMicroseconds,
+    @Since(value = 5, hint = true) int @Nullable [] clearedIds) {
   private static final int ID_BITS = 4096;
 
   public ColumnUse(int[] names, long[] ids) {
-    this(names, ids, false);
+    this(names, ids, false, null);
   }
 
   public ColumnUse withMicroseconds() {
-    return new ColumnUse(names, ids, true);
+    return new ColumnUse(names, ids, true, clearedIds);
+  }
+
+  public ColumnUse clearing(int @Nullable [] fieldIds) {
+    return fieldIds == null ? this : new ColumnUse(names, ids, inMicroseconds, fieldIds);
   }
 
   public static ColumnUse ofNames(Collection<String> names) {
@@ -44,7 +55,8 @@ public record ColumnUse(int[] names, long[] ids, @Since(5) boolean inMicrosecond
     int[] hashes = Arrays.copyOf(names, names.length + other.names.length);
     System.arraycopy(other.names, 0, hashes, names.length, other.names.length);
     Arrays.sort(hashes);
-    return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds);
+    return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds, clearedIds)
+        .clearing(other.clearedIds);
   }
 
   public static int bitOf(int columnId) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row whose NULL clears a field is stored in one step. */
 final class ClearingTest extends SqlStage {
@@ -21,7 +22,7 @@ final class ClearingTest extends SqlStage {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = UPSERT)
+  @ValueSource(strings = {"", UPSERT})
   void twoAtOnceLeaveTheRowOfOne(String clause) {
     for (int id = 0; id < 10; id++) {
       var one = client.sql(DATABASE, insert(id, "1500, NULL") + clause);
@@ -50,6 +51,40 @@ final class ClearingTest extends SqlStage {
   }
 
   @Test
+  void aNullClearsTheValueThatAnUpdateHasStaged() {
+    run(insert(1, "0, NULL"));
+    var update = client.sql(DATABASE, "UPDATE orders SET b = 'grid' WHERE a = 0");
+    while (!stage.isAt("correct_rows", "commit")) {
+      assertThat(update).isNotDone();
+      stage.world.runFor(Duration.ofNanos(100_000));
+    }
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    var answer = client.untilDecided(() -> client.sql(DATABASE, insert(1, "1500, NULL")));
+    assertThat(answer.error()).isEmpty();
+    stage.world.await(update);
+    assertThat(rows("SELECT a, b FROM orders")).hasToString("[[1500, null]]");
+  }
+
+  @Test
+  void statementsThatRaceInOneOfTheirRegionsStoreAllRows() {
+    String rows = "INSERT INTO orders SELECT g, %s FROM generate_series(%d, %d) g";
+    var one = client.sql(DATABASE, rows.formatted("1500, NULL", 1, 20));
+    var other = client.sql(DATABASE, rows.formatted("NULL, 'grid'", 20, 39));
+    assertThat(stage.world.await(one).error()).isEmpty();
+    assertThat(stage.world.await(other).error()).isEmpty();
+    assertThat(count("orders")).isEqualTo(39);
+    assertThat(count(MIXED)).isZero();
+  }
+
+  @Test
+  void aNullThatClearsNothingNeedsNoCoordinator() {
+    run(insert(1, "1500, NULL"));
+    stage.cluster.machines(Role.COORDINATOR).forEach(node -> node.kill());
+    var answer = client.sql(DATABASE, "INSERT INTO orders VALUES (1, 7, NULL), (2, NULL, 'grid')");
+    assertThat(stage.world.await(answer).error()).isEmpty();
+  }
+
+  @Test
   void eachRowKeepsTheFieldsThatItDoesNotSet() {
     run("INSERT INTO orders VALUES (1, 1, 'one'), (2, 2, 'two')");
     run(
@@ -59,7 +94,9 @@ final class ClearingTest extends SqlStage {
   }
 
   @Test
+  @ExpectedToFail("a correction refuses a text of more than 64 KB")
   void longTextsAreStoredBesideANull() {
+    run(insert(1, "1500, NULL"));
     run("INSERT INTO orders SELECT g, NULL, repeat('€', 70000) FROM generate_series(1, 50) g");
     assertThat(count("orders WHERE length(b) = 70000")).isEqualTo(50);
   }

@@ -31,12 +31,12 @@ final class ChangedTables {
   private final WritePlan plan;
   private final CatalogMirror mirror;
 
-  private final boolean mayOutliveTruncation;
+  private final RowSource source;
 
   private final Set<Long> withdrawn = new HashSet<>();
 
-  ChangedTables(WritePlan plan, CatalogMirror mirror, boolean mayOutliveTruncation) {
-    this.mayOutliveTruncation = mayOutliveTruncation;
+  ChangedTables(WritePlan plan, CatalogMirror mirror, RowSource source) {
+    this.source = source;
     this.plan = plan;
     this.mirror = mirror;
   }
@@ -66,9 +66,17 @@ final class ChangedTables {
   private List<RegionBatch> sendOn(RegionBatch batch, TableSchema planned, Set<Long> taken) {
     long id = planned.id();
     TableView table = mirror.table(id);
+    boolean clears = source.clearedIds() != null;
+    if (clears && table != null && isAsPlanned(batch, table.schema())) {
+      source.takeBack(batch.rows());
+      return List.of();
+    }
     if (!taken.contains(id)) {
       withdrawn.add(id);
       return List.of();
+    }
+    if (clears) {
+      throw undecided(planned);
     }
     if (table != null && wasRefusedForItsRows(batch, table.schema())) {
       throw new TallowException(
@@ -86,7 +94,7 @@ final class ChangedTables {
       throw undecided(planned);
     }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
-    if (!hasItsRegion(batch) && !(mayOutliveTruncation && keepsNames(planned, table))) {
+    if (!hasItsRegion(batch) && !(source.mayOutliveTruncation() && keepsNames(planned, table))) {
       throw undecided(planned);
     }
     return addressedTo(table, batch);
@@ -109,7 +117,11 @@ final class ChangedTables {
     boolean reliesOnRows =
         (batch.use() != null && batch.use().inMicroseconds())
             || RowRules.of(current).filter(RowRules::tellsNewRowsApart).isPresent();
-    return reliesOnRows && current.version() == batch.version() && hasItsRegion(batch);
+    return reliesOnRows && isAsPlanned(batch, current);
+  }
+
+  private boolean isAsPlanned(RegionBatch batch, TableSchema current) {
+    return current.version() == batch.version() && hasItsRegion(batch);
   }
 
   /** UNDROP may have given the region to another table. */

@@ -10,6 +10,7 @@ import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.wire.fair.Job;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of an INSERT. If one of them is refused, none is stored. */
 public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
@@ -50,6 +51,16 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
   @Override
   public boolean isInMicroseconds() {
     return rows.hasUnmatchedTimes();
+  }
+
+  @Override
+  public int @Nullable [] clearedIds() {
+    return rows.clearedIds();
+  }
+
+  @Override
+  public void takeBack(byte[] batch) {
+    rows.takeBack(batch);
   }
 
   @Override

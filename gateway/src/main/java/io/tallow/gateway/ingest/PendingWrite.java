@@ -226,7 +226,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     ChangedTables tables =
         changed != null && changed.plan().equals(plan)
             ? changed
-            : new ChangedTables(plan, router.mirror(), rows.mayOutliveTruncation());
+            : new ChangedTables(plan, router.mirror(), rows);
     changed = tables;
     waitFor("a schema change");
     after(

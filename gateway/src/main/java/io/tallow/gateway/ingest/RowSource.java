@@ -1,5 +1,7 @@
 package io.tallow.gateway.ingest;
 
+import org.jspecify.annotations.Nullable;
+
 /** A request's rows. They are encoded again, on any thread, each time the catalog has changed. */
 @FunctionalInterface
 public interface RowSource {
@@ -25,6 +27,14 @@ public interface RowSource {
    * encoded otherwise.
    */
   default void forgetStoredRows() {}
+
+  /** See {@link io.tallow.model.ColumnUse#clearedIds}. */
+  default int @Nullable [] clearedIds() {
+    return null;
+  }
+
+  /** Takes a batch that was refused for a value to clear. Storing it is then the source's job. */
+  default void takeBack(byte[] batch) {}
 
   /** Whether those that miss the old regions of a truncated table may go to its new ones. */
   default boolean mayOutliveTruncation() {

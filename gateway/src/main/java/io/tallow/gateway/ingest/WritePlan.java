@@ -263,7 +263,8 @@ public final class WritePlan {
   public WritePlan fill(RowSource source) {
     source.encode(this);
     long ahead = Math.max(latestRow, nowNanos) - nowNanos;
-    ColumnUse ofLimits = new LimitUse(refusedByOption, ahead, rows).asNames();
+    ColumnUse ofLimits =
+        new LimitUse(refusedByOption, ahead, rows).asNames().clearing(source.clearedIds());
     for (TablePlan table : tables.values()) {
       table.drainTo(batches, source.isInMicroseconds() ? ofLimits.withMicroseconds() : ofLimits);
       samples += table.samples();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,6 +192,14 @@ public final class RowBuilder {
   public void textField(int columnId, String value) {
     byte[] bytes = value.getBytes(UTF_8);
     textField(columnId, bytes, 0, bytes.length);
+  }
+
+  public BitSet fieldIds() {
+    BitSet ids = new BitSet();
+    for (int i = 0; i < fieldCount; i++) {
+      ids.set(FieldKind.columnId(fields[i]));
+    }
+    return ids;
   }
 
   public int fieldCount() {

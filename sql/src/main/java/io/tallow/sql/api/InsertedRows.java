@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of an INSERT. */
 public interface InsertedRows {
@@ -32,6 +33,17 @@ public interface InsertedRows {
   default boolean hasUnmatchedTimes() {
     return false;
   }
+
+  /**
+   * The ids of the fields that a row clears by lacking them, or null. A write cannot clear, so it
+   * gives {@link #takeBack} the rows of each region that may have such a value.
+   */
+  default int @Nullable [] clearedIds() {
+    return null;
+  }
+
+  /** Takes a row batch that the write leaves unstored. */
+  default void takeBack(byte[] batch) {}
 
   /** Clears the builder, fills it with one row's tags and fields, and returns that row's time. */
   default long fill(int row, RowBuilder builder) {

@@ -12,6 +12,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.RowLookup;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.RowChanges;
@@ -39,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * Stores rows in which a NULL takes away a stored value.
  *
  * <p>A write can only add values, so these rows go by a correction, which clears and sets a row's
- * fields in one step (S20). An upsert does so even if there is nothing to clear, since another
- * client may store a value at any moment. The price is a procedure for each piece of rows.
+ * fields in one step (S20). The price is a procedure for each piece of rows. Most often there is
+ * nothing to clear, and they go by a write whose owners check that this is still so (S23).
  */
 final class Clearing {
   /** In the units of {@link Edits#weightOf}. Even its texts then fit in one correction. */
@@ -56,6 +57,7 @@ final class Clearing {
   private final Map<RowKey, Map<Integer, Constant>> assigned = new LinkedHashMap<>();
 
   private final List<Column> fields;
+  private long storedRows;
 
   private Clearing(
       Session session,
@@ -98,13 +100,7 @@ final class Clearing {
     }
     var clearing =
         new Clearing(session, table, rows, GivenRows.listOf(rows, targets), presumedStored);
-    if (session.carries(table)) {
-      return clearing.carry();
-    }
-    boolean upserts = clearing.given.stream().anyMatch(row -> row.targets().upserts());
-    return mayCorrect && upserts && !session.defers(table)
-        ? clearing.correct()
-        : clearing.correctIfNeeded();
+    return session.carries(table) ? clearing.carry() : clearing.store();
   }
 
   private static boolean clearsAny(GivenRow row) {
@@ -137,21 +133,27 @@ final class Clearing {
 
   /** The block's commit makes one step of these two. */
   private CompletableFuture<?> carry() {
-    return forEachPiece(keys -> new CarriedEdits(session, table).clear(keys, this::isCleared))
-        .thenCompose(_ -> writeValues());
+    return forEachPiece(
+            assigned.keySet(),
+            keys -> new CarriedEdits(session, table).clear(keys, this::isCleared))
+        .thenCompose(_ -> session.backend().write(table, new Values()));
   }
 
-  /**
-   * For a plain INSERT, a table that only this session sees, or a cluster that has no corrections
-   * yet.
-   */
-  private CompletableFuture<?> correctIfNeeded() {
-    boolean[] isNeeded = {false};
-    return forEachPiece(keys ->
-            Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
-                .thenAccept(stored ->
-                    stored.forEach((key, values) -> isNeeded[0] |= losesValue(key, values))))
-        .thenCompose(_ -> (isNeeded[0] ? correct() : writeValues()).thenApply(_ -> this));
+  /** It reads first, since an owner of 0.5.0 takes the write without checking. */
+  private CompletableFuture<?> store() {
+    boolean[] losesValue = {false};
+    return forEachPiece(
+            assigned.keySet(),
+            keys ->
+                Edits.stored(session, table, new LinkedHashSet<>(keys), fields)
+                    .thenAccept(stored ->
+                        stored.forEach((key, values) -> losesValue[0] |= losesValue(key, values))))
+        .thenCompose(_ ->
+            losesValue[0]
+                ? session.backend().admit(table, rows).thenApply(_ -> assigned.keySet())
+                : writeValues())
+        .thenCompose(left -> forEachPiece(left, this::correctUntilSerialized))
+        .exceptionallyCompose(failure -> failedFuture(afterStoring(storedRows, failure)));
   }
 
   private boolean losesValue(RowKey key, List<Constant> stored) {
@@ -159,32 +161,25 @@ final class Clearing {
         .anyMatch(i -> stored.get(i).hasValue() && isCleared(key, fields.get(i)));
   }
 
-  private CompletableFuture<?> writeValues() {
-    List<GivenRow> kept = given.stream().map(this::withoutValuesClearedLater).toList();
-    return session.backend().write(table, GivenRows.replacing(rows, kept));
-  }
-
-  private GivenRow withoutValuesClearedLater(GivenRow row) {
-    RowKey key = row.key();
-    return new GivenRow(
-        row.targets(),
-        row.columns(),
-        i -> {
-          Constant value = row.values().apply(i);
-          return isCleared(key, row.columns().get(i)) ? Constant.nullOf(value.type()) : value;
+  /** Gives the keys whose regions turned out to need a correction. */
+  private CompletableFuture<Set<RowKey>> writeValues() {
+    var values = new Values();
+    return session
+        .backend()
+        .write(table, values)
+        .thenApply(_ -> {
+          Set<RowKey> left = new LinkedHashSet<>();
+          if (!values.refused.isEmpty()) {
+            assigned.keySet().stream().filter(values::wasRefused).forEach(left::add);
+          }
+          storedRows = (long) assigned.size() - left.size();
+          return left;
         });
   }
 
-  private CompletableFuture<?> correct() {
-    long[] stored = {0};
-    return session
-        .backend()
-        .admit(table, rows)
-        .thenCompose(_ ->
-            forEachPiece(keys ->
-                Edits.untilSerialized(session, () -> correct(keys))
-                    .thenRun(() -> stored[0] += keys.size())))
-        .exceptionallyCompose(failure -> failedFuture(afterStoring(stored[0], failure)));
+  private CompletableFuture<?> correctUntilSerialized(List<RowKey> keys) {
+    return Edits.untilSerialized(session, () -> correct(keys))
+        .thenRun(() -> storedRows += keys.size());
   }
 
   /** A final error would say that nothing is stored. */
@@ -230,10 +225,11 @@ final class Clearing {
     return Edits.edit(table, key, before, after);
   }
 
-  private CompletableFuture<?> forEachPiece(Function<List<RowKey>, CompletableFuture<?>> step) {
+  private CompletableFuture<?> forEachPiece(
+      Set<RowKey> all, Function<List<RowKey>, CompletableFuture<?>> step) {
     List<List<RowKey>> pieces = new ArrayList<>();
     long weight = WEIGHT_OF_A_PIECE;
-    for (RowKey key : assigned.keySet()) {
+    for (RowKey key : all) {
       long ofRow = weightOf(key);
       if (weight + ofRow > WEIGHT_OF_A_PIECE) {
         pieces.add(new ArrayList<>());
@@ -254,5 +250,65 @@ final class Clearing {
     int unassigned = fields.size() - values.size();
     key.tags().values().forEach(tag -> values.add(Constant.of(tag)));
     return 1 + unassigned + Edits.weightOf(values);
+  }
+
+  /** The rows as a write takes them, without the values that a later row clears. */
+  private final class Values implements InsertedRows {
+    private final Set<RowLookup.Key> refused = new HashSet<>();
+    private final int[] clearedIds =
+        fields.stream()
+            .filter(field -> assigned.keySet().stream().anyMatch(key -> isCleared(key, field)))
+            .mapToInt(Column::id)
+            .toArray();
+
+    @Override
+    public int[] clearedIds() {
+      return clearedIds;
+    }
+
+    @Override
+    public void takeBack(byte[] batch) {
+      RowLookup.forEachRow(table, batch, (key, _) -> refused.add(key));
+    }
+
+    boolean wasRefused(RowKey key) {
+      return refused.contains(
+          new RowLookup.Key(Edits.edit(table, key, null, null).tags(), key.time()));
+    }
+
+    @Override
+    public IntFunction<Constant> valuesOf(int index) {
+      GivenRow row = given.get(index);
+      RowKey key = row.key();
+      return i -> {
+        Constant value = row.values().apply(i);
+        return isCleared(key, row.columns().get(i)) ? Constant.nullOf(value.type()) : value;
+      };
+    }
+
+    @Override
+    public List<Column> columnsOf(int index) {
+      return rows.columnsOf(index);
+    }
+
+    @Override
+    public int size() {
+      return rows.size();
+    }
+
+    @Override
+    public Set<Column> columnsUsed() {
+      return rows.columnsUsed();
+    }
+
+    @Override
+    public long rowsBefore() {
+      return rows.rowsBefore();
+    }
+
+    @Override
+    public boolean areFromTables() {
+      return rows.areFromTables();
+    }
   }
 }

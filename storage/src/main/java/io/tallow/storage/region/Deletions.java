@@ -31,6 +31,15 @@ public final class Deletions {
     isPreparing &= id != latestId;
   }
 
+  /** Whether a correction of any kind has its place among the writes, and is not yet settled. */
+  public boolean isCorrecting() {
+    return isPreparing || region.store().stagedCorrection().isPresent();
+  }
+
+  public long latestCorrection() {
+    return latestId;
+  }
+
   /** Returns how many have begun on this owner. */
   public long begun() {
     return begun;

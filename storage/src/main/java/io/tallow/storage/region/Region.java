@@ -11,9 +11,12 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of one region on this node: opening, serving, releasing, released, closed. */
@@ -24,6 +27,7 @@ public final class Region {
   private final LogTail tail = new LogTail();
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
   private final Deque<Change> writesInLog = new ArrayDeque<>(0);
+  private final List<Consumer<Change>> watchers = new ArrayList<>(0);
   private final RecentBatches recentBatches;
   private final SealedTimes sealedTimes = new SealedTimes(this);
   private final Deletions deletions = new Deletions(this);
@@ -204,6 +208,16 @@ public final class Region {
   public void writeBegan(Change change) {
     recentBatches.began(change);
     writesInLog.add(change);
+    for (int i = 0; i < watchers.size(); i++) {
+      watchers.get(i).accept(change);
+    }
+  }
+
+  /** Tells of the writes that are in the log, and of each later one until the result is run. */
+  public Runnable watchWrites(Consumer<Change> watcher) {
+    writesInLog.forEach(watcher);
+    watchers.add(watcher);
+    return () -> watchers.remove(watcher);
   }
 
   /** Whether the log holds a write past its deadline, whose client may have been answered (S9). */

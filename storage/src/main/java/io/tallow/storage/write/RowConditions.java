@@ -36,13 +36,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that leaves out a NOT NULL field, or a default that must be stored, must correct a
  * stored row. A row from a client that cannot see nanoseconds must have no stored row later in its
- * microsecond.
+ * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}.
  */
 final class RowConditions {
   private final Region region;
   private final Set<RowLookup.Key> corrected = new LinkedHashSet<>();
   private final Set<RowLookup.Key> inMicroseconds = new LinkedHashSet<>();
   private final long deletionsBefore;
+  private @Nullable EmptyFields empty;
   private Outcome outcome = Outcome.NOT_SERVING;
 
   private RowConditions(Region region) {
@@ -54,8 +55,10 @@ final class RowConditions {
   static @Nullable RowConditions of(Region region, Batch batch) {
     RowRules rules = region.rulesOfNewRows();
     boolean isInMicroseconds = batch.use() != null && batch.use().inMicroseconds();
+    int[] clearedIds = batch.use() == null ? null : batch.use().clearedIds();
     // A block has checked its own rows, and holds the table until they are stored.
-    if ((rules == null && !isInMicroseconds) || region.spec().mark() == RegionSpec.Mark.HELD) {
+    if ((rules == null && !isInMicroseconds && clearedIds == null)
+        || region.spec().mark() == RegionSpec.Mark.HELD) {
       return null;
     }
     var conditions = new RowConditions(region);
@@ -72,7 +75,12 @@ final class RowConditions {
               time % Timestamps.MICROSECOND == 0 && region.store().mayHaveNanosecondsAfter(time),
           conditions.inMicroseconds::add);
     }
-    return conditions.corrected.isEmpty() && conditions.inMicroseconds.isEmpty()
+    if (clearedIds != null) {
+      conditions.empty = new EmptyFields(region, batch.rows(), clearedIds);
+    }
+    return clearedIds == null
+            && conditions.corrected.isEmpty()
+            && conditions.inMicroseconds.isEmpty()
         ? null
         : conditions;
   }
@@ -92,6 +100,12 @@ final class RowConditions {
     }
   }
 
+  void close() {
+    if (empty != null) {
+      empty.close();
+    }
+  }
+
   /** Scans the region. The future never fails. */
   CompletableFuture<?> check(Services services, Job job) {
     LongSummaryStatistics times =
@@ -99,16 +113,24 @@ final class RowConditions {
     if (!corrected.isEmpty() && region.deletions().mayReach(times.getMin(), times.getMax())) {
       return completedFuture(outcome);
     }
+    CompletableFuture<Integer> filled =
+        empty == null || empty.isEmpty()
+            ? completedFuture(0)
+            : count(empty.lookup(), services, job);
     return count(corrected, RowLookup::of, services, job)
         .thenCombine(
-            count(inMicroseconds, RowLookup::ofNanosecondsAfter, services, job),
-            (stored, later) ->
-                stored == corrected.size() && later == 0 ? Outcome.DONE : Outcome.STALE_SCHEMA)
+            count(inMicroseconds, RowLookup::ofNanosecondsAfter, services, job)
+                .thenCombine(filled, Integer::sum),
+            (stored, unexpected) ->
+                stored == corrected.size() && unexpected == 0 ? Outcome.DONE : Outcome.STALE_SCHEMA)
         .handle((found, failure) -> outcome = failure == null ? found : Outcome.BUSY);
   }
 
   /** Says what becomes of the batch if it is to be logged now, after the check. */
   Outcome outcome() {
+    if (outcome == Outcome.DONE && empty != null && empty.mayHaveBeenFilled()) {
+      return Outcome.STALE_SCHEMA;
+    }
     return corrected.isEmpty() || region.deletions().begun() == deletionsBefore
         ? outcome
         : Outcome.NOT_SERVING;

@@ -309,6 +309,13 @@ public final class Writes {
     @Override
     protected void release() {
       job.close();
+      if (conditions != null) {
+        for (RowConditions each : conditions) {
+          if (each != null) {
+            each.close();
+          }
+        }
+      }
       if (displaced > 0) {
         engine.displaceCaches(-displaced);
       }

@@ -34,8 +34,18 @@ public sealed interface RaftRequest<R> extends Request<R> {
 
   record Peers(List<Address> addresses) {}
 
-  /** Asks where a member stands. It answers even while it takes no part in the log. */
-  record AskStanding(@Nullable Sender sender) implements RaftRequest<Standing> {}
+  /**
+   * Asks where a member stands. It answers even while it takes no part in the log.
+   *
+   * @param ballast comes back with the answer, to show that large packets pass both ways
+   */
+  record AskStanding(
+      @Nullable Sender sender, @Since(value = 5, hint = true) @Nullable String ballast)
+      implements RaftRequest<Standing> {
+    public AskStanding(@Nullable Sender sender) {
+      this(sender, null);
+    }
+  }
 
   /**
    * A member's place in the log.
@@ -49,6 +59,9 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param fourVoters whether it has applied the entry that made the arbiter a voter
    * @param reachedAt the addresses of the peers that answer it, in the same order
    * @param refilling whether it has started on an empty disk, and not been admitted since
+   * @param jammed the peers with which it can exchange only small packets
+   * @param nanosUntilCalm for how long recent elections still make it more patient
+   * @param ballast that of the question
    */
   record Standing(
       long bootId,
@@ -65,7 +78,70 @@ public sealed interface RaftRequest<R> extends Request<R> {
       @Since(value = 5, hint = true) boolean fourVoters,
       @Since(value = 5, hint = true) boolean isArbiter,
       @Since(value = 5, hint = true) @Nullable List<Address> reachedAt,
-      @Since(value = 5, hint = true) boolean refilling) {
+      @Since(value = 5, hint = true) boolean refilling,
+      @Since(value = 5, hint = true) @Nullable List<String> jammed,
+      @Since(value = 5, hint = true) long nanosUntilCalm,
+      @Since(value = 5, hint = true) @Nullable String ballast) {
+    public Standing(
+        long bootId,
+        long term,
+        long lastTerm,
+        long lastIndex,
+        long appliedIndex,
+        boolean admitted,
+        boolean leading,
+        boolean leaderLost,
+        @Nullable Pact pact,
+        long promise,
+        List<String> reaches,
+        boolean fourVoters,
+        boolean isArbiter,
+        @Nullable List<Address> reachedAt,
+        boolean refilling) {
+      this(
+          bootId,
+          term,
+          lastTerm,
+          lastIndex,
+          appliedIndex,
+          admitted,
+          leading,
+          leaderLost,
+          pact,
+          promise,
+          reaches,
+          fourVoters,
+          isArbiter,
+          reachedAt,
+          refilling,
+          null,
+          0,
+          null);
+    }
+
+    /** Adds what the member has found out about its links. */
+    public Standing withLinks(List<String> jammedPeers, long untilCalm, @Nullable String echo) {
+      return new Standing(
+          bootId,
+          term,
+          lastTerm,
+          lastIndex,
+          appliedIndex,
+          admitted,
+          leading,
+          leaderLost,
+          pact,
+          promise,
+          reaches,
+          fourVoters,
+          isArbiter,
+          reachedAt,
+          refilling,
+          jammedPeers,
+          untilCalm,
+          echo);
+    }
+
     /** Where a peer answers this member, if it does. */
     public Optional<Address> addressOf(String peer) {
       int index = reaches.indexOf(peer);

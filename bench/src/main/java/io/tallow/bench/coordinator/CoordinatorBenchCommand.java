@@ -188,14 +188,13 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
     if (coordinators.leader().pid() != leader) {
-      say("the leader changed without a fault, so its load was not measured");
-    } else {
-      note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
-      note(
-          "leader's loop, % busy",
-          100 * (ProcessUsage.cpuSeconds(leader, LOOP_THREAD) - loopCpu) / secondsSince(start));
-      note("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
+      throw new IOException("the leader changed without a fault, so its load was not measured");
     }
+    note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
+    note(
+        "leader's loop, % busy",
+        100 * (ProcessUsage.cpuSeconds(leader, LOOP_THREAD) - loopCpu) / secondsSince(start));
+    note("leader, resident MB", ProcessUsage.residentBytes(leader) >> 20);
     Histogram latencies = traffic.takeLatencies();
     note("schema change p50, ms", latencies.getValueAtPercentile(50) / 1000.0);
     note("schema change p99, ms", latencies.getValueAtPercentile(99) / 1000.0);

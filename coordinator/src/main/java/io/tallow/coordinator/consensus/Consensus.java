@@ -35,6 +35,11 @@ public interface Consensus extends AutoCloseable {
   /** Tries to make another member the leader. Nothing is reported if it fails. */
   void handOver(String member);
 
+  /** Whether a member reaches enough voters to lead, as far as this one knows. */
+  default boolean couldLead(String member) {
+    return true;
+  }
+
   /** All members, this one included. */
   List<Member> members();
 

@@ -131,6 +131,7 @@ public final class Succession {
             .filter(
                 peer -> !peer.draining() && !peer.name().equals(self) && liveness.isUp(peer.name()))
             .filter(peer -> members.contains(new Consensus.Member(peer.name(), true)))
+            .filter(peer -> consensus.couldLead(peer.name()))
             .min(Comparator.comparing(peer -> liveness.finding(peer.name()).verdict()))
             .filter(peer -> !liveness.finding(peer.name()).verdict().isWorseThan(worstHeir));
     successor.ifPresent(peer -> {

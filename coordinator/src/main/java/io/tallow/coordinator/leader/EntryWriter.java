@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
+import io.tallow.model.Backoff;
 import io.tallow.procedure.Event;
 import io.tallow.wire.Codec;
 import io.tallow.wire.runtime.Loop;
@@ -25,7 +26,13 @@ final class EntryWriter {
   private static final int FULL = 2000;
   private static final Duration LINGER = Duration.ofMillis(100);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /** For an entry that has committed but was not applied, since one of its parts was lost. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** For an entry that is still on its way. A copy would queue behind it, and delay the next. */
+  private static final Backoff UNDER_WAY =
+      Backoff.doubling(Duration.ofSeconds(10), Duration.ofMinutes(2));
 
   private static final class Batch {
     final List<Change> changes = new ArrayList<>();
@@ -34,6 +41,7 @@ final class EntryWriter {
     @Nullable Entry entry;
     volatile byte @Nullable [] encoded;
     int touched;
+    int undecidedProposals;
     boolean isWanted;
     Loop.@Nullable Timer lingering;
 
@@ -206,12 +214,13 @@ final class EntryWriter {
   }
 
   private void propose(Batch batch) {
-    proposeAgain(PATIENCE, batch);
+    proposeAgain(UNDER_WAY.after(++batch.undecidedProposals), batch);
     consensus
         .propose(termNumber, batch::encode)
         .whenComplete((_, failure) -> {
-          if (failure != null && batch.equals(inFlight)) {
-            proposeAgain(RETRY_PAUSE, batch);
+          batch.undecidedProposals--;
+          if (batch.equals(inFlight)) {
+            proposeAgain(failure == null ? PATIENCE : RETRY_PAUSE, batch);
           }
         });
   }

@@ -9,12 +9,20 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Leases;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.Backoff;
+import io.tallow.model.Column;
+import io.tallow.wire.Address;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.Role;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.TableRevision;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,6 +45,14 @@ final class Reconciler {
 
   /** An owner that takes longer to release a region, or to answer at all, loses its lease (S4). */
   private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+  /** A late answer is dropped, so a time-out that stayed too short would never be met. */
+  private static final Backoff TIMEOUTS = Backoff.doubling(CALL_TIMEOUT, DEADLINE);
+
+  /** About what a region's orders take without their columns, and a column without its name. */
+  private static final int SPEC_BYTES = 256;
+
+  private static final long COLUMN_BYTES = 16;
 
   /** Keeps a message small, and lets a node start on the first regions while it reads the rest. */
   static final int SPECS_PER_CALL = 256;
@@ -71,11 +87,76 @@ final class Reconciler {
     }
   }
 
+  /**
+   * What earlier calls about the same regions have shown.
+   *
+   * @param since from when the owner's deadline runs
+   * @param timeouts how many of those calls have timed out
+   */
+  private record Attempt(Known known, long since, int timeouts) {
+    /** A wait for the leader's own loop or link must not count against the owner. */
+    Attempt delayedBy(long nanos) {
+      return new Attempt(known, since + nanos, timeouts);
+    }
+  }
+
+  /** The regions of one lease whose orders wait for their turn. */
+  private final class Due implements OrderQueues.Waiting {
+    final long leaseId;
+    final Deque<Long> regionIds;
+    final Attempt attempt;
+    final long queuedAt = term.nanoTime();
+    boolean withClosures;
+
+    Due(long leaseId, List<Long> regionIds, boolean withClosures, Attempt attempt) {
+      this.leaseId = leaseId;
+      this.regionIds = new ArrayDeque<>(regionIds);
+      this.withClosures = withClosures;
+      this.attempt = attempt;
+    }
+
+    @Override
+    public long sendSome(long room) {
+      List<Region> regions = new ArrayList<>();
+      Set<Long> sentWhole = new HashSet<>();
+      long columns = 0;
+      long bytes = 0;
+      while (!isSent() && regions.size() < SPECS_PER_CALL && columns < COLUMNS_PER_CALL) {
+        Region region = committed.regions().find(regionIds.element());
+        if (region != null && region.lease() == leaseId && needsOrders(region)) {
+          // A message holds each schema once, so the table's other regions had better go along.
+          if (bytes >= room && !sentWhole.contains(region.tableId())) {
+            break;
+          }
+          List<Column> ofTable = committed.catalog().table(region.tableId()).schema().columns();
+          regions.add(region);
+          columns += ofTable.size();
+          bytes += SPEC_BYTES;
+          if (!hasSchema(region, attempt.known()) && sentWhole.add(region.tableId())) {
+            bytes +=
+                ofTable.stream().mapToLong(column -> COLUMN_BYTES + column.name().length()).sum();
+          }
+        }
+        regionIds.remove();
+      }
+      boolean hasLeft =
+          send(leaseId, regions, withClosures, attempt.delayedBy(term.nanoTime() - queuedAt));
+      withClosures = false;
+      return hasLeft ? bytes : 0;
+    }
+
+    @Override
+    public boolean isSent() {
+      return regionIds.isEmpty();
+    }
+  }
+
   private final Workspace workspace;
   private final Membership membership;
   private final Term term;
   private final TableRounds tables;
   private final LoopShare repeats;
+  private final OrderQueues queues;
   private final ClusterState committed;
   private final NavigableSet<Long> changed = new TreeSet<>();
 
@@ -89,6 +170,14 @@ final class Reconciler {
     tables = new TableRounds(workspace);
     repeats = new LoopShare(term, () -> REPEATS_PERCENT);
     committed = workspace.committed().cluster();
+    queues = new OrderQueues(term, this::followers);
+  }
+
+  private List<Address> followers() {
+    return committed.nodes(Role.COORDINATOR).stream()
+        .filter(node -> !node.name().equals(workspace.config().self().name()))
+        .map(node -> node.identity().address())
+        .toList();
   }
 
   void start() {
@@ -115,41 +204,40 @@ final class Reconciler {
     }
   }
 
-  /** Sends what has changed since the last time, in one call for each lease. */
+  /** Sends what has changed since the last time, as fast as the links carry it. */
   void sendOrders() {
-    NavigableMap<Long, List<Region>> due = new TreeMap<>();
+    NavigableMap<Long, List<Long>> due = new TreeMap<>();
     for (long id : changed) {
-      long sent = sentAt.getOrDefault(id, 0L);
       Region region = committed.regions().find(id);
       if (region != null) {
-        if (!region.tenure().isConfirmed() && sent < region.tenure().changedAt()) {
-          due.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(region);
+        if (needsOrders(region)) {
+          due.computeIfAbsent(region.lease(), _ -> new ArrayList<>()).add(id);
         }
-      } else if (committed.leases().closuresOf(id).stream().anyMatch(c -> sent < c.index())) {
+      } else if (committed.leases().closuresOf(id).stream()
+          .anyMatch(closure -> sentAt.getOrDefault(id, 0L) < closure.index())) {
         due.computeIfAbsent(id, _ -> new ArrayList<>());
       }
     }
     changed.clear();
-    long now = term.nanoTime();
-    due.forEach((lease, regions) -> {
-      int from = 0;
-      do {
-        int to = endOfCall(regions, from);
-        send(lease, regions.subList(from, to), from == 0, Known.CONFIRMED, now);
-        from = to;
-      } while (from < regions.size());
-    });
+    var first = new Attempt(Known.CONFIRMED, term.nanoTime(), 0);
+    due.forEach((lease, regions) -> enqueue(lease, regions, true, first));
     tables.sendOrders();
   }
 
-  private int endOfCall(List<Region> regions, int from) {
-    int to = from;
-    for (long columns = 0;
-        to < regions.size() && to - from < SPECS_PER_CALL && columns < COLUMNS_PER_CALL;
-        to++) {
-      columns += committed.catalog().table(regions.get(to).tableId()).schema().columns().size();
+  private boolean needsOrders(Region region) {
+    return !region.tenure().isConfirmed()
+        && sentAt.getOrDefault(region.id(), 0L) < region.tenure().changedAt();
+  }
+
+  private void enqueue(long leaseId, List<Long> regionIds, boolean withClosures, Attempt attempt) {
+    Lease lease = committed.leases().findLive(leaseId);
+    if (lease != null && (withClosures || !regionIds.isEmpty())) {
+      queues.add(lease.node().address(), new Due(leaseId, regionIds, withClosures, attempt));
     }
-    return to;
+  }
+
+  private static boolean hasSchema(Region region, Known known) {
+    return known == Known.ALL || (known == Known.CONFIRMED && region.tenure().confirmedAt() != 0);
   }
 
   /** By table. */
@@ -159,13 +247,14 @@ final class Reconciler {
     regions.forEach(region ->
         revisions.computeIfAbsent(region.tableId(), committed.catalog()::revisionForOwners));
     regions.stream()
-        .filter(region -> known != Known.ALL && region.tenure().confirmedAt() == 0)
+        .filter(region -> !hasSchema(region, known))
         .forEach(region -> revisions.remove(region.tableId()));
     return revisions;
   }
 
-  private void send(
-      long leaseId, List<Region> regions, boolean withClosures, Known known, long firstTry) {
+  /** Gives false if nothing was left to send. */
+  private boolean send(long leaseId, List<Region> regions, boolean withClosures, Attempt attempt) {
+    Known known = attempt.known();
     Lease lease = committed.leases().findLive(leaseId);
     long index = committed.index();
     List<StorageRequest.Closure> closures =
@@ -173,7 +262,7 @@ final class Reconciler {
             .map(closure -> new StorageRequest.Closure(closure.regionId(), index))
             .toList();
     if (lease == null || (regions.isEmpty() && closures.isEmpty())) {
-      return;
+      return false;
     }
     regions.forEach(region -> sentAt.put(region.id(), index));
     if (!closures.isEmpty()) {
@@ -197,24 +286,33 @@ final class Reconciler {
     term.call(
         lease.node().address(),
         orders,
-        CALL_TIMEOUT,
-        (reply, _) -> {
+        timeoutOf(attempt),
+        (reply, failure) -> {
           if (reply != null) {
             confirm(orders, index, reply);
           }
           if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
-            followUp(lease, orders, index, true, Known.NONE, firstTry);
+            followUp(lease, orders, index, true, attempt);
           } else {
-            repeatLater(queuedFor ->
-                followUp(
-                    lease,
-                    orders,
-                    index,
-                    reply != null,
+            boolean timedOut =
+                failure instanceof CallFailure call && call.kind() == CallFailure.Kind.TIMED_OUT;
+            var next =
+                new Attempt(
                     known.after(orders, reply),
-                    firstTry + queuedFor));
+                    attempt.since(),
+                    attempt.timeouts() + (timedOut ? 1 : 0));
+            repeatLater(queuedFor ->
+                followUp(lease, orders, index, reply != null, next.delayedBy(queuedFor)));
           }
         });
+    return true;
+  }
+
+  /** It grows with each time-out, but does not put off the owner's deadline. */
+  private Duration timeoutOf(Attempt attempt) {
+    long left = attempt.since() + DEADLINE.toNanos() - term.nanoTime();
+    return Duration.ofNanos(
+        Math.clamp(left, CALL_TIMEOUT.toNanos(), TIMEOUTS.after(attempt.timeouts() + 1).toNanos()));
   }
 
   /** The repeat is told how long it waited for its turn, which must not count against the owner. */
@@ -273,8 +371,7 @@ final class Reconciler {
       StorageRequest.ApplyRegions orders,
       long index,
       boolean answered,
-      Known known,
-      long firstTry) {
+      Attempt attempt) {
     List<Region> open = new ArrayList<>();
     for (RegionSpec spec : orders.specs()) {
       if (sentAt.remove(spec.regionId(), index) && isOpen(spec, index)) {
@@ -287,12 +384,16 @@ final class Reconciler {
     boolean closuresOpen =
         !orders.closures().isEmpty() && sentAt.remove(lease.id(), index) && !answered;
     boolean releasing = open.stream().anyMatch(r -> r.tenure().goal() == RegionSpec.Goal.RELEASE);
-    long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : firstTry;
+    long since = (answered && !releasing) || !isHeard(lease) ? term.nanoTime() : attempt.since();
     if (term.nanoTime() - since > DEADLINE.toNanos()) {
       membership.revoke(
           lease.id(), answered ? "it did not release a region" : "it ignores its orders");
     }
-    send(lease.id(), open, closuresOpen, known, since);
+    enqueue(
+        lease.id(),
+        open.stream().map(Region::id).toList(),
+        closuresOpen,
+        new Attempt(attempt.known(), since, attempt.timeouts()));
   }
 
   /**

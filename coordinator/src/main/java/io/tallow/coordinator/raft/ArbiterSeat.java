@@ -4,10 +4,10 @@ import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,14 +23,21 @@ final class ArbiterSeat {
   private final Loop loop;
   private final LocalMember self;
   private final Map<String, Standing> present;
+  private final Supplier<Contenders> contenders;
   private boolean busy;
 
   /** {@code present} is the live map of the peers that answer. */
-  ArbiterSeat(RaftConfig config, Loop loop, LocalMember self, Map<String, Standing> present) {
+  ArbiterSeat(
+      RaftConfig config,
+      Loop loop,
+      LocalMember self,
+      Map<String, Standing> present,
+      Supplier<Contenders> contenders) {
     this.config = config;
     this.loop = loop;
     this.self = self;
     this.present = present;
+    this.contenders = contenders;
   }
 
   /** Takes the next step, if one is due. */
@@ -44,10 +51,7 @@ final class ArbiterSeat {
         return CompletableFuture.completedFuture(true);
       });
     } else if (config.isArbiter() && self.info().isLeaderReady() && self.hasFourVoters()) {
-      present.entrySet().stream()
-          .filter(peer -> peer.getValue().admitted())
-          .max(Comparator.comparing(peer -> OldDiskGuard.lastEntry(peer.getValue())))
-          .ifPresent(best -> run(() -> self.handOver(best.getKey())));
+      contenders.get().successor().ifPresent(successor -> run(() -> self.handOver(successor)));
     } else if (!self.hasFourVoters() && self.hasAppliedArbiter()) {
       run(() -> {
         self.recordFourVoters();

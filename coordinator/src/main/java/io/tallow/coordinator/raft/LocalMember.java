@@ -7,6 +7,7 @@ import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ final class LocalMember {
 
   private volatile boolean fourVoters;
   private volatile boolean refilling;
+  private volatile long handingOverUntil = System.nanoTime();
 
   LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
     this.config = config;
@@ -192,7 +194,24 @@ final class LocalMember {
             .build());
   }
 
+  /**
+   * Sets the least time for which a candidate waits for votes, until it next becomes a follower.
+   */
+  void waitForVotes(Duration least) {
+    RatisSettings.raiseFirstWait(server.getProperties(), least);
+    RatisSettings.useFirstWait(division, true);
+  }
+
+  void waitForVotesAsUsual() {
+    RatisSettings.useFirstWait(division, false);
+  }
+
+  boolean hasJustHandedOver() {
+    return System.nanoTime() - handingOverUntil < 0;
+  }
+
   CompletableFuture<RaftClientReply> handOver(String member) throws IOException {
+    handingOverUntil = System.nanoTime() + Duration.ofMillis(2 * HAND_OVER_MILLIS).toNanos();
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(
             client,

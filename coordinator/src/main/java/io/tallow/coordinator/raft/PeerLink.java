@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 final class PeerLink {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Ratis sends a message again after its time-out, so a narrow link must get time to carry it. */
+  private static final int SLOWEST_BYTES_A_SECOND = 64 << 10;
+
   private static final Duration SYNC_LIMIT = Duration.ofSeconds(2);
 
   private final RaftConfig config;
@@ -87,6 +91,11 @@ final class PeerLink {
     return watch != null && watch.isPresent(peer);
   }
 
+  boolean couldLead(String member) {
+    PeerWatch watch = peers;
+    return watch != null && watch.contenders().couldLead(member);
+  }
+
   Optional<Address> addressOf(String member) {
     return Optional.ofNullable(peers).flatMap(watch -> watch.addresses().find(member));
   }
@@ -102,7 +111,7 @@ final class PeerLink {
     BooleanSupplier allowed =
         () ->
             guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())
-                && Objects.requireNonNull(peers).shouldStand();
+                && Objects.requireNonNull(peers).candidacy().mayAsk(request.getPreVote());
     return sendIf(allowed, peer, Kind.VOTE, request.toByteArray());
   }
 
@@ -119,9 +128,16 @@ final class PeerLink {
               if (self == null || watch == null || diskStalled || !allowed.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new IOException("this member holds back"));
               }
+              watch.candidacy().noteLeading();
               var delivery = new Deliver(watch.sender(), kind, message, self.isAdmitted());
-              return watch.exchange(
-                  peer, () -> network.call(watch.addresses().of(peer), delivery, TIMEOUT));
+              Duration limit =
+                  TIMEOUT
+                      .plus(watch.patience())
+                      .plusSeconds(message.length / SLOWEST_BYTES_A_SECOND);
+              CompletableFuture<Delivered> reply =
+                  watch.exchange(
+                      peer, () -> network.call(watch.addresses().of(peer), delivery, limit));
+              return kind == Kind.VOTE ? watch.candidacy().votes().timed(reply) : reply;
             },
             loop);
   }

@@ -6,6 +6,7 @@ import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.wire.CallFailure;
 import io.tallow.wire.RaftRequest.AskStanding;
 import io.tallow.wire.RaftRequest.Sender;
 import io.tallow.wire.RaftRequest.Standing;
@@ -13,11 +14,11 @@ import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,15 +42,8 @@ final class PeerWatch {
   /** While the followers agree on a successor. */
   private static final Duration URGENT_PERIOD = Duration.ofMillis(10);
 
-  /** With a period, it is shorter than Ratis's election time-out, which could split the vote. */
-  private static final Duration PATIENCE = Duration.ofMillis(400);
-
   private static final Duration REMINDER_PERIOD = Duration.ofSeconds(15);
   private static final long CAUGHT_UP_ENTRIES = 256;
-  private static final Comparator<Standing> RANK =
-      Comparator.comparing(OldDiskGuard::lastEntry, OldDiskGuard.LOG_ORDER)
-          .thenComparing(member -> !member.isArbiter())
-          .thenComparingLong(Standing::bootId);
 
   private final RaftConfig config;
   private final Loop loop;
@@ -61,14 +55,18 @@ final class PeerWatch {
   private final PactWitnesses witnesses;
   private final Absences absences;
   private final ArbiterSeat seat;
+  private final Patience patience;
+  private final LargePackets largePackets;
+  private final Candidacy candidacy;
   private final Set<String> polled = new HashSet<>();
 
-  /** The peers that answered the last time that they were asked. Read on any thread. */
+  /** The peers that have answered, and have not been given up since. Read on any thread. */
   private final Map<String, Standing> present = new ConcurrentHashMap<>();
 
   /** Each peer's last answer since this start, even if it has been too slow or silent since. */
   private final Map<String, Standing> latest = new HashMap<>();
 
+  private final Map<String, Long> answeredAt = new HashMap<>();
   private final Map<String, Loop.Timer> nextPolls = new HashMap<>();
   private @Nullable String lastLeader;
   private long lastLeadersTerm;
@@ -85,7 +83,11 @@ final class PeerWatch {
     addresses = new PeerAddresses(config);
     witnesses = new PactWitnesses(network);
     absences = new Absences(config, loop, guard, witnesses, self.feed()::witnesses);
-    seat = new ArbiterSeat(config, loop, self, present);
+    seat = new ArbiterSeat(config, loop, self, present, this::contenders);
+    patience = new Patience(loop::nanoTime);
+    largePackets =
+        new LargePackets(loop, patience, (peer, limit) -> ask(peer, LargePackets.BALLAST, limit));
+    candidacy = new Candidacy(config, loop, self, patience, this::contenders, this::leaderOfTerm);
   }
 
   void start() {
@@ -114,22 +116,24 @@ final class PeerWatch {
     return FourVoters.areInForce(latest.values());
   }
 
-  /** The arbiter leaves an election to any coordinator whose log is as good. */
-  boolean shouldStand() {
-    return !config.isArbiter() || outranksAll();
+  Candidacy candidacy() {
+    return candidacy;
   }
 
-  /**
-   * With one of four voters absent, a candidate needs every vote, so two candidates both lose. The
-   * one with the best log therefore discourages its rivals, if it reaches enough voters to win.
-   */
-  boolean discouragesRivals() {
-    return self.info().isCandidate() && self.listsArbiter() && present.size() >= 2 && outranksAll();
+  Duration patience() {
+    return patience.current();
   }
 
-  private boolean outranksAll() {
-    Standing own = ownStanding();
-    return present.values().stream().allMatch(peer -> RANK.compare(own, peer) > 0);
+  /** Any thread may ask. */
+  Contenders contenders() {
+    Map<String, Standing> standings = new HashMap<>(present);
+    Standing own = self.standing(false, null, 0, List.copyOf(standings.keySet()), null);
+    standings.put(config.name(), withLinks(own, null));
+    return new Contenders(config.name(), standings, self.listsArbiter() || config.isArbiter());
+  }
+
+  Standing withLinks(Standing own, @Nullable String ballast) {
+    return own.withLinks(largePackets.jammed(), patience.nanosUntilCalm(), ballast);
   }
 
   boolean owesAPact() {
@@ -169,11 +173,17 @@ final class PeerWatch {
   }
 
   /** Ratis forgets the leader as soon as it asks whether it could win, and even if it could not. */
-  private boolean isLeaderLost() {
+  private Optional<String> leaderOfTerm() {
     long term = self.info().getCurrentTerm();
     lastLeader = self.leader().orElse(term == lastLeadersTerm ? lastLeader : null);
     lastLeadersTerm = term;
-    return lastLeader != null && !lastLeader.equals(config.name()) && !isPresent(lastLeader);
+    return Optional.ofNullable(lastLeader);
+  }
+
+  private boolean isLeaderLost() {
+    return leaderOfTerm()
+        .filter(name -> !name.equals(config.name()) && !isPresent(name))
+        .isPresent();
   }
 
   List<Member> members() {
@@ -224,29 +234,49 @@ final class PeerWatch {
     // A forced start has to be decided within one election time-out, despite a silent member.
     return CompletableFuture.allOf(
             addresses.names().stream()
-                .map(peer -> ask(peer, isPresent(peer) ? PATIENCE : PERIOD))
+                .map(peer -> ask(peer, null, isPresent(peer) ? Patience.USUAL : PERIOD))
                 .map(answer -> answer.thenAccept(answers::add))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> answers);
   }
 
-  private CompletableFuture<Standing> ask(String peer, Duration patience) {
-    return network.call(addresses.of(peer), new AskStanding(sender), patience);
+  private CompletableFuture<Standing> ask(String peer, @Nullable String ballast, Duration limit) {
+    return network.call(addresses.of(peer), new AskStanding(sender, ballast), limit);
   }
 
   private void poll(String peer) {
     nextPolls.remove(peer);
-    ask(peer, PATIENCE)
-        .thenCompose(standing ->
-            witnesses
-                .uphold(guard.knowsFloor() ? null : standing.pact())
-                .thenAccept(upheld -> answered(peer, standing, upheld)))
+    long askedAt = loop.nanoTime();
+    Duration limit = isPresent(peer) ? patienceLeft(peer) : patience.current();
+    ask(peer, null, limit.compareTo(Patience.USUAL) > 0 ? limit : Patience.USUAL)
+        .thenCompose(standing -> {
+          patience.heard(askedAt, standing.nanosUntilCalm());
+          return witnesses
+              .uphold(guard.knowsFloor() ? null : standing.pact())
+              .thenAccept(upheld -> answered(peer, standing, upheld));
+        })
         .whenComplete((_, failure) -> {
-          if (failure != null && present.remove(peer) != null) {
-            List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));
+          if (failure != null) {
+            missed(peer, TallowException.unwrap(failure));
           }
           pollAfter(periodFor(peer), peer);
+          candidacy.review();
         });
+  }
+
+  private Duration patienceLeft(String peer) {
+    long now = loop.nanoTime();
+    return patience.current().minusNanos(now - answeredAt.getOrDefault(peer, now));
+  }
+
+  /** A full link also breaks connections, so only a refusal ends a raised patience early. */
+  private void missed(String peer, Throwable failure) {
+    largePackets.missedPoll(peer);
+    boolean isGone = failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED;
+    boolean isAwaited = !isGone && patience.isRaised() && patienceLeft(peer).isPositive();
+    if (!isAwaited && present.remove(peer) != null) {
+      List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));
+    }
   }
 
   private void pollAfter(Duration pause, String peer) {
@@ -270,6 +300,8 @@ final class PeerWatch {
   private void answered(String peer, Standing standing, boolean upheld) {
     present.put(peer, standing);
     latest.put(peer, standing);
+    answeredAt.put(peer, loop.nanoTime());
+    largePackets.answeredPoll(peer);
     learnAddresses(standing);
     if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
       guard.reportedAmongFour(latest.values(), ownStanding());
@@ -327,17 +359,15 @@ final class PeerWatch {
   }
 
   /**
-   * When all followers have lost the leader, the one with the best log stands at once. That is
-   * sooner than a random time-out, and cannot split the vote.
+   * When all followers have lost the leader, the favourite stands at once. That is sooner than a
+   * random time-out, and cannot split the vote.
    */
   private void considerSucceeding() {
     Standing own = ownStanding();
     if (own.leaderLost()
         && own.term() > lastSuccessionTerm
-        && voters().size() >= (self.listsArbiter() ? 2 : 1)
-        && voters().stream()
-            .allMatch(rival ->
-                rival.leaderLost() && own.term() == rival.term() && RANK.compare(own, rival) > 0)) {
+        && voters().stream().allMatch(rival -> rival.leaderLost() && own.term() == rival.term())
+        && contenders().isFavourite()) {
       lastSuccessionTerm = own.term();
       self.leader().ifPresent(leader -> loop.offload(() -> self.succeed(leader)));
     }

@@ -108,6 +108,11 @@ public final class RatisConsensus implements Consensus {
   }
 
   @Override
+  public boolean couldLead(String member) {
+    return link.couldLead(member);
+  }
+
+  @Override
   public List<Member> members() {
     return link.members();
   }

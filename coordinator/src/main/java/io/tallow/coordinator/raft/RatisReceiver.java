@@ -55,9 +55,9 @@ final class RatisReceiver implements Network.Handler {
       return refuse("this port serves coordinators only; other nodes use the one below it");
     }
     return switch (raft) {
-      case RaftRequest.AskStanding(Sender sender) ->
+      case RaftRequest.AskStanding(Sender sender, String ballast) ->
           sender == null || peers.accept(sender)
-              ? completedFuture(peers.ownStanding())
+              ? completedFuture(peers.withLinks(peers.ownStanding(), ballast))
               : refuse(REPLACED);
       case RaftRequest.AskPeers _ ->
           completedFuture(new RaftRequest.Peers(peers.addresses().all()));
@@ -81,7 +81,10 @@ final class RatisReceiver implements Network.Handler {
       throws InvalidProtocolBufferException {
     RatisInbox inbox = self.inbox();
     return switch (delivery.kind()) {
-      case VOTE -> vote(RequestVoteRequestProto.parseFrom(delivery.message()), delivery);
+      case VOTE -> {
+        var request = RequestVoteRequestProto.parseFrom(delivery.message());
+        yield peers.candidacy().votes().timed(vote(request, delivery));
+      }
       case APPEND -> {
         var append = AppendEntriesRequestProto.parseFrom(delivery.message());
         // Ratis refuses a term below its own, and that answer makes the leader step down.
@@ -104,7 +107,7 @@ final class RatisReceiver implements Network.Handler {
     if (!guard.mayVoteIn(request.getCandidateTerm(), request.getPreVote())) {
       return refuse("it may have voted in that term already (S15)");
     }
-    if (request.getPreVote() && peers.discouragesRivals()) {
+    if (request.getPreVote() && peers.candidacy().discouragesRivals()) {
       return refuse("it stands itself, with a log that is as good");
     }
     boolean isUnlisted =

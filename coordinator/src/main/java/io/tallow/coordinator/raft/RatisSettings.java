@@ -3,15 +3,18 @@ package io.tallow.coordinator.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
@@ -27,6 +30,9 @@ final class RatisSettings {
   static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
 
   static final SizeInBytes LARGEST_APPEND = SizeInBytes.valueOf("16MB");
+
+  /** Ratis draws each wait for a leader, or for votes, from between this and half as much again. */
+  static final Duration ELECTION_WAIT = Duration.ofMillis(600);
 
   private static final Duration NEVER = Duration.ofDays(3650);
 
@@ -61,8 +67,8 @@ final class RatisSettings {
   }
 
   private static void setElections(RaftProperties properties, boolean alone) {
-    Rpc.setTimeoutMin(properties, millis(600));
-    Rpc.setTimeoutMax(properties, millis(900));
+    Rpc.setTimeoutMin(properties, millis(ELECTION_WAIT.toMillis()));
+    Rpc.setTimeoutMax(properties, millis(ELECTION_WAIT.toMillis() * 3 / 2));
     Rpc.setFirstElectionTimeoutMin(properties, millis(alone ? 1 : 100));
     Rpc.setFirstElectionTimeoutMax(properties, millis(alone ? 2 : 300));
     Rpc.setSleepTime(properties, millis(50));
@@ -76,8 +82,30 @@ final class RatisSettings {
    * longer than that for votes, round after round, and a process that has just started is slow.
    */
   static void useUsualTimeouts(RaftProperties properties) {
-    Rpc.setFirstElectionTimeoutMax(properties, Rpc.timeoutMax(properties));
-    Rpc.setFirstElectionTimeoutMin(properties, Rpc.timeoutMin(properties));
+    raiseFirstWait(properties, ELECTION_WAIT);
+  }
+
+  /** It is never lowered, since Ratis could then read a lower bound that is above the upper. */
+  static synchronized void raiseFirstWait(RaftProperties properties, Duration least) {
+    TimeDuration lower = millis(least.toMillis());
+    if (lower.compareTo(Rpc.firstElectionTimeoutMin(properties)) > 0) {
+      Rpc.setFirstElectionTimeoutMax(properties, lower.multiply(1.5));
+      Rpc.setFirstElectionTimeoutMin(properties, lower);
+    }
+  }
+
+  /**
+   * Ratis reads its usual time-outs only once, but those for a first election each time. It has no
+   * setting for which of them apply, so this sets its private flag.
+   */
+  static void useFirstWait(RaftServer.Division division, boolean applies) {
+    try {
+      Field isFirst = division.getClass().getDeclaredField("firstElectionSinceStartup");
+      isFirst.setAccessible(true);
+      ((AtomicBoolean) isFirst.get(division)).set(applies);
+    } catch (ReflectiveOperationException changed) {
+      throw new LinkageError("this release of Ratis times its elections in another way", changed);
+    }
   }
 
   private static void setLog(RaftProperties properties, RaftConfig config) throws IOException {

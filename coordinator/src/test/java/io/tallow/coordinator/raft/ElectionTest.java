@@ -52,6 +52,20 @@ class ElectionTest {
     }
   }
 
+  /** Each vote takes longer than Ratis's longest usual time-out. */
+  @Test
+  void followersElectThoughEveryVoteIsSlow() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node leader = group.settle();
+      List<String> words = group.commit("word", 3);
+      group.links.delayVotes(Duration.ofMillis(1_100));
+      leader.stop();
+
+      await(() -> group.leaderNow().isPresent());
+      assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
   /** How much a member gets of the leader's log. */
   enum Gets {
     NO_CHANGE,

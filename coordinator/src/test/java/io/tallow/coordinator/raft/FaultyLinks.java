@@ -1,7 +1,9 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.wire.Address;
+import io.tallow.wire.RaftRequest;
 import io.tallow.wire.Request;
+import io.tallow.wire.layout.Layout;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
@@ -17,9 +19,13 @@ import java.util.function.BiPredicate;
 final class FaultyLinks {
   private record Link(Address from, Address to) {}
 
+  private static final int LARGE_BYTES = 1_400;
+
+  private final Set<Address> jammed = ConcurrentHashMap.newKeySet();
   private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
   private final Map<Address, BiPredicate<Address, Request<?>>> losses = new ConcurrentHashMap<>();
   private volatile Duration lag = Duration.ZERO;
+  private volatile Duration voteLag = Duration.ZERO;
   private volatile Random noise;
 
   /** Calls fail in this direction only. */
@@ -32,12 +38,24 @@ final class FaultyLinks {
     losses.put(from, which);
   }
 
+  /** Loses every call to or from a member whose request fills a packet. */
+  void loseLargePackets(Address member) {
+    jammed.add(member);
+  }
+
+  /** Answers come late for the requests that make a voter sync. */
+  void delayVotes(Duration everyVote) {
+    voteLag = everyVote;
+  }
+
   void delay(Duration everyCall) {
     lag = everyCall;
   }
 
   void heal() {
     cuts.clear();
+    jammed.clear();
+    voteLag = Duration.ZERO;
     losses.clear();
     lag = Duration.ZERO;
   }
@@ -55,6 +73,16 @@ final class FaultyLinks {
         if (cuts.contains(new Link(self, to))
             || losses.getOrDefault(self, (_, _) -> false).test(to, request)) {
           return lost();
+        }
+        if ((jammed.contains(self) || jammed.contains(to))
+            && Layout.of(Request.class).toBytes(request).length > LARGE_BYTES) {
+          return loop.sleep(timeout).thenCompose(_ -> lost());
+        }
+        if (voteLag.isPositive()
+            && request instanceof RaftRequest.Deliver delivery
+            && delivery.kind() == RaftRequest.Kind.VOTE) {
+          return real.call(to, request, timeout)
+              .thenCombine(loop.sleep(voteLag), (reply, _) -> reply);
         }
         if (lag.isPositive()) {
           return loop.sleep(lag).thenCompose(_ -> real.call(to, request, timeout));

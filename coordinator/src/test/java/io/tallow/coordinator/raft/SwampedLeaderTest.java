@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a large cluster, the calls that follow an election can fill the new leader's link. */
 @Timeout(90)
@@ -18,9 +17,6 @@ class SwampedLeaderTest {
   private static final int ELECTIONS_TO_LEARN_FROM = 5;
 
   @Test
-  @ExpectedToFail(
-      value = "followers are no more patient after repeated elections",
-      withExceptions = AssertionError.class)
   void leadershipSettlesThoughEveryNewLeaderIsHeldUp(@TempDir Path folder) throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, 1_000_000)) {
       boolean replaced = true;

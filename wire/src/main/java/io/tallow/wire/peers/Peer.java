@@ -47,6 +47,9 @@ final class Peer implements Destination {
   /** After this many searches in a row, only every so many ticks has one. */
   private static final int EAGER_SEARCHES = 8;
 
+  /** A full link looks like a cut on every path, and each further copy would keep it full. */
+  private static final int MOST_TRIES = 3;
+
   final Address address;
   final Punctuality punctuality = new Punctuality();
   private final Loop loop;
@@ -237,7 +240,7 @@ final class Peer implements Destination {
         call.end();
         call.cancelTries();
         call.receiver.failed(new CallFailure(CallFailure.Kind.LOST, address));
-      } else if (call.endsAt - now > 0) {
+      } else if (call.endsAt - now > 0 && call.tries < MOST_TRIES) {
         call.sendAgain(now);
       }
     }

@@ -3,6 +3,7 @@ package io.tallow.wire.simulated;
 import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
+import io.tallow.wire.layout.Layout;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,16 @@ public final class Links {
 
   private record Impairment(long delayNanos, double packetLoss) {}
 
+  /** A machine's way out, with one queue for all its requests. */
+  private static final class Uplink {
+    final long bytesASecond;
+    long freeAt;
+
+    Uplink(long bytesASecond) {
+      this.bytesASecond = bytesASecond;
+    }
+  }
+
   private static final long FIRST_RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
 
   private final World world;
@@ -28,6 +39,7 @@ public final class Links {
   private final Map<Link, Long> lastArrival = new HashMap<>();
   private final Map<Link, Impairment> impairments = new HashMap<>();
 
+  private final Map<Address, Uplink> uplinks = new HashMap<>();
   private boolean relaying = true;
   private Observer observer = (_, _, _, _) -> {};
   private double dropRate;
@@ -62,7 +74,18 @@ public final class Links {
     impairments.put(new Link(from, to), new Impairment(delay.toNanos(), packetLoss));
   }
 
+  /** Has a machine's requests leave one after another, at this rate. */
+  public void narrow(Address from, long bytesASecond) {
+    uplinks.put(from, new Uplink(bytesASecond));
+  }
+
+  /** How long a request of a narrowed machine would now wait to leave. */
+  public Duration backlog(Address from) {
+    return Duration.ofNanos(Math.max(0, uplinks.get(from).freeAt - world.nanoTime()));
+  }
+
   public void repair() {
+    uplinks.clear();
     impairments.clear();
   }
 
@@ -118,6 +141,23 @@ public final class Links {
   /** Runs {@code arrival} when, and as often as, a message on this link arrives. */
   public void send(Address from, Address to, Runnable arrival) {
     world.afterTask(() -> transmit(from, to, arrival));
+  }
+
+  /** The same for a request, whose size may matter. */
+  void send(Address from, Address to, Request<?> request, Runnable arrival) {
+    Uplink uplink = uplinks.isEmpty() ? null : uplinks.get(from);
+    if (uplink == null) {
+      send(from, to, arrival);
+      return;
+    }
+    uplink.freeAt =
+        Math.max(uplink.freeAt, world.taskTime())
+            + sizeOf(request) * 1_000_000_000 / uplink.bytesASecond;
+    world.at(uplink.freeAt, () -> transmit(from, to, arrival));
+  }
+
+  private static long sizeOf(Request<?> request) {
+    return Layout.of(Request.class).encode(request).totalBytes();
   }
 
   private void transmit(Address from, Address to, Runnable arrival) {

@@ -214,7 +214,7 @@ final class SimulatedProcess implements Loop, Network {
         call.respond(null, call.failure(CallFailure.Kind.LOST));
         world.links().sendLate(machine.address(), to, call::arrive);
       } else {
-        world.links().send(machine.address(), to, call::arrive);
+        world.links().send(machine.address(), to, request, call::arrive);
       }
     }
     return call.reply;

@@ -544,8 +544,8 @@ public sealed interface Backup extends Task {
       String progress,
       Function<List<BackupIndex.Part>, Outcome<Task, Change>> then) {
     for (Region region : regions) {
-      if (context.catalog().table(region.tableId()).isPartlyCorrected()) {
-        return context.waitOn(region.tableId(), "a delete or an update");
+      if (context.catalog().table(region.tableId()).isPartlyChanged()) {
+        return context.waitOn(region.tableId(), "a delete, an update or a transaction");
       }
     }
     return context.whenConfirmed(

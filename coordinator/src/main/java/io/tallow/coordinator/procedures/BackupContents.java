@@ -58,12 +58,18 @@ final class BackupContents {
         versions(sources.stream().filter(source -> source.id() <= table.id())));
   }
 
-  /** A hash that changes when one of these comes, goes, or changes other than by growing. */
+  /**
+   * A hash that changes when one of these comes, goes, or changes other than by plain writes and
+   * new columns. A block's rows count as a change, since a backup must have all of them or none.
+   */
   static long versions(Stream<Table> tables) {
     return tables
         .mapToLong(each -> {
           TableSchema table = each.schema();
-          long version = table.isView() ? table.version() : table.since(Reliance.WRITE);
+          long version =
+              table.isView()
+                  ? table.version()
+                  : Math.max(table.since(Reliance.WRITE), table.since(Reliance.BEGUN_READ));
           return new SplittableRandom((table.id() << Integer.SIZE) + version).nextLong()
               * (1 + 2 * each.corrections());
         })

@@ -8,7 +8,6 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
-import io.tallow.disk.backup.BackupFolder;
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -338,48 +337,25 @@ public sealed interface Restore extends Task {
   }
 
   record PrepareTable(Job job, int number) implements Filling {
-    /** The version of manifests that list them, and of the clusters that may write those. */
-    private static final int STORED_MINUTES = 3;
-
     @Override
     public Outcome<Task, Change> run(Context context) {
       if (number == job.tables()) {
         return context.next(new AwaitRegions(job));
       }
       int version = context.state().version();
+      // Nothing is copied before all tables have passed. Each is checked again in its turn, since
+      // an
+      // earlier release may have begun the restore.
+      int end = number == job.firstTable() ? job.tables() : number + 1;
       return context.call(
           job.progress(number),
           io -> {
             var index = new BackupIndex(io, job.folder());
-            return index
-                .readTable(job.edition(), number)
-                .thenCompose(copy -> checkFormats(index, copy, version));
+            return new BackupFormats(index, version)
+                .check(job.edition(), number, end)
+                .thenCompose(_ -> index.readTable(job.edition(), number));
           },
           copy -> prepare(context, copy));
-    }
-
-    /** Objects are copied as they are, and the cluster must still be able to go back a release. */
-    private static CompletableFuture<BackupIndex.TableCopy> checkFormats(
-        BackupIndex index, BackupIndex.TableCopy copy, int clusterVersion) {
-      CompletableFuture<BackupIndex.TableCopy> checked = CompletableFuture.completedFuture(copy);
-      if (clusterVersion >= STORED_MINUTES) {
-        return checked;
-      }
-      for (RegionRequest.Source region : copy.sources()) {
-        String file = BackupFolder.objectFile(region.regionId(), region.manifest());
-        checked =
-            checked
-                .thenCompose(_ -> index.folder().read(file))
-                .thenApply(manifest -> {
-                  if (manifest[0] >= STORED_MINUTES) {
-                    throw new TallowException(
-                        ErrorCode.INVALID_VALUE,
-                        "the backup holds files that this cluster's version lacks; run `tallow cluster version --turn-on` first");
-                  }
-                  return copy;
-                });
-      }
-      return checked;
     }
 
     private Outcome<Task, Change> prepare(Context context, BackupIndex.TableCopy copy) {

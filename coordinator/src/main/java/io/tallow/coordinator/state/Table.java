@@ -46,9 +46,11 @@ public record Table(
     return new Table(schema, mark, visible, truncations, dropped, pending, corrections + 1);
   }
 
-  /** Whether some of its regions may show a delete or an update that others do not show yet. */
-  public boolean isPartlyCorrected() {
-    return corrections % 2 == 1;
+  /**
+   * Whether some of its regions may still lack a delete, an update or a block that has committed.
+   */
+  public boolean isPartlyChanged() {
+    return corrections % 2 == 1 || mark == RegionSpec.Mark.HELD;
   }
 
   Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable ChangeScope newPending) {

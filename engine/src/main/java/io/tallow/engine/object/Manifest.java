@@ -1,5 +1,8 @@
 package io.tallow.engine.object;
 
+import static io.tallow.model.version.ManifestVersions.VERSION_WITH_DIGEST;
+import static io.tallow.model.version.ManifestVersions.VERSION_WITH_MINUTES;
+import static io.tallow.model.version.ManifestVersions.VERSION_WITH_SECTIONS;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.engine.series.Cover;
@@ -28,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Manifest {
   public static final Manifest EMPTY =
       new Manifest(List.of(), List.of(), 0, List.of(), Sections.NONE, Corrections.NONE, List.of());
-
-  private static final int VERSION_WITH_DIGEST = 2;
-  private static final int VERSION_WITH_MINUTES = 3;
-  private static final int VERSION_WITH_SECTIONS = 4;
 
   private final List<Run> runs;
   private final List<StoredObject> objects;

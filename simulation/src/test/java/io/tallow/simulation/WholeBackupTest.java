@@ -1,0 +1,119 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.procedures.Backup;
+import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup that succeeds restores every row and constraint, or its restore is refused at once. */
+final class WholeBackupTest {
+  private static final String DATABASE = "south";
+
+  private final Stage stage = new Stage(1);
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void createDatabase() {
+    stage.stopLoad();
+    sql("CREATE DATABASE south WITH (regions = 16)");
+  }
+
+  @Test
+  void itWaitsForTheRowsOfABlockThatHasCommitted() {
+    sql("CREATE TABLE closed (id BIGINT PRIMARY KEY, note TEXT)");
+    sql("CREATE TABLE open (id BIGINT PRIMARY KEY, note TEXT)");
+    sql("INSERT INTO open VALUES (1, 'moved')");
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    var backup = new CompletableFuture<Long>();
+    stage.atCommit(
+        () -> stage.isAt("block", "store_rows"),
+        () -> {
+          disks.forEach(Machine::pause);
+          stage.world.schedule(Duration.ofMillis(700), () -> disks.forEach(Machine::resume));
+          stage
+              .start(new Operation.Backup(DATABASE, folder.toString()))
+              .thenAccept(started -> backup.complete(started.id()));
+        });
+
+    sql("BEGIN; INSERT INTO closed SELECT * FROM open; DELETE FROM open WHERE id = 1; COMMIT");
+
+    restoreAfter(stage.await(backup));
+    assertThat(sql("SELECT note FROM copy.closed")).isEqualTo("[[moved]]");
+    assertThat(sql("SELECT note FROM copy.open")).isEqualTo("[]");
+  }
+
+  @Test
+  void aUniqueValueThatChangesRowsBetweenTwoRegionsCopiesIsRestoredOnce() {
+    sql("CREATE TABLE t (id BIGINT PRIMARY KEY, modem BIGINT UNIQUE) WITH (regions = 64)");
+    sql("INSERT INTO t SELECT n, n FROM generate_series(1, 200) n");
+    stage.atCommit(
+        () ->
+            stage.isAt("backup", "copy")
+                && !((Backup.Copy) stage.running("backup").step()).parts().isEmpty(),
+        () -> stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), true)));
+    long backup = startBackup();
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    sql("INSERT INTO t SELECT n, 201 - n FROM generate_series(1, 200) n");
+
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(backup, false)));
+    restoreAfter(backup);
+    assertThat(sql("SELECT count(DISTINCT modem) FROM copy.t")).isEqualTo("[[200]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER)",
+        "CREATE TABLE t (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES ('a', 1)"
+      })
+  void anEarlierClusterVersionRefusesItBeforeItMakesATable(String statements) {
+    sql("CREATE TABLE plain (k TEXT PRIMARY KEY, n BIGINT)");
+    List.of(statements.split("; ")).forEach(this::sql);
+    finish(startBackup());
+    Stage older = RebootedCoordinatorsTest.atVersion(4);
+
+    long id = older.await(older.start(new Operation.Restore("copy", folder.toString(), null))).id();
+    older.until(
+        "its end", () -> older.ledger().result(id) != null || older.isAt("restore", "copy"));
+
+    assertThat(older.ledger().result(id)).asString().contains("version 5", "--turn-on");
+    assertThat(older.state().catalog().findDatabase("copy")).isNull();
+  }
+
+  private long startBackup() {
+    return stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
+  }
+
+  private void finish(long backup) {
+    stage.until("the backup", () -> stage.ledger().result(backup) != null);
+    assertThat(stage.ledger().result(backup).failure()).isNull();
+  }
+
+  private void restoreAfter(long backup) {
+    finish(backup);
+    var restore = new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE);
+    assertThat(stage.run(restore).failure()).isNull();
+  }
+
+  private String sql(String statements) {
+    Answer answer = client.decide(DATABASE, statements);
+    assertThat(answer.error()).as(statements).isEmpty();
+    return answer.rows().rows().toString();
+  }
+}

@@ -318,6 +318,13 @@ public final class SqlEngine {
               .transaction()
               .commitExplicitly(session.backend())
               .thenCompose(_ -> command(session, commit));
+      // The statements before it join the transaction, and are answered before its commit.
+      case SessionCommand.Begin begin when !session.transaction().block().isEmpty() ->
+          session
+              .transaction()
+              .block()
+              .watchRemovedRows(session.backend())
+              .thenCompose(_ -> command(session, begin));
       case SessionCommand command -> command(session, command);
     };
   }

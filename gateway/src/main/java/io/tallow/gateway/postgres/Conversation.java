@@ -341,7 +341,7 @@ final class Conversation implements Stage, Seniority.Sender {
         return storeBatch().thenCompose(_ -> commitImplicitBlock()).thenRun(this::sendWithheldTag);
       }
       case 'H' -> {
-        return storeBatch();
+        return storeBatch().thenCompose(_ -> watchRemovedRows());
       }
       case 'P' -> {
         return parse(message);
@@ -378,6 +378,16 @@ final class Conversation implements Stage, Seniority.Sender {
             use(new Portal(cursors, session, replies, commit, List.of(), List.of()))
                 .ahead((own, _) -> transaction.commitBlock(own.backend(), null)))
         .thenCompose(_ -> transaction.releaseLocks());
+  }
+
+  /** A Flush lets the client see the reply to a TRUNCATE that commits only at the next Sync. */
+  private CompletableFuture<?> watchRemovedRows() {
+    if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
+      return completedFuture(this);
+    }
+    var watch = new Prepared(new SessionCommand.Empty(), lastDefinition, List.of(), 0);
+    return use(new Portal(cursors, session, replies, watch, List.of(), List.of()))
+        .ahead((own, _) -> transaction.block().watchRemovedRows(own.backend()));
   }
 
   private CompletableFuture<?> runAll(List<Statement> statements, String text) {

@@ -52,8 +52,15 @@ final class WriteCounts {
           List<Long> counts = new ArrayList<>();
           for (Route route : routes) {
             List<Long> tenure = List.of(route.regionId(), route.epoch());
+            Long count = written.get(tenure);
+            if (count == null) {
+              throw new TallowException(
+                      ErrorCode.UNAVAILABLE,
+                      "region " + route.regionId() + " is opening, moving or splitting")
+                  .withoutEffect();
+            }
             counts.addAll(tenure);
-            counts.add(written.getOrDefault(tenure, 0L));
+            counts.add(count);
           }
           return counts;
         });

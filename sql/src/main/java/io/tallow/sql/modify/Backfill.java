@@ -12,6 +12,10 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.run.Draining;
+import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Name;
+import io.tallow.sql.syntax.Syntax;
+import io.tallow.sql.syntax.TableName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * An INSERT ... SELECT ... ON CONFLICT DO NOTHING of any size. Storing a row twice changes nothing,
- * so one that has too many rows to list is stored in pieces, as any large load is.
+ * An INSERT ... SELECT of any size, whose ON CONFLICT keeps every stored value. Storing a row twice
+ * changes nothing, so one that has too many rows to list is stored in pieces, as any large load is.
  */
 final class Backfill {
   /**
@@ -39,6 +43,28 @@ final class Backfill {
   Backfill(Session session, Function<List<List<Constant>>, CompletableFuture<Effect>> effects) {
     this.session = session;
     this.effects = effects;
+  }
+
+  /**
+   * Whether it does nothing on a conflict, or only sets each {@code f = coalesce(t.f, EXCLUDED.f)}.
+   */
+  static boolean keepsStoredValues(Modification.Upsert upsert) {
+    Modification.Conflict conflict = upsert.conflict();
+    return conflict != null
+        && conflict.assignments().stream()
+            .allMatch(each ->
+                each.value() instanceof Syntax.Call call
+                    && call.name().equals("coalesce")
+                    && call.arguments().size() == 2
+                    && names(call.arguments().getFirst(), upsert.alias().text(), each.column())
+                    && names(call.arguments().getLast(), "excluded", each.column()));
+  }
+
+  private static boolean names(Syntax value, String row, Name field) {
+    return value instanceof Syntax.ColumnName(TableName table, Name column)
+        && table != null
+        && table.name().text().equalsIgnoreCase(row)
+        && column.text().equals(field.text());
   }
 
   /** Stores all but the last piece, and gives the effect of that one. */

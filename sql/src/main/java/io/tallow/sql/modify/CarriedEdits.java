@@ -15,6 +15,7 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.plan.Expressions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
@@ -62,12 +64,47 @@ record CarriedEdits(Session session, TableSchema table) {
         });
   }
 
-  /** Takes away some fields under each key. Only a committed value needs a correction. */
+  /**
+   * Has the commit fail unless just those of the keys have a row that the statement found stored.
+   */
+  CompletableFuture<?> relyOn(Set<RowKey> keys, Set<RowKey> stored) {
+    int atOnce = Math.ceilDiv(Edits.MOST_VALUES / 4, table.columns().size());
+    CompletableFuture<?> done = CompletableFuture.completedFuture(this);
+    for (List<RowKey> some : keys.stream().gather(Gatherers.windowFixed(atOnce)).toList()) {
+      done =
+          done.thenCompose(_ -> committed(new LinkedHashSet<>(some)))
+              .thenAccept(found -> {
+                carryAsCommitted(some, found);
+                // Only the block's own earlier statements may account for a difference.
+                carry(
+                    some.stream()
+                        .filter(key -> stored.contains(key) != found.containsKey(key))
+                        .map(key ->
+                            Edits.edit(table, key, stored.contains(key) ? List.of() : null, null))
+                        .toList(),
+                    Correction.Edit::before,
+                    List.of(),
+                    RowEffect.READ,
+                    RowEffect.READ_AS_ABSENT);
+              });
+    }
+    return done;
+  }
+
+  private void carryAsCommitted(Collection<RowKey> keys, Map<RowKey, List<Constant>> found) {
+    carry(
+        keys.stream().map(key -> Edits.edit(table, key, found.get(key), null)).toList(),
+        Correction.Edit::before,
+        table.fields(),
+        RowEffect.COMMITTED,
+        RowEffect.NOT_COMMITTED);
+  }
+
+  /** Takes away some fields under each key. Another client may fill one that is empty now. */
   CompletableFuture<?> clear(List<RowKey> keys, BiPredicate<RowKey, Column> isCleared) {
     List<Column> fields = table.fields();
     return committed(new LinkedHashSet<>(keys))
         .thenAccept(found -> {
-          List<Correction.Edit> corrected = new ArrayList<>();
           Map<List<Column>, List<Correction.Edit>> byCleared = new LinkedHashMap<>();
           for (RowKey key : keys) {
             List<Column> cleared =
@@ -77,18 +114,8 @@ record CarriedEdits(Session session, TableSchema table) {
             List<Constant> before = found.get(key);
             Correction.Edit edit = Edits.edit(table, key, before, nulls);
             byCleared.computeIfAbsent(cleared, _ -> new ArrayList<>()).add(edit);
-            if (before != null
-                && cleared.stream()
-                    .anyMatch(field -> before.get(fields.indexOf(field)).hasValue())) {
-              corrected.add(edit);
-            }
           }
-          carry(
-              corrected,
-              Correction.Edit::before,
-              fields,
-              RowEffect.COMMITTED,
-              RowEffect.NOT_COMMITTED);
+          carryAsCommitted(keys, found);
           byCleared.forEach((cleared, edits) ->
               carry(edits, Correction.Edit::after, cleared, RowEffect.ASSIGN, RowEffect.REMOVE));
         });

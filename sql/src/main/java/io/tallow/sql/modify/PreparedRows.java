@@ -34,6 +34,7 @@ public final class PreparedRows {
   private final IntFunction<Targets> targets;
   private final StoredTimes times;
   private InsertedRows rows;
+  private Set<RowKey> lookedUp = Set.of();
   private Set<RowKey> foundStored = Set.of();
 
   /** What to try first, if the times of the rows have not been matched. */
@@ -137,6 +138,7 @@ public final class PreparedRows {
             }
           }
           rows = GivenRows.replacing(rows, spared);
+          lookedUp = inDoubt;
         });
   }
 
@@ -166,6 +168,14 @@ public final class PreparedRows {
                   ? matchTimes().thenCompose(_ -> write()).thenApply(_ -> true)
                   : failedFuture(failure));
     }
+    CompletableFuture<?> noted =
+        session.carries(table)
+            ? new CarriedEdits(session, table).relyOn(lookedUp, foundStored)
+            : completedFuture(this);
+    return noted.thenCompose(_ -> store());
+  }
+
+  private CompletableFuture<Void> store() {
     CompletableFuture<?> written =
         !completion.isNeedless() && completion.areAllNew()
             ? session.backend().write(table, rows)

@@ -1,0 +1,50 @@
+package io.tallow.acceptance.sql;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A commit fails if a row is no longer as one of the transaction's statements took it to be. */
+class BlockConflictsTest extends InDatabase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "a BIGINT NOT NULL | (k, b) VALUES ('old', 2) | DELETE FROM t WHERE k = 'old'",
+        "a BIGINT, id UUID DEFAULT gen_random_uuid() | (k, b) VALUES ('new', 2) | INSERT INTO t (k, a) VALUES ('new', 3)",
+        "a BIGINT | (k, a, b) VALUES ('new', NULL, 2) | INSERT INTO t (k, a) VALUES ('new', 3)",
+        "a BIGINT, c BIGINT | (k, b, c) VALUES ('old', 2, NULL) | INSERT INTO t (k, c) VALUES ('old', 3)"
+      })
+  void anInsertReliesOnTheRowThatItFound(String columns, String own, String others)
+      throws Exception {
+    run("CREATE TABLE t (k TEXT PRIMARY KEY, b BIGINT, " + columns + ")");
+    run("INSERT INTO t (k, a) VALUES ('old', 1)");
+    run("BEGIN; INSERT INTO t " + own);
+    cluster.http().execute(database, others);
+    refuse("COMMIT", "40001", "serialize");
+    expect("SELECT count(b) FROM t", "[[0]]");
+  }
+
+  @Test
+  void manyRowsThatRelyOnBeingNewCommit() throws Exception {
+    run(
+        "CREATE TABLE t (k INTEGER PRIMARY KEY, a BIGINT NOT NULL, b BIGINT, at TIMESTAMPTZ DEFAULT now())");
+    run("BEGIN; INSERT INTO t (k, a, b) SELECT g, 1, NULL FROM generate_series(1, 100000) g");
+    run("INSERT INTO t (k, b) VALUES (7, 2); COMMIT");
+    expect("SELECT count(at), count(a), count(b) FROM t", "[[100000, 100000, 1]]");
+  }
+
+  @Test
+  void aTruncateBeforeBeginRemovesNoLaterRow() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    try (var simple = cluster.connect(database + "?preferQueryMode=simple")) {
+      connection.close();
+      connection = simple;
+      run("TRUNCATE t; BEGIN");
+      cluster.http().store(database, "t n=1i");
+      refuse("COMMIT", "40001", "may have written");
+      expect("SELECT n FROM t", "[[1]]");
+    }
+  }
+}

@@ -111,7 +111,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     releasePlan();
     latest = plan;
     plan.chargeTo(job.memory());
-    plan.expireBy(expiryNanos);
+    plan.expireBy(expiryNanos, rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
     plan.allowRowsOf(router.mirror().mostRowBytes());
     if (changed != null) {
       plan.follow(changed);

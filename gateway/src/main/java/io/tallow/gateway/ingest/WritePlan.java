@@ -57,6 +57,7 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
+  private long statementAgeNanos;
   private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
   private @Nullable Reservation memory;
   private long encodedBytes;
@@ -160,14 +161,21 @@ public final class WritePlan {
         "the series is new, and the database is at its max_series of " + full.quota());
   }
 
-  void expireBy(long nanos) {
+  /**
+   * A statement goes by the time at which it began, so that a long copy does not fail at a row
+   * which has expired since it was read. A materialized view could not count such a row.
+   */
+  void expireBy(long nanos, long sinceStatementBegan) {
+    statementAgeNanos = sinceStatementBegan;
     expiryNanos = nanos;
   }
 
   /** The earliest time that a table's TTL allows, or that a new table's would. */
   long earliestTime(@Nullable TableView table) {
     long ttlNanos = table == null ? database().options().ttlNanos() : table.schema().ttlNanos();
-    return ttlNanos == 0 ? Long.MIN_VALUE : expiryNanos - ttlNanos;
+    boolean hasViews = table != null && !table.schema().allRollups().isEmpty();
+    long now = hasViews ? expiryNanos : expiryNanos - statementAgeNanos;
+    return ttlNanos == 0 ? Long.MIN_VALUE : now - ttlNanos;
   }
 
   long latestTime() {

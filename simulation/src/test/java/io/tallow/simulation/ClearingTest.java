@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row whose NULL clears a field is stored in one step. */
 final class ClearingTest extends SqlStage {
@@ -94,7 +93,6 @@ final class ClearingTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("a correction refuses a text of more than 64 KB")
   void longTextsAreStoredBesideANull() {
     run(insert(1, "1500, NULL"));
     run("INSERT INTO orders SELECT g, NULL, repeat('€', 70000) FROM generate_series(1, 50) g");

@@ -40,7 +40,6 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("the erasure goes by the owner's clock")
   void aDeleteOnASlowOwnerRemovesAllSealedBuckets() {
     run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
     awaitUpkeep();

@@ -63,7 +63,11 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
       long nowNanos,
       Function<Manifest, Editor.Reader> readers) {
     ScanPlan scan = where.scanOf(table).withoutSeriesOfLostTags(table);
-    long oldestLive = table.oldestLiveTime(nowNanos);
+    // The buckets may have been sealed by a clock that was ahead of this one.
+    long oldestLive =
+        table.allRollups().stream()
+            .mapToLong(rollup -> StoredRollup.in(manifest, rollup.contents()).sealedBefore())
+            .reduce(table.oldestLiveTime(nowNanos), Math::max);
     CompletableFuture<?> done = completedFuture(this);
     if (!scan.fieldsOfRowFilter().isEmpty() || scan.minTime() >= oldestLive) {
       return done;

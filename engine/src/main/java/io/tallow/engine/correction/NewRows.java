@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.memtable.PagePool;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Vector;
@@ -16,7 +14,7 @@ import java.util.List;
 
 /** Collects computed rows in a memtable of their own. Each is first charged to {@link Scratch}. */
 public final class NewRows {
-  private static final int MOST_TEXT_BYTES = 64 << 10;
+
   private static final int BATCH_BYTES = 64 << 10;
 
   private final int firstTagId;
@@ -39,11 +37,7 @@ public final class NewRows {
       case Vector.Longs longs -> row.integerField(columnId, longs.values()[index]);
       case Vector.Texts texts -> {
         byte[] text = texts.get(index).getBytes(UTF_8);
-        if (text.length > MOST_TEXT_BYTES) {
-          throw new TallowException(
-              ErrorCode.LIMIT_EXCEEDED,
-              "a text field can hold at most " + MOST_TEXT_BYTES + " bytes");
-        }
+
         requireRoomToCopy((long) row.size() + text.length);
         row.textField(columnId, text, 0, text.length);
       }

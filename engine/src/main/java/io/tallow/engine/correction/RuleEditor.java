@@ -1,5 +1,6 @@
 package io.tallow.engine.correction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * its first such row to its last.
  */
 final class RuleEditor implements Editor {
+  private static final int MOST_TEXT_BYTES = 64 << 10;
+
   private static final int MOST_STRETCHES = 16 << 10;
 
   /** A cover of single rows pays only while it is much smaller than they are. */
@@ -250,6 +253,9 @@ final class RuleEditor implements Editor {
       boolean isMatch = match < matches.length && matches[match] == row;
       if (isMatch ? !assignments.isEmpty() : Cover.stretchAt(stretches, times[row]) >= 0) {
         for (int i = 0; i < ids.size(); i++) {
+          if (isMatch) {
+            requireShort(newValues.get(i), match);
+          }
           NewRows.addField(
               series.row,
               ids.get(i),
@@ -296,5 +302,16 @@ final class RuleEditor implements Editor {
       }
     }
     return passing.build().toArray();
+  }
+
+  /** No gateway sees the values that a rule computes, so none has held their rows to its limit. */
+  private static void requireShort(Vector values, int index) {
+    if (values instanceof Vector.Texts texts
+        && !texts.isNull(index)
+        && texts.get(index).getBytes(UTF_8).length > MOST_TEXT_BYTES) {
+      throw new TallowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "an UPDATE can set a text of at most " + MOST_TEXT_BYTES + " bytes");
+    }
   }
 }

@@ -294,7 +294,7 @@ final class ColumnarRegion implements RegionStore {
   public @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full) {
     Manifest contents = readable();
     Corrections.Staged staged = contents.corrections().staged();
-    if (staged != null && staged.tableId() != schema.id()) {
+    if (staged != null && hasForeignStage(schema)) {
       return settle(staged.id(), false, nowNanos);
     }
     int held =
@@ -439,6 +439,12 @@ final class ColumnarRegion implements RegionStore {
         }
       }
     };
+  }
+
+  @Override
+  public boolean hasForeignStage(TableSchema schema) {
+    Corrections.Staged staged = versions.current().manifest.corrections().staged();
+    return staged != null && staged.tableId() != schema.id();
   }
 
   @Override

@@ -98,6 +98,9 @@ public interface RegionStore {
   /** Returns the id of the correction that is staged, if there is one. */
   OptionalLong stagedCorrection();
 
+  /** Whether the staged correction came with another table's objects, and so never takes effect. */
+  boolean hasForeignStage(TableSchema schema);
+
   /** Tells whether it should compact before another correction, to free the memory of masks. */
   boolean hasTooManyMasks();
 

@@ -413,6 +413,7 @@ public record TableSchema(
 
   /**
    * Returns a version far ahead, which no earlier plan suits and whose new columns get later ids.
+   * It skips as many serial values as versions.
    */
   public TableSchema skipping(long versions, int columnIds) {
     return new TableSchema(
@@ -432,7 +433,11 @@ public record TableSchema(
         null,
         ttlCut,
         rollups,
-        declared);
+        serialColumn() == null
+            ? declared
+            : declaration()
+                .withSerialPast(
+                    Math.min(declaration().lastSerial(), Long.MAX_VALUE - versions) + versions));
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */

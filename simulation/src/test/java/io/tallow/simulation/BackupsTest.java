@@ -478,23 +478,21 @@ final class BackupsTest {
   }
 
   @Test
-  void anUnchangedObjectIsReadBackOnlyOnce() throws IOException {
+  void everyBackupMendsAnObjectThatHasDecayedInSilence() throws IOException {
     Scene scene = new Scene(10, folders);
     scene.write("east", "t", 0, 100);
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     List<Path> objects = scene.objects().keySet().stream().sorted().toList();
 
-    // Only a reading could find this damage, and would mend it.
+    // Only a reading could find this damage.
     Path decayed = objects.getFirst();
     FileTime written = Files.getLastModifiedTime(decayed);
     flipABit(decayed);
-    byte[] damaged = Files.readAllBytes(decayed);
     Files.setLastModifiedTime(decayed, written);
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
-    assertThat(decayed).hasBinaryContent(damaged);
+    assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
 
-    Files.write(decayed, damaged);
     Files.delete(objects.getLast());
     assertThat(scene.run(scene.add("east", 1))).isEmpty();
     assertThat(scene.restore(0, null)).isEqualTo("[[100]]");

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WholeBackupTest {
   private static final String DATABASE = "south";
 
-  private final Stage stage = new Stage(1);
+  private final Stage stage = new Stage(1, Duration.ofMinutes(5));
   private final TextClient client = new TextClient(stage.world, stage.cluster);
 
   @TempDir Path folder;
@@ -50,7 +50,7 @@ final class WholeBackupTest {
               .thenAccept(started -> backup.complete(started.id()));
         });
 
-    sql("BEGIN; INSERT INTO closed SELECT * FROM open; DELETE FROM open WHERE id = 1; COMMIT");
+    sql("BEGIN; INSERT INTO closed SELECT * FROM open; TRUNCATE open; COMMIT");
 
     restoreAfter(stage.await(backup));
     assertThat(sql("SELECT note FROM copy.closed")).isEqualTo("[[moved]]");
@@ -94,6 +94,54 @@ final class WholeBackupTest {
 
     assertThat(older.ledger().result(id)).asString().contains("version 5", "--turn-on");
     assertThat(older.state().catalog().findDatabase("copy")).isNull();
+  }
+
+  @Test
+  void aRestoreAsksOnlyOnceAViewsBucketHasExpired() {
+    sql("CREATE TABLE t (time TIMESTAMP, k TEXT, n BIGINT, PRIMARY KEY (k, time))");
+    sql("INSERT INTO t VALUES (now() - INTERVAL '7170 seconds', 'a', 1)");
+    sql(
+        "CREATE MATERIALIZED VIEW v WITH (ttl = '2 hours') AS"
+            + " SELECT date_bin(INTERVAL '1 second', time) AS time, sum(n) FROM t GROUP BY 1");
+    sql("ALTER TABLE t SET (ttl = '1 hour')");
+    finish(startBackup());
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.run(new Operation.Restore("early", folder.toString(), null)).failure())
+        .isNull();
+
+    stage.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(
+            String.valueOf(
+                stage.run(new Operation.Restore("late", folder.toString(), null)).failure()))
+        .contains("view \"v\"", "--ttl none");
+  }
+
+  @Test
+  void aCorrectionThatWasStagedInTheBackupHoldsUpNoWrite() {
+    sql(
+        "CREATE TABLE t (time TIMESTAMP, k TEXT, n BIGINT NOT NULL, m BIGINT, PRIMARY KEY (k, time))");
+    assertThat(stage.await(client.write(DATABASE, "t,k=a n=1i 1")).error()).isEmpty();
+    stage.hold("commit", true);
+    var update = client.sql(DATABASE, "UPDATE t SET n = 2");
+    stage.world.runFor(Duration.ofSeconds(1));
+    long backup = startBackup();
+    finish(backup);
+    assertThat(update).isNotDone();
+    stage.hold("commit", false);
+    restoreAfter(backup);
+
+    assertThat(stage.await(client.write("copy", "t,k=a m=3i 1")).error()).isEmpty();
+    assertThat(sql("SELECT n, m FROM copy.t")).isEqualTo("[[1, 3]]");
+  }
+
+  @Test
+  void aSchemaFromAnOlderFolderSkipsTheSerialValuesGivenSince() {
+    sql("CREATE TABLE t (id SERIAL PRIMARY KEY, name TEXT)");
+    var catalog = stage.state().catalog();
+    var older = catalog.findTable(catalog.database(DATABASE).id(), "t").schema();
+
+    assertThat(older.skipping(1000, 10).declaration().lastSerial()).isEqualTo(1000);
   }
 
   private long startBackup() {

@@ -12,11 +12,13 @@ import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
@@ -271,24 +273,21 @@ public sealed interface Restore extends Task {
       return context.call(
           job.progress(number),
           io -> new BackupIndex(io, job.folder()).readTable(job.edition(), number),
-          copy -> copy.schema().ttlNanos() == 0 ? next(context) : findOldest(context, copy));
+          copy ->
+              copy.schema().ttlNanos() == 0
+                  ? checkViews(context, copy, 0)
+                  : findOldest(context, copy));
     }
 
     private Outcome<Task, Change> findOldest(Context context, BackupIndex.TableCopy copy) {
-      OwnerChooser workers = context.owners(1);
-      if (workers == null) {
-        return context.waitForNodes("a storage node");
-      }
-      long worker = workers.choose(new Region.Group(job.databaseId(), 0));
-      var request = new RegionRequest.FindOldest(job.folder(), copy.sources());
-      return context.call(
-          job.progress(number),
-          context.folders().copy(worker, request),
-          oldest -> judge(context, worker, copy, oldest.time()));
+      return ask(
+          context,
+          new RegionRequest.FindOldest(job.folder(), copy.sources()),
+          oldest -> judge(context, copy, oldest.time()));
     }
 
     private Outcome<Task, Change> judge(
-        Context context, long worker, BackupIndex.TableCopy copy, long oldestStored) {
+        Context context, BackupIndex.TableCopy copy, long oldestStored) {
       TableSchema table = copy.schema();
       long now = context.expiryTime();
       if (now == Probe.UNKNOWN_TIME) {
@@ -296,39 +295,86 @@ public sealed interface Restore extends Task {
       }
       long oldestLive = table.oldestLiveTime(now);
       if (Math.max(oldestStored, table.expiredBefore()) >= oldestLive) {
-        return next(context);
+        return checkViews(context, copy, 0);
       }
       if (oldestStored >= table.expiredBefore() || context.state().version() < 5) {
-        return refuse(table, oldestLive);
+        return refuse("table", table.name(), oldestLive);
       }
       // Its objects also hold rows that had expired before the backup, so their bounds cannot tell.
+      return search(
+          context,
+          copy,
+          anyRow(table, table.expiredBefore(), oldestLive),
+          found ->
+              found ? refuse("table", table.name(), oldestLive) : checkViews(context, copy, 0));
+    }
+
+    /** A materialized view may be all that is left of its rows. */
+    private Outcome<Task, Change> checkViews(
+        Context context, BackupIndex.TableCopy copy, int from) {
+      TableSchema table = copy.schema();
+      if (from == table.allRollups().size() || context.state().version() < Rollup.SINCE) {
+        return next(context);
+      }
+      Rollup view = table.allRollups().get(from);
+      if (view.ttlNanos() == 0) {
+        return checkViews(context, copy, from + 1);
+      }
+      long now = context.expiryTime();
+      if (now == Probe.UNKNOWN_TIME) {
+        return context.waitForTime();
+      }
+      long oldestHeld = RollupQuery.of(view.contents()).periodStart(view.expiredBefore());
+      long oldestLive = RollupQuery.oldestLiveTime(table, view, now);
+      if (oldestLive <= oldestHeld) {
+        return checkViews(context, copy, from + 1);
+      }
+      return search(
+          context,
+          copy,
+          anyRow(RollupQuery.tableOf(table, view), oldestHeld, oldestLive),
+          found ->
+              found
+                  ? refuse("materialized view", view.name(), oldestLive)
+                  : checkViews(context, copy, from + 1));
+    }
+
+    private static ScanPlan anyRow(TableSchema table, long from, long before) {
       Column time = table.timeColumn();
       var oneTime =
           new ScanPlan.RawRows(
               List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
-      ScanPlan expiredSince =
-          ScanPlan.of(table, table.expiredBefore(), oldestLive - 1, List.of(), null, null, oneTime);
-      if (context.state().leases().findLive(worker) == null) {
-        return context.next(this);
-      }
-      return context.call(
-          job.progress(number),
-          context
-              .folders()
-              .copy(
-                  worker,
-                  new RegionRequest.SearchBackup(job.folder(), copy.sources(), expiredSince)),
-          search -> search.found() ? refuse(table, oldestLive) : next(context));
+      return ScanPlan.of(table, from, before - 1, List.of(), null, null, oneTime);
     }
 
-    private static Outcome<Task, Change> refuse(TableSchema table, long oldestLive) {
+    private Outcome<Task, Change> search(
+        Context context,
+        BackupIndex.TableCopy copy,
+        ScanPlan plan,
+        Function<Boolean, Outcome<Task, Change>> then) {
+      return ask(
+          context,
+          new RegionRequest.SearchBackup(job.folder(), copy.sources(), plan),
+          search -> then.apply(search.found()));
+    }
+
+    private <R> Outcome<Task, Change> ask(
+        Context context, RegionRequest<R> request, Function<R, Outcome<Task, Change>> then) {
+      OwnerChooser workers = context.owners(1);
+      if (workers == null) {
+        return context.waitForNodes("a storage node");
+      }
+      long worker = workers.choose(new Region.Group(job.databaseId(), 0));
+      return context.call(job.progress(number), context.folders().copy(worker, request), then);
+    }
+
+    private static Outcome<Task, Change> refuse(String kind, String name, long oldestLive) {
       throw new TallowException(
           ErrorCode.INVALID_VALUE,
-          ("the rows of table \"%s\" from before %s have passed its TTL since the backup. Restore with"
+          ("the rows of %s \"%s\" from before %s have passed its TTL since the backup. Restore with"
                   + " --ttl none to get every row back and lift the tables' TTLs, or with --ttl keep to leave such rows out")
               .formatted(
-                  table.name(),
-                  Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
+                  kind, name, Instant.EPOCH.plusNanos(oldestLive).truncatedTo(ChronoUnit.SECONDS)));
     }
 
     private Outcome<Task, Change> next(Context context) {
@@ -359,8 +405,10 @@ public sealed interface Restore extends Task {
     }
 
     private Outcome<Task, Change> prepare(Context context, BackupIndex.TableCopy copy) {
-      long tableId = context.state().nextId();
       TableSchema source = copy.schema();
+      // Regions know a correction that was staged in the backup by its table's id.
+      long free = context.state().nextId();
+      long tableId = free == source.id() ? free + 1 : free;
       TableSchema schema =
           SchemaEditor.transplant(
               job.liftsTtl()

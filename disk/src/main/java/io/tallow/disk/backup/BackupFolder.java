@@ -214,19 +214,6 @@ public record BackupFolder(Loop loop, String path) {
     });
   }
 
-  /**
-   * A text that stays the same for as long as nobody changes the file. Empty if that is missing.
-   */
-  public CompletableFuture<Optional<String>> stamp(String file) {
-    return run(store -> {
-      try {
-        return Optional.of(store.stamp(DATA + "/" + file));
-      } catch (NoSuchFileException _) {
-        return Optional.empty();
-      }
-    });
-  }
-
   public CompletableFuture<byte[]> read(String file) {
     return read(file, new Parcel());
   }

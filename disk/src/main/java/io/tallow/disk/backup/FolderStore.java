@@ -10,7 +10,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 
 /**
@@ -38,12 +37,6 @@ record FolderStore(Path root, long writer) implements Store {
   public boolean isEmptyFile(String name) throws IOException {
     Path file = existing().resolve(name);
     return Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && Files.size(file) == 0;
-  }
-
-  @Override
-  public String stamp(String file) throws IOException {
-    var about = Files.readAttributes(existing().resolve(file), BasicFileAttributes.class);
-    return about.size() + " " + about.lastModifiedTime() + " " + about.fileKey();
   }
 
   /** It needs no right to write, so a backup can be restored from read-only media. */

@@ -101,13 +101,6 @@ record S3Store(String bucket, String prefix) implements Store {
   }
 
   @Override
-  public String stamp(String file) throws IOException {
-    var about =
-        call(file, s3 -> s3.headObject(request -> request.bucket(bucket).key(prefix + file)));
-    return about.contentLength() + " " + about.lastModified() + " " + about.eTag();
-  }
-
-  @Override
   public byte[] read(String file, Parcel through) throws IOException {
     call(
         file,

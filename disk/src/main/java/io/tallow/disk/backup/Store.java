@@ -26,9 +26,6 @@ interface Store {
   /** False for a folder too. */
   boolean isEmptyFile(String name) throws IOException;
 
-  /** A text that changes whenever the file is written or replaced. It reads none of the file. */
-  String stamp(String file) throws IOException;
-
   byte[] read(String file, Parcel through) throws IOException;
 
   default byte[] read(String file) throws IOException {

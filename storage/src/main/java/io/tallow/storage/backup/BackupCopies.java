@@ -5,6 +5,7 @@ import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.config.HeapShare;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
@@ -32,12 +33,15 @@ public final class BackupCopies {
   private record Checked(String backupId, Set<String> files) {}
 
   private record Search(
-      String folder, List<RegionRequest.Source> regions, long minTime, long maxTime) {}
+      String folder,
+      List<RegionRequest.Source> regions,
+      ScanPlan.Table table,
+      long minTime,
+      long maxTime) {}
 
   private final Services services;
   private final CopyMemory memory;
   private final Map<Region, Checked> checked = new WeakHashMap<>();
-  private final Map<Region, ComparedFiles> compared = new WeakHashMap<>();
   private final Map<Export, CompletableFuture<RegionRequest.Exported>> exports = new HashMap<>();
   private final Map<RegionRequest.Import, CompletableFuture<Done>> imports = new HashMap<>();
   private final Map<RegionRequest.FindOldest, CompletableFuture<RegionRequest.Oldest>> searches =
@@ -92,6 +96,7 @@ public final class BackupCopies {
         new Search(
             request.folder(),
             request.regions(),
+            request.plan().table(),
             request.plan().minTime(),
             request.plan().maxTime());
     return join(rowSearches, key, () -> searchInTurn(request))
@@ -147,62 +152,42 @@ public final class BackupCopies {
     // Newest first: the manifest is the one object that the next flush deletes despite the pin.
     List<ObjectName> objects =
         region.store().liveObjects().stream().sorted(Comparator.reverseOrder()).toList();
-    comparedOf(region).retain(Set.copyOf(objects));
     var reply = new RegionRequest.Exported(region.folder().manifest(), objects);
     CompletableFuture<Done> copied = CompletableFuture.completedFuture(Done.DONE);
     for (ObjectName object : objects) {
-      var file = new ComparedFiles.File(folder.path(), request.filedUnder(), object);
-      copied = copied.thenCompose(_ -> copy(region, folder, file, request.backupId()));
+      copied = copied.thenCompose(_ -> copy(region, folder, object, request));
     }
     return copied.whenComplete((_, _) -> pinned.close()).thenApply(_ -> reply);
   }
 
   /** It stops when the region has left or the backup has ended, since nobody then waits for it. */
   private CompletableFuture<Done> copy(
-      Region region, BackupFolder to, ComparedFiles.File file, String backupId) {
+      Region region, BackupFolder to, ObjectName object, RegionRequest.Export request) {
     long regionId = region.spec().regionId();
     if (region.state() == RegionState.CLOSED) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "region " + regionId + " has closed");
     }
-    Set<String> known = checkedFor(region, backupId);
-    if (known.contains(file.name())) {
+    String file = BackupFolder.objectFile(request.filedUnder(), object);
+    Set<String> known = checkedFor(region, request.backupId());
+    if (known.contains(file)) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
-    ComparedFiles earlier = comparedOf(region);
-    return to.stamp(file.name())
-        .thenCompose(stamp ->
-            stamp.isPresent() && earlier.isUnchanged(file, stamp.get())
-                ? CompletableFuture.completedFuture(Done.DONE)
-                : compareOrWrite(
-                    region,
-                    to,
-                    file,
-                    backupId,
-                    () -> stamp.ifPresent(seen -> earlier.add(file, seen))))
+    // Media decay without a sign, so each backup reads every file that it shares.
+    return memory
+        .toFolder(
+            to.path(),
+            () -> region.folder().read(object, 0, -1),
+            parcel ->
+                to.holds(file, parcel)
+                    .thenCompose(held ->
+                        held
+                            ? CompletableFuture.completedFuture(Done.DONE)
+                            : to.checkClaim(request.backupId())
+                                .thenCompose(_ -> to.write(file, parcel))))
         .thenApply(done -> {
-          known.add(file.name());
+          known.add(file);
           return done;
         });
-  }
-
-  private CompletableFuture<Done> compareOrWrite(
-      Region region, BackupFolder to, ComparedFiles.File file, String backupId, Runnable ifEqual) {
-    return memory.toFolder(
-        to.path(),
-        () -> region.folder().read(file.object(), 0, -1),
-        parcel ->
-            to.holds(file.name(), parcel)
-                .thenCompose(held -> {
-                  if (!held) {
-                    return to.checkClaim(backupId).thenCompose(_ -> to.write(file.name(), parcel));
-                  }
-                  ifEqual.run();
-                  return CompletableFuture.completedFuture(Done.DONE);
-                }));
-  }
-
-  private ComparedFiles comparedOf(Region region) {
-    return compared.computeIfAbsent(region, _ -> new ComparedFiles(services.loop()));
   }
 
   private Set<String> checkedFor(Region region, String backupId) {

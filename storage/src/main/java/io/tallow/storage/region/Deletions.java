@@ -47,7 +47,10 @@ public final class Deletions {
 
   /** What an earlier owner has staged may reach any time. */
   public boolean mayReach(long minTime, long maxTime) {
-    OptionalLong staged = region.store().stagedCorrection();
+    OptionalLong staged =
+        region.store().hasForeignStage(region.schema())
+            ? OptionalLong.empty()
+            : region.store().stagedCorrection();
     if (staged.isPresent() && staged.getAsLong() != latestId) {
       return true;
     }

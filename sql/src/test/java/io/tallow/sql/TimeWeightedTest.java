@@ -87,6 +87,8 @@ class TimeWeightedTest {
           (SELECT f.time, p.power FROM fleet f ASOF JOIN fleet p ON p.farm = f.farm AND p.time <= f.time) s WHERE time >= START AND time < END @ 01:50:00
           (SELECT f.time, p.power FROM fleet f ASOF LEFT JOIN fleet p ON p.time <= f.time) s WHERE time >= START AND time < END AND power >= 0 @ 01:50:00
           (SELECT f.* FROM fleet f JOIN (VALUES (0), (200)) v (kw) ON kw = coalesce(power, 7)) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < END @ 02:00:00
+          (SELECT time + INTERVAL '1 hour' AS time, power FROM fleet WHERE time >= START AND time < END) s @ 01:50:00
           v @ 02:00:00
           v WHERE time >= START @ 01:50:00
           """)
@@ -165,9 +167,9 @@ class TimeWeightedTest {
           SELECT duration_where(power > 0, time) FROM fleet WHERE time::date = '2024-06-30' @ time >= start
           SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start
-          SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < '2024-07-01 11:00Z' @ each branch
+          SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE time < '2024-07-01 10:00Z' UNION ALL SELECT * FROM fleet WHERE time < '2024-07-01 11:00Z') u @ each branch
           SELECT duration_where(p > 0, m) FROM (SELECT time_bucket('1 minute', time) m, sum(power) p FROM fleet WHERE time::date = '2024-06-30' GROUP BY 1) s @ no plain end
-          SELECT duration_where(power > 0, time + INTERVAL '1 hour') FROM fleet WHERE time < '2024-07-01 10:00Z' @ no plain end
+          SELECT duration_where(power > 0, time + power * INTERVAL '1 hour') FROM fleet WHERE time < '2024-07-01 10:00Z' @ own time
           SELECT integral(power, time) FROM fleet JOIN (VALUES (now()), (now() - INTERVAL '1 day')) days (last) ON time < last AND time >= last - INTERVAL '1 day' GROUP BY last @ LATERAL
           """)
   void whatHasNoAnswerIsRefused(String sql, String message) {

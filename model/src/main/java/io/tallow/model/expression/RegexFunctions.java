@@ -50,12 +50,25 @@ final class RegexFunctions {
     return groups;
   }
 
+  /** After an empty match the search moves on by one char, which may be half of a character. */
+  private static boolean findWhole(Matcher match, String text) {
+    if (!match.find()) {
+      return false;
+    }
+    int at = match.start();
+    boolean cuts =
+        at > 0
+            && at < text.length()
+            && Character.isSurrogatePair(text.charAt(at - 1), text.charAt(at));
+    return !cuts || match.find(at + 1);
+  }
+
   /** An empty match does not split at either end, nor right after another match. */
   private List<String> split(Row row) {
     String text = row.text(0);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (Matcher match = matcher(row, row.text(2), "i"); match.find(); ) {
+    for (Matcher match = matcher(row, row.text(2), "i"); findWhole(match, text); ) {
       Scratch.check();
       if (match.end() > start && match.start() < text.length()) {
         Scratch.chargeText((long) match.start() - start);
@@ -72,7 +85,7 @@ final class RegexFunctions {
     boolean everyMatch = row.text(3).contains("g");
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    for (boolean more = true; more && match.find(); more = everyMatch) {
+    for (boolean more = true; more && findWhole(match, row.text(0)); more = everyMatch) {
       Scratch.work(1L + row.text(2).length());
       expand(row.text(0), row.text(2), match, result.append(row.text(0), copied, match.start()));
       copied = match.end();

@@ -56,8 +56,7 @@ final class WeighedSeries {
         series.measures.stream().map(each -> requireNonNull(each.input())).distinct().toList()) {
       found = found.thenCompose(_ -> series.find(plan, value, true, scanner));
       if (series.measures.stream()
-          .anyMatch(each ->
-              each.function() == Aggregate.Function.LINEAR_SPAN && value.equals(each.input()))) {
+          .anyMatch(each -> series.range.needsNextSample(each) && value.equals(each.input()))) {
         found = found.thenCompose(_ -> series.find(plan, value, false, scanner));
       }
     }
@@ -82,8 +81,7 @@ final class WeighedSeries {
               Evaluator.evaluate(value, Rows.of(times.size(), id -> rows.get(ids.indexOf(id))));
           for (int measure = 0; measure < measures.size(); measure++) {
             Aggregate of = measures.get(measure);
-            if (value.equals(of.input())
-                && (before || of.function() == Aggregate.Function.LINEAR_SPAN)) {
+            if (value.equals(of.input()) && (before || range.needsNextSample(of))) {
               note(before ? measure : measures.size() + measure, rows, values);
             }
           }

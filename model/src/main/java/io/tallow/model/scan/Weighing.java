@@ -31,6 +31,11 @@ public record Weighing(
     return time >= first && time <= last;
   }
 
+  /** Whether the sample after the range matters. It lets a value hold beyond the present. */
+  public boolean needsNextSample(Aggregate measure) {
+    return measure.function() == Aggregate.Function.LINEAR_SPAN || now < last;
+  }
+
   long bucketOf(long time) {
     return bucket == null ? 0 : bucket.floor(time);
   }

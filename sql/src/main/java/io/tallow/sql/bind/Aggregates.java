@@ -68,7 +68,7 @@ final class Aggregates {
       case "percentile_cont" -> percentile(true);
       case "percentile_disc" -> percentile(false);
       case "time_weighted_avg", "integral", "duration_where", "counter_increase" ->
-          new TimeWeightedCalls(arguments, outer.grouping(), this::add).bind();
+          new TimeWeightedCalls(arguments, this::add).bind();
       case "mode" -> mode();
       case "approx_percentile" -> approximatePercentile();
       case "array_agg" -> {

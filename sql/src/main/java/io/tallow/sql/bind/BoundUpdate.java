@@ -12,6 +12,7 @@ import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.From;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An UPDATE or a DELETE, as the query that finds its rows.
@@ -33,6 +35,7 @@ import java.util.Set;
  * @param source the step of that query that reads the table
  * @param assigned the columns that it sets, to the {@code values}
  * @param returning over the rows as they will be
+ * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
  */
 public record BoundUpdate(
     TableSchema table,
@@ -40,7 +43,8 @@ public record BoundUpdate(
     Node.Table source,
     List<Column> assigned,
     List<Expression> values,
-    Relation returning) {
+    Relation returning,
+    @Nullable TallowException unreadSubquery) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -76,8 +80,19 @@ public record BoundUpdate(
     List<Expression> returned =
         found.values().stream().skip(first).map(each -> replace(each, changed)).toList();
     List<String> names = found.names().subList(first, found.names().size());
+    var subqueries =
+        new EarlySubqueries(new Scope(context, tables, ids, null, Relation.oneRow(), null));
+    Projection plain =
+        subqueries.putInto(new Projection(found.node(), Expressions.concat(values, returned)));
+    List<Expression> all = plain.outputs();
     return new BoundUpdate(
-        table, found.node(), source, assigned, values, Relation.of(found.node(), names, returned));
+        table,
+        plain.input(),
+        source,
+        assigned,
+        all.subList(0, values.size()),
+        Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
+        subqueries.failure());
   }
 
   static List<Column> assignedBy(

@@ -10,14 +10,21 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Projection;
 import io.tallow.sql.syntax.Body;
+import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TableName;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +43,8 @@ public record BoundUpsert(
     Relation returning,
     List<TableDeclaration.Index> arbiters) {
 
-  public static BoundUpsert bind(Context context, Targets targets, Modification.Upsert upsert) {
+  public static BoundUpsert bind(
+      Context context, Tables tables, Targets targets, Modification.Upsert upsert) {
     TableSchema table = targets.table();
     List<Column> columns = table.visibleColumns();
     Relation stored = rowAt(0, table).as(new TableName(null, upsert.alias()), List.of());
@@ -51,10 +59,11 @@ public record BoundUpsert(
     var arbiters = targets.arbiters(conflict.key(), conflict.constraint());
     var both =
         new Relation(
-            Node.ONE_ROW,
+            bothRows(table),
             Stream.concat(stored.columns().stream(), excluded.columns().stream()).toList(),
             List.of(stored.ranges().getFirst(), excluded.ranges().getFirst()));
-    Binder binder = new Binder(context, both, "ON CONFLICT");
+    Clause clause = new Clause(new Scope(context, tables, ColumnIds.apart(), null, both, null));
+    Binder binder = clause.binder("ON CONFLICT");
     List<Modification.Assignment> changes = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
     for (Modification.Assignment each : conflict.assignments()) {
@@ -72,8 +81,34 @@ public record BoundUpsert(
         conflict.where() != null
             ? binder.bind(conflict.where(), ValueType.BOOLEAN, "WHERE")
             : conflict.assignments().isEmpty() ? Constant.FALSE : Constant.TRUE;
+    List<Expression> all = withSubqueries(clause, Expressions.concat(values, List.of(condition)));
     return new BoundUpsert(
-        BoundUpdate.assignedBy(table, changes, false), values, condition, returning, arbiters);
+        BoundUpdate.assignedBy(table, changes, false),
+        all.subList(0, values.size()),
+        all.getLast(),
+        returning,
+        arbiters);
+  }
+
+  /** A step that has the columns of both rows, by which a correlated subquery is recognized. */
+  private static Node bothRows(TableSchema table) {
+    Map<Expression.Column, Expression> columns = new LinkedHashMap<>();
+    for (Column column : Expressions.concat(table.columns(), table.columns())) {
+      ValueType type = ValueType.of(column);
+      columns.put(new Expression.Column(columns.size(), type), Constant.nullOf(type));
+    }
+    return new Node.Compute(Node.ONE_ROW, columns);
+  }
+
+  private static List<Expression> withSubqueries(Clause clause, List<Expression> values) {
+    Node rows = clause.subqueries().attach(clause.scope().relation().node(), values);
+    var subqueries = new EarlySubqueries(clause.scope());
+    Projection plain = subqueries.putInto(new Projection(rows, values));
+    subqueries.requireAllRun();
+    if (plain.input() instanceof Node.Join) {
+      throw Errors.unsupported("a correlated subquery in this place");
+    }
+    return plain.outputs();
   }
 
   /** Does what a plain INSERT does. */

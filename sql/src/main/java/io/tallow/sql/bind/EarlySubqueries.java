@@ -2,9 +2,13 @@ package io.tallow.sql.bind;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.memory.Scratch;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.Expressions;
@@ -19,59 +23,151 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a WHERE's scalar subqueries while the query is bound, for a plan that needs their values.
+ * Runs subqueries while their statement is bound, and puts their values in their places. Gap
+ * filling needs its range that early, and a DELETE by {@code turbine IN (SELECT ...)} can then go
+ * to the regions as a rule. Each subquery was bound in its place, so it means what it would in a
+ * SELECT.
  */
-record EarlySubqueries(Scope scope) {
+final class EarlySubqueries {
+  private final Scope scope;
+  private final List<Node.Let> lets;
+  private final Map<Column, Expression> values = new HashMap<>();
+  private @Nullable TallowException failure;
+
+  EarlySubqueries(Scope scope) {
+    this.scope = scope;
+    this.lets = new ArrayList<>(scope.sharedQueries());
+  }
+
+  /** The expressions, with the value of each subquery that is joined to the rows and runs alone. */
+  List<Expression> putInto(List<Expression> expressions, Node rows) {
+    var _ = without(rows, Expressions.columns(expressions)::contains);
+    requireAllRun();
+    return Expressions.map(expressions, this::known);
+  }
+
   /**
-   * The conditions, with the value of each subquery that is joined to the rows and can run alone.
+   * The query without the subqueries that run alone. One that fails stays in its place, since no
+   * row may need its value.
    */
-  List<Expression> putInto(List<Expression> conditions, Node rows) {
-    Set<Column> read = Expressions.columns(conditions);
-    Map<Column, Constant> values = new HashMap<>();
-    Node node = rows instanceof Node.Filter filter ? filter.input() : rows;
-    for (; node instanceof Node.Join join; node = join.left()) {
-      if (join.kind() == Node.Kind.SINGLE && runsAlone(join)) {
-        read.stream()
-            .filter(Nodes.of(join.right()))
-            .forEach(column -> values.put(column, valueOf(column, join)));
-      }
+  Projection putInto(Projection query) {
+    return query.map(rows -> without(rows, _ -> true), this::known);
+  }
+
+  /** Why a subquery that reads no outer column has stayed, if one has. */
+  @Nullable TallowException failure() {
+    return failure;
+  }
+
+  void requireAllRun() {
+    if (failure != null) {
+      throw failure;
     }
-    return Expressions.map(conditions, condition -> Expressions.replace(condition, values));
   }
 
-  private boolean runsAlone(Node.Join join) {
-    return !join.isDependent()
-        && !Nodes.any(join.right(), Node.Shared.class::isInstance)
-        && Nodes.referenced(join.right()).stream().noneMatch(scope::isOuter);
+  private Expression known(Expression expression) {
+    return Expressions.replace(expression, values);
   }
 
-  private Constant valueOf(Column column, Node.Join join) {
+  private Node without(Node node, Predicate<Column> isWanted) {
+    if (node instanceof Node.Let let) {
+      lets.add(let);
+      return Nodes.within(List.of(let), without(let.body(), isWanted));
+    }
+    if (node instanceof Node.Filter filter) {
+      Node input = without(filter.input(), isWanted);
+      return Nodes.where(
+          input,
+          filter.conditions().stream()
+              .flatMap(each -> Expressions.conjuncts(known(each)).stream())
+              .toList());
+    }
+    if (!(node instanceof Node.Join bound)
+        || (bound.kind() != Node.Kind.SINGLE && bound.kind() != Node.Kind.MARK)) {
+      return node;
+    }
+    Node.Join join = bound.with(Node.Side.LEFT, without(bound.left(), isWanted));
+    join = join.as(join.kind(), join.mark(), join.test() == null ? null : known(join.test()));
+    Column result =
+        join.mark() != null
+            ? join.mark()
+            : ((Node.Compute) join.right()).values().keySet().iterator().next();
+    boolean runsAlone =
+        !bound.isDependent()
+            && Nodes.referenced(Nodes.within(lets, join.right())).stream().noneMatch(scope::isOuter)
+            && !readsRecursion(Nodes.within(lets, join.right()));
+    Expression value = runsAlone && isWanted.test(result) ? valueOf(join, result) : null;
+    if (value == null) {
+      return join;
+    }
+    values.put(result, value);
+    return join.left();
+  }
+
+  /** The rows of the round before exist only once a recursive query runs. */
+  private static boolean readsRecursion(Node rows) {
+    return Nodes.any(
+        rows,
+        step ->
+            step instanceof Node.Shared use
+                && !Nodes.any(
+                    rows, other -> other instanceof Node.Let let && let.slot() == use.slot()));
+  }
+
+  private @Nullable Expression valueOf(Node.Join join, Column result) {
     if (scope.context().describing()) {
-      return Constant.nullOf(column.type());
+      return Constant.nullOf(result.type());
     }
-    Tables tables = new Clause(scope).binder("WHERE").tables();
-    var query = new Projection(join.with(Node.Side.LEFT, Node.ONE_ROW), List.of(column));
-    return tables.awaitValue(column.id(), () -> run(query, tables));
+    try {
+      Expression test = join.test();
+      if (test == null) {
+        Page row = rowsOf(result, join.with(Node.Side.LEFT, Node.ONE_ROW), List.of(result));
+        return Constant.at(result.type(), row.column(0), 0);
+      }
+      List<Column> read =
+          Expressions.columns(List.of(test)).stream().filter(Nodes.of(join.right())).toList();
+      Node rows =
+          read.isEmpty()
+              ? Node.Top.limit(join.right(), 1)
+              : Node.Group.distinct(join.right(), read);
+      return Candidates.anyPasses(test, new Node.Values(read, rowsOf(result, rows, read)));
+    } catch (TallowException refusal) {
+      if (refusal.code().httpStatus() >= 500
+          || refusal.code() == ErrorCode.CANCELLED
+          || Scratch.isTooSlow(refusal)) {
+        throw refusal;
+      }
+      failure = refusal;
+      return null;
+    }
   }
 
-  private CompletableFuture<Constant> run(Projection query, Tables tables) {
+  private Page rowsOf(Column result, Node rows, List<Column> columns) {
+    Tables tables = new Clause(scope).binder("WHERE").tables();
+    var query = new Projection(Nodes.within(lets, rows), List.copyOf(columns));
+    return tables.awaitRows(result.id(), () -> run(query, tables));
+  }
+
+  private CompletableFuture<Page> run(Projection query, Tables tables) {
     Context context = scope.context();
+    var all = new CompletableFuture<Page>();
+    Plan nothing = new Plan.Values(List.of(), Node.ONE_ROW.rows());
     Plan plan =
-        new Staging(SqlLimits.DEFAULT, context.sendsNewSteps(), scope.ids().copy()).start(query);
+        new Plan.Staged(
+            new Staging(SqlLimits.DEFAULT, context.sendsNewSteps(), scope.ids().copy())
+                .start(query),
+            List.of(),
+            rows -> {
+              all.complete(rows);
+              return nothing;
+            },
+            () -> nothing);
     var execution = new Execution(context.session(), SqlLimits.DEFAULT, plan, tables.named(), null);
-    List<Constant> values = new ArrayList<>();
-    return Draining.forEach(
-            execution::next,
-            page -> {
-              if (page.size() > 0) {
-                values.add(Constant.at(query.types().getFirst(), page.column(0), 0));
-              }
-              return completedFuture(page);
-            })
-        .thenApply(_ -> values.getFirst());
+    return Draining.forEach(execution::next, page -> completedFuture(page)).thenCompose(_ -> all);
   }
 }

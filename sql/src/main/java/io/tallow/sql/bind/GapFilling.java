@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Copies;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -74,7 +75,7 @@ final class GapFilling {
     Expression time = buckets.time();
     if (buckets.stated() != null) {
       range = buckets.stated();
-      return within(rows, time);
+      return within(unshared(rows), time);
     }
     List<Expression> written =
         Conditions.unmarked(conditions).stream()
@@ -89,22 +90,43 @@ final class GapFilling {
     if (open != null) {
       open.forbidReuse();
     }
-    if (!isBounded(range)) {
-      addJoinConditions(scope.relation().node(), time, known);
-    }
-    range = bounded(rangeOf(known, time));
-    return within(rows, time);
+    TimeRange stated = rangeOf(known, time);
+    Node all = unshared(rows);
+    List<Expression> below = new ArrayList<>();
+    addConditions(all, time, below);
+    TimeRange inherited = rangeOf(Conditions.unmarked(below), time);
+    range =
+        bounded(
+            new TimeRange(
+                stated.first() == Long.MIN_VALUE ? inherited.first() : stated.first(),
+                stated.last() == Long.MAX_VALUE ? inherited.last() : stated.last()));
+    return within(all, time);
   }
 
-  /** Adds what ON demands of every row that has a time. */
-  private static void addJoinConditions(Node from, Expression time, List<Expression> conditions) {
+  /** A WITH query gives its range, and keeps its silent series, however often it is named. */
+  private Node unshared(Node rows) {
+    return Copies.unshared(rows, ids, scope.sharedQueries());
+  }
+
+  /** Adds what ON, and the filters of subqueries, demand of every row that has a time. */
+  private static void addConditions(Node from, Expression time, List<Expression> conditions) {
     if (from instanceof Node.Join join) {
       boolean isRight = Expressions.reads(time, Nodes.of(join.right()));
       if (join.kind() == Node.Kind.INNER
           || (join.kind() == Node.Kind.LEFT && isRight && time instanceof Column)) {
         conditions.addAll(join.conditions());
       }
-      addJoinConditions(isRight ? join.right() : join.left(), time, conditions);
+      addConditions(isRight ? join.right() : join.left(), time, conditions);
+    } else if (from instanceof Node.Compute compute
+        && compute.values().get(time) instanceof Column source) {
+      List<Expression> inner = new ArrayList<>();
+      addConditions(compute.input(), source, inner);
+      inner.forEach(each -> conditions.add(Expressions.replace(each, Map.of(source, time))));
+    } else if (from instanceof Node.Filter
+        || from instanceof Node.Compute
+        || from instanceof Node.Let) {
+      conditions.addAll(Nodes.conditionsOf(from));
+      addConditions(Nodes.inputs(from).getLast(), time, conditions);
     }
   }
 

@@ -73,13 +73,6 @@ final class Grouping {
     return reductions.computeIfAbsent(reduction, _ -> scope.ids().next(reduction.type()));
   }
 
-  /** The tags of the table whose time this is, if it is a table's. */
-  List<Column> seriesOf(Expression time) {
-    Node rows = scope.relation().node();
-    Node.Table table = Nodes.tableWithTime(rows, time);
-    return table == null ? List.of() : table.tags().stream().filter(Nodes.of(rows)).toList();
-  }
-
   Map<Reduction, Column> reductions() {
     return reductions;
   }

@@ -115,7 +115,7 @@ final class JoinBinder {
             .filter(Objects::nonNull)
             .filter(comparison -> !comparison.isEquality())
             .toList();
-    Comparison bound = NearestBound.among(bounds);
+    Comparison bound = new NearestBound(left, right).among(bounds);
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));
     if (written.kind() == From.JoinKind.LEFT) {
       return join.nearest(order, null);

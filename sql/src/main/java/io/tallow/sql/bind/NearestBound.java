@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -8,27 +9,29 @@ import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Errors;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the inequality of an as-of join that says what is nearest. Others only limit the search.
  */
-final class NearestBound {
+record NearestBound(Relation left, Relation right) {
   /** It starts no bucket, so that rounding down shows as an offset. */
   private static final String SOME_TIME = "2001-02-03 04:05:06.789012345";
 
-  private NearestBound() {}
+  private static final Set<Operation> CONVERSIONS =
+      Set.of(Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
 
   /**
    * The first, unless another closes a range with it. Then the end at the left row counts. In each,
    * the right row is on the left.
    */
-  static Comparison among(List<Comparison> bounds) {
+  Comparison among(List<Comparison> bounds) {
     if (bounds.isEmpty()) {
       throw Errors.syntax(
           "ASOF JOIN needs an inequality between its sides, as in p.time <= s.time");
@@ -51,48 +54,110 @@ final class NearestBound {
     if (opposite == null) {
       return first;
     }
+    for (var pair : List.of(List.of(first, opposite), List.of(opposite, first))) {
+      if (isOffset(pair.getLast().right(), pair.getFirst().right())) {
+        return pair.getFirst();
+      }
+    }
     Comparison upper = first.isBelow() ? first : opposite;
     Comparison lower = first.isBelow() ? opposite : first;
-    if (holdsForEqualRows(upper, Operation.GREATER_OR_EQUAL)
-        && holdsForEqualRows(lower, Operation.GREATER)) {
+    Integer upperOffset = offsetOf(upper);
+    Integer lowerOffset = offsetOf(lower);
+    if (upperOffset == null || lowerOffset == null) {
+      throw unclear();
+    }
+    if (upperOffset <= 0 && lowerOffset < 0) {
       return upper;
     }
-    if (holdsForEqualRows(lower, Operation.LESS_OR_EQUAL)
-        && holdsForEqualRows(upper, Operation.LESS)) {
+    if (lowerOffset >= 0 && upperOffset > 0) {
       return lower;
     }
+    boolean areColumns = upperOffset == 0 && lowerOffset == 0;
+    if (areColumns && isRowsTime(upper) != isRowsTime(lower)) {
+      return isRowsTime(upper) ? upper : lower;
+    }
     // BETWEEN gives its ends in this order, so there the order says nothing.
-    if (first.operation() == Operation.GREATER_OR_EQUAL
-        && opposite.operation() == Operation.LESS_OR_EQUAL) {
-      throw Errors.syntax(
-          "ASOF JOIN cannot tell which end of this range is nearest; end the range at the left row's time, or use LATERAL with ORDER BY and LIMIT 1");
+    if ((first.operation() == Operation.GREATER_OR_EQUAL
+            && opposite.operation() == Operation.LESS_OR_EQUAL)
+        || (areColumns
+            && !upper.right().equals(lower.right())
+            && Expressions.reads(
+                upper.right(), Expressions.columns(List.of(lower.right()))::contains))) {
+      throw unclear();
     }
     return first;
+  }
+
+  private static TallowException unclear() {
+    return Errors.syntax(
+        "ASOF JOIN cannot tell which end of this range is nearest; end the range at the left row's time, or use LATERAL with ORDER BY and LIMIT 1");
+  }
+
+  private boolean isRowsTime(Comparison bound) {
+    return Nodes.tableWithTime(left.node(), bound.right()) != null
+        || left.columns().stream()
+            .anyMatch(each -> each.name().equals("time") && each.value().equals(bound.right()));
+  }
+
+  /**
+   * Whether one end is a column of the left row, perhaps converted, and ON computes the other from
+   * it.
+   */
+  private boolean isOffset(Expression far, Expression near) {
+    Expression column = leftColumnIn(near);
+    return column != null && leftColumnIn(far) == null && Expressions.contains(far, column);
+  }
+
+  private @Nullable Expression leftColumnIn(Expression end) {
+    if (left.values().contains(end)) {
+      return end;
+    }
+    return end instanceof Expression.Call call && CONVERSIONS.contains(call.operation())
+        ? leftColumnIn(call.argument(0))
+        : null;
   }
 
   private static Set<Column> limited(Comparison bound) {
     return Expressions.columns(List.of(bound.left()));
   }
 
-  /** A row of unnest is a position in an array. Its time is the element there. */
-  private static Expression withoutArrays(Expression value) {
-    return value.type().isTimestamp()
-            && value.children().stream().anyMatch(child -> child.type().isArray())
-        ? ValueText.parse(value.type(), SOME_TIME, ZoneOffset.UTC)
-        : value.mapChildren(NearestBound::withoutArrays);
-  }
-
-  /** Compares a bound's sides for two rows of one time, which leaves only their offsets. */
-  private static boolean holdsForEqualRows(Comparison bound, Operation operation) {
-    Expression test = withoutArrays(Expressions.test(operation, bound.left(), bound.right()));
-    Map<Column, Constant> values = new HashMap<>();
-    for (Column column : Expressions.columns(List.of(test))) {
-      ValueType type = column.type();
-      if (type.isTimestamp() || type.isNumber() || type == ValueType.INTERVAL) {
-        values.put(
-            column, ValueText.parse(type, type.isTimestamp() ? SOME_TIME : "1", ZoneOffset.UTC));
+  /** The sign of an end's distance from the left row, or null if that depends on the rows. */
+  private @Nullable Integer offsetOf(Comparison bound) {
+    Map<Operation, Integer> signs =
+        Map.of(Operation.LESS, 1, Operation.EQUAL, 0, Operation.GREATER, -1);
+    for (var sign : signs.entrySet()) {
+      if (atOneTime(Expressions.test(sign.getKey(), bound.left(), bound.right()))
+          .equals(Constant.TRUE)) {
+        return sign.getValue();
       }
     }
-    return Expressions.replace(test, values).equals(Constant.TRUE);
+    return null;
+  }
+
+  /**
+   * Gives all columns of both sides one value, however a view computes them. That leaves the
+   * offsets.
+   */
+  private Expression atOneTime(Expression value) {
+    ValueType type = value.type();
+    if (value instanceof Constant) {
+      return value;
+    }
+    if (value instanceof Column
+        || left.values().contains(value)
+        || right.values().contains(value)) {
+      String text =
+          switch (type) {
+            case DATE -> SOME_TIME.split(" ", 2)[0];
+            case TIME -> SOME_TIME.split(" ", 2)[1];
+            default ->
+                type.isNumber() || type == ValueType.INTERVAL
+                    ? "1"
+                    : type.isTimestamp() || type == ValueType.TEXT ? SOME_TIME : null;
+          };
+      return text == null ? value : ValueText.parse(type, text, ZoneOffset.UTC);
+    }
+    Expression known = value.mapChildren(this::atOneTime);
+    return Expressions.reads(known, _ -> true) ? known : Expressions.foldIfPossible(known);
   }
 }

@@ -19,6 +19,10 @@ public final class QueryBinder {
 
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
     Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
+    // A template's later literals may be widened, even if its first ones are not.
+    if (context.traits().readsMicroseconds()) {
+      ids.noteWidenedBounds();
+    }
     return context.settled(() -> withoutLabels(scope, bind(scope, query)));
   }
 

@@ -7,6 +7,8 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.sql.api.Settings;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
@@ -46,6 +48,13 @@ record Scope(
       return with;
     }
     return outer == null ? null : outer.withQuery(table);
+  }
+
+  /** The WITH queries in sight whose rows are shared among their uses, the outermost first. */
+  List<Node.Let> sharedQueries() {
+    List<Node.Let> around = outer == null ? List.of() : outer.sharedQueries();
+    Node.Let let = with == null ? null : with.asShared();
+    return let != null ? Expressions.concat(around, List.of(let)) : around;
   }
 
   Relation.Named resolve(Syntax.ColumnName reference) {

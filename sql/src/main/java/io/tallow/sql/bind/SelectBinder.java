@@ -35,6 +35,7 @@ final class SelectBinder {
   private final Clause clause;
   private final Binder binder;
   private Node node;
+  private List<Expression> conditions = List.of();
 
   /** Rewrites an expression over FROM as one over {@link #node}. */
   private UnaryOperator<Expression> over = expression -> expression;
@@ -63,7 +64,7 @@ final class SelectBinder {
     scope.context().countStep();
     if (written.where() != null) {
       Clause where = new Clause(scope).drawingFrom(randomCalls);
-      List<Expression> conditions = Conditions.bind(where, written.where());
+      conditions = Conditions.bind(where, written.where());
       node = Nodes.where(where.subqueries().attach(node, conditions), conditions);
     }
   }
@@ -155,7 +156,7 @@ final class SelectBinder {
         throw Errors.unsupported("a function that gives rows in an aggregate, GROUP BY or HAVING");
       }
     }
-    node = grouping.plan(prepared(node, early), Nodes.conditionsOf(node), clause.subqueries());
+    node = grouping.plan(prepared(node, early), conditions, clause.subqueries());
     over = grouping::over;
     node = grouping.filled(prepared(node, grouping.filledValues()));
     if (having != null) {

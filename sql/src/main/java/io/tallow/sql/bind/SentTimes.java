@@ -33,7 +33,12 @@ final class SentTimes {
 
   /** Remembers the columns of a relation that reads no table, and returns the relation. */
   Relation noted(Relation rows) {
-    if (!Nodes.any(rows.node(), node -> node instanceof Node.Table || node instanceof Node.Shared)
+    if (!Nodes.any(
+            rows.node(),
+            node ->
+                node instanceof Node.Table
+                    || (node instanceof Node.Shared use
+                        && !use.columns().stream().allMatch(ids::isSent)))
         && readsOnlyItself(rows.node())) {
       Expressions.columns(rows.values()).stream()
           .filter(Nodes.of(rows.node()))

@@ -15,7 +15,6 @@ import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.syntax.Errors;
 import java.util.List;
@@ -23,8 +22,7 @@ import java.util.Locale;
 import java.util.function.Function;
 
 /** Binds the aggregates that follow each series through time. */
-record TimeWeightedCalls(
-    Arguments arguments, Grouping grouping, Function<Reduction, Expression> add) {
+record TimeWeightedCalls(Arguments arguments, Function<Reduction, Expression> add) {
   Expression bind() {
     return switch (arguments.call().name()) {
       case "time_weighted_avg" -> weighted(arguments.expect(2, 3).get(0, DOUBLE), method(2), true);
@@ -77,9 +75,9 @@ record TimeWeightedCalls(
 
   private Expression weighted(Expression value, Aggregate.Function span, boolean mean) {
     Expression time = Calendar.unlabelled(arguments.get(1, ValueType.TIMESTAMP));
-    List<Expression> inputs = Expressions.concat(List.of(value, time), grouping.seriesOf(time));
+
     return add.apply(
         new Reduction.TimeWeighted(
-            inputs, span, mean, arguments.binder().context().startTime(), false));
+            List.of(value, time), span, mean, arguments.binder().context().startTime(), false));
   }
 }

@@ -24,12 +24,15 @@ final class WithQuery {
   private boolean shared;
   private int uses;
 
+  /** Whether the step of a recursive query may put stored times in the place of sent ones. */
+  private boolean readsTableAgain;
+
   WithQuery(Scope scope, Query.With written) {
     this.scope = scope;
     this.written = written;
     this.slot = scope.ids().slot();
     if (!written.recursive()) {
-      rows = bind(written.query());
+      rows = new SentTimes(scope).noted(bind(written.query()));
       // A filtered table is read anew for each use, so that each can have its own filters.
       // That would draw random numbers anew, also those of an earlier query that this one names.
       shared =
@@ -46,6 +49,8 @@ final class WithQuery {
     shared = true;
     int earlierDraws = scope.context().draws();
     recursion = new Node.Recursion(step(union.right()), !union.all());
+    readsTableAgain = Nodes.any(recursion.step().input(), Node.Table.class::isInstance);
+    rows = new SentTimes(scope).noted(rows);
     if (scope.context().draws() > earlierDraws) {
       throw Errors.unsupported("random() in the step of a recursive query");
     }
@@ -98,10 +103,19 @@ final class WithQuery {
     List<Expression> shown = new ArrayList<>();
     for (Column column : columns) {
       Expression value = values.get(shown.size());
-      new SentTimes(scope).carry(value, column);
+      if (!readsTableAgain) {
+        new SentTimes(scope).carry(value, column);
+      }
       shown.add(Label.carry(value, column));
     }
     return Relation.of(new Node.Shared(slot, columns), rows.names(), shown);
+  }
+
+  /** How its rows are made, if they are shared. Null while a recursive query is being bound. */
+  Node.@Nullable Let asShared() {
+    return shared && written.recursive() == (recursion != null)
+        ? new Node.Let(slot, rows.projection(), recursion, Node.ONE_ROW)
+        : null;
   }
 
   /** The step that makes its rows for a body which uses them. */

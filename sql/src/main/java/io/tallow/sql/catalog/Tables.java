@@ -10,7 +10,7 @@ import io.tallow.model.ListingFilter;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
-import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Vector;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,16 +63,20 @@ public final class Tables {
   private static final int MOST_FILTERED_LISTINGS = 4;
   private static final int MOST_VIEW_USES = 256;
 
+  /** A value that was read ahead is held in its page, as a constant, and in a request. */
+  private static final int COPIES_OF_A_VALUE = 3;
+
   private final Session session;
   private final Backend backend;
   private final Catalog catalog;
   private final Map<Listing, Listed> listed = new HashMap<>();
   private final Map<Long, TableSchema> named = new LinkedHashMap<>();
-  private final Map<Integer, Constant> values = new HashMap<>();
+  private final Map<Integer, Supplier<Page>> outcomes = new HashMap<>();
   private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
   private boolean refreshed;
   private boolean hasRestatedViews;
   private int viewUses;
+  private long valuesRead;
   private @Nullable Snapshot snapshot;
   private @Nullable CatalogRows catalogRows;
 
@@ -252,10 +257,6 @@ public final class Tables {
         && session.transaction().block().isEmpty();
   }
 
-  public boolean areOneStored() {
-    return named.size() == 1 && areAllStored();
-  }
-
   /** Gives an answer that needs no rows, once regions have confirmed every table's version. */
   public <T> CompletableFuture<T> confirm(T answer) {
     return confirm(answer, null);
@@ -283,18 +284,34 @@ public final class Tables {
   }
 
   /**
-   * Gives a value that must be read from the tables named so far. Binding begins again once it is
+   * Gives rows that must be read from the tables named so far. Binding begins again once they are
    * known, and then fails as stale if any of those has changed.
    *
-   * @param id names the value each time that the statement is bound
+   * @param id names the rows each time that the statement is bound
    */
-  public Constant awaitValue(int id, Supplier<CompletableFuture<Constant>> read) {
-    Constant known = values.get(id);
-    if (known == null) {
-      readForValues.putAll(named);
-      throw new Pending(read.get().thenAccept(value -> values.put(id, value)));
+  public Page awaitRows(int id, Supplier<CompletableFuture<Page>> read) {
+    Supplier<Page> outcome = outcomes.get(id);
+    if (outcome != null) {
+      return outcome.get();
     }
-    return known;
+    readForValues.putAll(named);
+    throw new Pending(
+        read.get().handle(this::outcomeOf).thenAccept(each -> outcomes.put(id, each)));
+  }
+
+  /** The binder decides what a failure means, unless the statement must start again anyway. */
+  private Supplier<Page> outcomeOf(Page rows, @Nullable Throwable failure) {
+    if (failure == null) {
+      valuesRead += rows.columns().stream().mapToLong(Vector::weight).sum();
+      backend.hold(COPIES_OF_A_VALUE * valuesRead);
+      return () -> rows;
+    }
+    if (TallowException.unwrap(failure) instanceof TallowException refusal) {
+      return () -> {
+        throw refusal;
+      };
+    }
+    throw new CompletionException(TallowException.unwrap(failure));
   }
 
   /** Has the snapshot show each view as the function gives it. */

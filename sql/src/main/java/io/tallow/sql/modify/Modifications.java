@@ -42,8 +42,7 @@ public record Modifications(SqlLimits limits) {
                 .thenCompose(rows ->
                     rows.isPresent()
                         ? completedFuture(countOnly(statement, rows.getAsLong()))
-                        : SubqueryValues.putInto(statement, context, limits)
-                            .thenCompose(plain -> attempt(context, plain, key))));
+                        : attempt(context, statement, key)));
   }
 
   /**

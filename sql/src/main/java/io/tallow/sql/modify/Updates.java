@@ -6,6 +6,7 @@ import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.scan.Aggregate;
@@ -21,6 +22,7 @@ import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.rewrite.Staging;
@@ -101,6 +103,17 @@ record Updates(
         || (session.defers(table) && !session.carries(table))) {
       return List.of();
     }
+    TallowException cause = bound.unreadSubquery();
+    if (cause != null
+        && table.oldestLiveTime(session.backend().wallNanos()) > Long.MIN_VALUE
+        && table.fields().stream()
+            .map(bound::valueOf)
+            .noneMatch(Nodes.referenced(bound.rows())::contains)) {
+      throw new TallowException(
+          cause.code(),
+          "a DELETE needs its subqueries' values to reach the expired buckets of a materialized view: "
+              + cause.getMessage());
+    }
     Plan plan = planOf(List.of(bound.valueOf(table.timeColumn())));
     while (plan instanceof Plan.Project project) {
       plan = project.input();
@@ -161,7 +174,7 @@ record Updates(
       plan = project.input();
     }
     if (!(plan instanceof Plan.Scan scan && scan.scan().output() instanceof ScanPlan.RawRows rows)
-        || !tables.areOneStored()) {
+        || !context.session().transaction().block().isEmpty()) {
       return null;
     }
     List<Correction.Assignment> assignments = new ArrayList<>();

@@ -100,7 +100,7 @@ final class Upserts {
       var _ = tables.stored(upsert.table(), Backend.Access.READ);
     }
     table = targets.table();
-    bound = BoundUpsert.bind(context, targets, upsert);
+    bound = BoundUpsert.bind(context, tables, targets, upsert);
     columns = table.columns();
     completion = new NewRows(session, table);
     mergesByKey =

@@ -39,6 +39,10 @@ final class QueryParser {
   private final List<String> queriesInSight = new ArrayList<>();
   private int parts;
   private int depth;
+
+  /** Whether the outermost query is a subquery, as in an UPDATE or a DELETE. */
+  private boolean isInParentheses;
+
   private boolean mayLock;
 
   QueryParser(Tokens tokens) {
@@ -100,7 +104,9 @@ final class QueryParser {
   }
 
   Query query() {
-    depth++;
+    if (depth++ == 0) {
+      isInParentheses = tokens.peek(-1).is("(");
+    }
     int outerQueries = queriesInSight.size();
     List<Query.With> with = tokens.accept("with") ? with() : List.of();
     Body body = unions();
@@ -246,7 +252,7 @@ final class QueryParser {
         tokens.accept("distinct", "on") ? tokens.inParentheses(expressions::parse) : List.of();
     boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
     // EXISTS needs no columns. A result without any is surely a slip.
-    boolean noColumns = depth > 1 && !distinct && tokens.peek(0).is("from");
+    boolean noColumns = (depth > 1 || isInParentheses) && !distinct && tokens.peek(0).is("from");
     List<Body.Item> items = noColumns ? List.of() : tokens.separatedBy(",", this::item);
     if (tokens.accept("into")) {
       throw Errors.unsupported("SELECT INTO");

@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,15 @@ public final class ColumnIds {
 
   private final Set<Column> sent = new HashSet<>();
   private boolean hasWidenedEquality;
+  private boolean widensTimes;
   private int next;
+
+  /** For a part of a statement that is bound by itself. Its ids are above those of the rest. */
+  public static ColumnIds apart() {
+    ColumnIds ids = new ColumnIds();
+    ids.next = Integer.MAX_VALUE / 2;
+    return ids;
+  }
 
   public Column next(ValueType type) {
     return new Column(next++, type);
@@ -54,8 +63,20 @@ public final class ColumnIds {
   public ColumnIds copy() {
     ColumnIds copy = new ColumnIds();
     copy.sent.addAll(sent);
+    copy.widensTimes = widensTimes;
     copy.next = next;
     return copy;
+  }
+
+  /** Notes that a bound of the statement may have been moved to the end of its microsecond. */
+  public void noteWidenedBounds() {
+    widensTimes = true;
+  }
+
+  /** A bound as the client wrote it. A range lasts up to there, whichever rows it takes in. */
+  long asWritten(long bound) {
+    long rest = Math.floorMod(bound, Timestamps.MICROSECOND);
+    return widensTimes && rest == Timestamps.MICROSECOND - 1 ? bound - rest : bound;
   }
 
   /** Notes that the statement lets a sent time equal all stored times within its microsecond. */

@@ -119,6 +119,17 @@ public final class Expressions {
     return false;
   }
 
+  public static boolean contains(Expression whole, Expression part) {
+    return whole.equals(part) || whole.children().stream().anyMatch(each -> contains(each, part));
+  }
+
+  /** Whether an expression has one value wherever these others have. */
+  public static boolean followsFrom(Expression expression, Collection<Expression> others) {
+    return others.contains(expression)
+        || (!(expression instanceof Column)
+            && expression.children().stream().allMatch(child -> followsFrom(child, others)));
+  }
+
   /** Replaces columns by other expressions, and computes what that has made constant. */
   public static Expression replace(
       Expression expression, Map<Column, ? extends Expression> values) {

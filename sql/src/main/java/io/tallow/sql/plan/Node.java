@@ -2,8 +2,11 @@ package io.tallow.sql.plan;
 
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.Page;
@@ -65,7 +68,20 @@ public sealed interface Node {
     }
   }
 
-  record Values(List<Column> columns, Page rows) implements Node {}
+  record Values(List<Column> columns, Page rows) implements Node {
+    /** The row at a position, or nulls if there are none. */
+    public Map<Column, Expression> row(int position) {
+      Map<Column, Expression> row = new LinkedHashMap<>();
+      for (Column column : columns) {
+        row.put(
+            column,
+            rows.size() == 0
+                ? Constant.nullOf(column.type())
+                : Constant.at(column.type(), rows.column(row.size()), position));
+      }
+      return row;
+    }
+  }
 
   /** All conditions must hold. */
   record Filter(Node input, List<Expression> conditions) implements Node {}
@@ -73,15 +89,94 @@ public sealed interface Node {
   /** The input's columns, and some more. */
   record Compute(Node input, Map<Column, Expression> values) implements Node {}
 
-  /** Gives only its keys and reductions. A key may keep the id of the column that it repeats. */
+  /** A step that gives only its keys and reductions. */
+  sealed interface Grouped extends Node {
+    Node input();
+
+    Map<Column, Expression> keys();
+
+    Map<Column, Reduction> reductions();
+
+    Grouped with(Node rows, Map<Column, Expression> newKeys, Map<Column, Reduction> newReductions);
+  }
+
+  /** A key may keep the id of the column that it repeats. */
   record Group(Node input, Map<Column, Expression> keys, Map<Column, Reduction> reductions)
-      implements Node {
+      implements Grouped {
+    @Override
+    public Group with(
+        Node rows, Map<Column, Expression> newKeys, Map<Column, Reduction> newReductions) {
+      return new Group(rows, newKeys, newReductions);
+    }
 
     /** One row for each value of some columns. */
     public static Group distinct(Node input, Collection<Column> columns) {
       Map<Column, Expression> keys = new LinkedHashMap<>();
       columns.forEach(column -> keys.put(column, column));
       return new Group(input, keys, Map.of());
+    }
+  }
+
+  /**
+   * Groups that have time-weighted aggregates, as {@link Weighings} makes them.
+   *
+   * @param input the samples of all times, since those next to the range count too
+   * @param series what tells the series apart
+   * @param range its values must have become constants by the time that the step runs
+   * @param ends times past which no last value holds, likewise
+   * @param bucket stands in the keys for the start of the bucket that is being weighed
+   * @param reductions those that are not time-weighted see only the rows in the range
+   */
+  record Weigh(
+      Node input,
+      List<Expression> series,
+      List<Edge> range,
+      List<Expression> ends,
+      Column bucket,
+      Map<Column, Expression> keys,
+      Map<Column, Reduction> reductions)
+      implements Grouped {
+    @Override
+    public Weigh with(
+        Node rows, Map<Column, Expression> newKeys, Map<Column, Reduction> newReductions) {
+      return new Weigh(rows, series, range, ends, bucket, newKeys, newReductions);
+    }
+
+    /** Only a condition on such a value may pass the step: any other would hide samples. */
+    public boolean isOfSeries(Expression value) {
+      return Expressions.followsFrom(value, series);
+    }
+
+    public Expression time() {
+      return first().time();
+    }
+
+    Reduction.TimeWeighted first() {
+      return (Reduction.TimeWeighted) withoutOthers().reductions.values().iterator().next();
+    }
+
+    Map<Column, Reduction> others() {
+      Map<Column, Reduction> others = new LinkedHashMap<>(reductions);
+      others.values().removeIf(Reduction.TimeWeighted.class::isInstance);
+      return others;
+    }
+
+    Weigh withoutOthers() {
+      Map<Column, Reduction> weighted = new LinkedHashMap<>(reductions);
+      weighted.keySet().removeAll(others().keySet());
+      return with(input, keys, weighted);
+    }
+  }
+
+  /** One end of a range, which says that {@code time operation value} holds. */
+  record Edge(Operation operation, Expression value) {
+    /** The condition, once the value reads no column. */
+    Expression on(Expression time) {
+      return Expressions.test(operation, time, Evaluator.fold(value));
+    }
+
+    boolean isEnd() {
+      return operation != Operation.GREATER && operation != Operation.GREATER_OR_EQUAL;
     }
   }
 

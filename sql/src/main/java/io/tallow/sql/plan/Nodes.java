@@ -41,6 +41,17 @@ public final class Nodes {
     return values.isEmpty() ? input : new Node.Compute(input, values);
   }
 
+  /** The rows, inside those of some WITH queries that they use. The outermost query comes first. */
+  public static Node within(List<Node.Let> lets, Node rows) {
+    Node body = rows;
+    for (Node.Let let : lets.reversed()) {
+      if (any(body, step -> step instanceof Node.Shared use && use.slot() == let.slot())) {
+        body = new Node.Let(let.slot(), let.definition(), let.recursion(), body);
+      }
+    }
+    return body;
+  }
+
   /** The table, if the step does no more than read and filter one. */
   public static Node.@Nullable Table tableOf(Node node) {
     Node unfiltered = node instanceof Node.Filter filter ? filter.input() : node;
@@ -68,7 +79,7 @@ public final class Nodes {
       case Node.Table _, Node.Values _, Node.Shared _ -> List.of();
       case Node.Filter filter -> List.of(filter.input());
       case Node.Compute compute -> List.of(compute.input());
-      case Node.Group group -> List.of(group.input());
+      case Node.Grouped group -> List.of(group.input());
       case Node.Top top -> List.of(top.input());
       case Node.Window window -> List.of(window.input());
       case Node.Expand expand -> List.of(expand.input());
@@ -104,8 +115,9 @@ public final class Nodes {
       case Node.Values values -> values.columns().contains(column);
       case Node.Shared shared -> shared.columns().contains(column);
       case Node.Union union -> union.columns().contains(column);
-      case Node.Group group ->
+      case Node.Grouped group ->
           group.keys().containsKey(column) || group.reductions().containsKey(column);
+
       case Node.Filter filter -> provides(filter.input(), column);
       case Node.Top top -> provides(top.input(), column);
       case Node.Let let -> provides(let.body(), column);
@@ -213,6 +225,17 @@ public final class Nodes {
               keeps
                   ? group.reductions()
                   : mapValues(group.reductions(), each -> Expressions.map(each, change)));
+      case Node.Weigh weigh ->
+          new Node.Weigh(
+              inputs.apply(weigh.input()),
+              Expressions.map(weigh.series(), change),
+              weigh.range().stream()
+                  .map(edge -> new Node.Edge(edge.operation(), change.apply(edge.value())))
+                  .toList(),
+              Expressions.map(weigh.ends(), change),
+              weigh.bucket(),
+              mapValues(weigh.keys(), change),
+              mapValues(weigh.reductions(), each -> Expressions.map(each, change)));
       case Node.Top top ->
           new Node.Top(
               inputs.apply(top.input()),

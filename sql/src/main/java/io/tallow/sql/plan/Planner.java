@@ -140,6 +140,7 @@ public final class Planner {
         yield new Layout(exactly(compute.input(), values).plan(), List.copyOf(wanted));
       }
       case Node.Group group -> group(group, null);
+      case Node.Weigh weigh -> TimeWeightedPlanner.plan(this, weigh);
       case Node.Top top -> {
         FirstRanks first = FirstRanks.under(top, wanted);
         if (first == null) {
@@ -182,9 +183,7 @@ public final class Planner {
   }
 
   private Layout group(Node.Group group, ScanPlan.@Nullable FirstBuckets first) {
-    if (WeighedRange.timeOf(group) != null) {
-      return TimeWeightedPlanner.plan(this, ids, group);
-    }
+
     List<Expression> keys = List.copyOf(group.keys().values());
     return new Layout(
         group(group.input(), keys, List.copyOf(group.reductions().values()), first),

@@ -84,7 +84,7 @@ public sealed interface Reduction {
 
   /**
    * An aggregate that follows each series through time. The inputs are the value and the time, and
-   * then the tags that tell the series apart.
+   * in a window then what tells the series apart.
    *
    * @param span says how the value runs between its samples
    * @param mean whether the {@linkplain io.tallow.model.scan.Span#amount amount} is divided by its

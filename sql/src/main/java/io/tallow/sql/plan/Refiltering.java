@@ -22,8 +22,8 @@ public final class Refiltering {
     for (int count = 0; count < MOST_STEPS && !(step instanceof Node.Table); count++) {
       boolean suits =
           switch (step) {
-            case Node.Filter _, Node.Compute _, Node.Top _, Node.Window _ -> true;
-            case Node.Group group -> WeighedRange.timeOf(group) == null;
+            case Node.Filter _, Node.Compute _, Node.Top _ -> true;
+            case Node.Group _, Node.Window _ -> !Weighings.isNeededAt(step);
             default -> false;
           };
       if (!suits) {

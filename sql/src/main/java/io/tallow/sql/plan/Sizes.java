@@ -27,7 +27,8 @@ public final class Sizes {
       case Node.Values values -> values.rows().size();
       case Node.Shared _ -> ROWS_UNKNOWN;
       case Node.Filter filter -> rows(filter.input()) / 2;
-      case Node.Group group -> groups(group.input(), group.keys().values());
+      case Node.Grouped group -> groups(group.input(), group.keys().values());
+
       case Node.Top top ->
           Math.min(rows(top.input()), top.count() * groups(top.input(), top.partition()));
       case Node.Expand expand -> rows(expand.input()) * ROWS_UNKNOWN;

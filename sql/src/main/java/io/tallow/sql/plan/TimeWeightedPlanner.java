@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import static io.tallow.model.expression.ValueType.DOUBLE;
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -19,12 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -38,82 +37,104 @@ final class TimeWeightedPlanner {
 
   private final Planner planner;
   private final ColumnIds ids;
-  private final Node.Group group;
-  private final Reduction.TimeWeighted first;
+  private final Node.Weigh group;
   private final Expression time;
-  private final WeighedRange range;
   private final List<Aggregate> measures = new ArrayList<>();
 
   /** The sums over the weigher's rows. Their columns are counted from the first that it adds. */
   private final Map<Aggregate, Column> sums = new LinkedHashMap<>();
 
-  private TimeWeightedPlanner(Planner planner, ColumnIds ids, Node.Group group) {
+  private TimeWeightedPlanner(Planner planner, Node.Weigh group) {
     this.planner = planner;
-    this.ids = ids;
+    this.ids = planner.ids();
     this.group = group;
-    this.first = (Reduction.TimeWeighted) group.reductions().values().iterator().next();
-    this.time = first.time();
-    this.range = new WeighedRange(group.input(), time);
+    this.time = group.time();
   }
 
-  static Layout plan(Planner planner, ColumnIds ids, Node.Group step) {
-    new WeighedRange(step.input(), requireNonNull(WeighedRange.timeOf(step)))
-        .requireSameForAllRows();
-    Node.Group group = WeighedEnd.settled(step);
-    Map<Column, Reduction> others = new LinkedHashMap<>(group.reductions());
-    others.values().removeIf(Reduction.TimeWeighted.class::isInstance);
-    return others.isEmpty()
-        ? new TimeWeightedPlanner(planner, ids, group).weighted()
-        : besideOthers(planner, ids, group, others);
-  }
-
-  /** Other aggregates see only the rows in the range, so they are grouped apart and then merged. */
-  private static Layout besideOthers(
-      Planner planner, ColumnIds ids, Node.Group group, Map<Column, Reduction> others) {
-    Map<Column, Reduction> weighted = new LinkedHashMap<>(group.reductions());
-    weighted.keySet().removeAll(others.keySet());
-    List<Column> columns = Expressions.concat(group.keys().keySet(), group.reductions().keySet());
-    List<Projection> branches = new ArrayList<>();
-    for (Map<Column, Reduction> part : List.of(weighted, others)) {
-      Node groups = new Node.Group(group.input(), group.keys(), part);
-      branches.add(
-          new Projection(
-              groups,
-              columns.stream()
-                  .<Expression>map(
-                      each -> Nodes.provides(groups, each) ? each : Constant.nullOf(each.type()))
-                  .toList()));
+  static Layout plan(Planner planner, Node.Weigh step) {
+    Predicate<Expression> isKnown = value -> !Expressions.reads(value, _ -> true);
+    List<Node.Edge> range =
+        step.range().stream().filter(edge -> isKnown.test(edge.value())).toList();
+    List<Expression> ends = step.ends().stream().filter(isKnown).toList();
+    if (!range.equals(step.range()) || !ends.equals(step.ends())) {
+      return onlyAsOutline(
+          plan(
+              planner,
+              new Node.Weigh(
+                  step.input(),
+                  step.series(),
+                  range,
+                  ends,
+                  step.bucket(),
+                  step.keys(),
+                  step.reductions())));
     }
-    Map<Column, Reduction> merged = new LinkedHashMap<>();
-    List<Expression> values = new ArrayList<>(group.keys().keySet());
-    group
-        .reductions()
-        .forEach((column, reduction) -> {
-          Column either = ids.next(column.type());
-          merged.put(either, Reductions.of(Aggregate.Function.MAX, column));
-          values.add(fillsGaps(weighted) ? either : Reductions.orOfNoRows(reduction, either));
-        });
-    Node both = new Node.Union(columns, branches);
-    Node groups =
-        new Node.Group(both, Node.Group.distinct(both, group.keys().keySet()).keys(), merged);
-    return new Layout(planner.exactly(groups, values).plan(), columns);
+    if (step.others().isEmpty()) {
+      return new TimeWeightedPlanner(planner, step).weighted();
+    }
+    Node.Group others =
+        new Node.Group(
+            new NearbySamples(planner, step).inRange(),
+            Nodes.mapValues(
+                step.keys(), key -> Expressions.replace(key, Map.of(step.bucket(), step.time()))),
+            step.others());
+    return planner.exactly(
+        Weighings.beside(step, others, planner.ids()),
+        Expressions.concat(step.keys().keySet(), step.reductions().keySet()));
   }
 
-  private static boolean fillsGaps(Map<Column, Reduction> weighted) {
-    return ((Reduction.TimeWeighted) weighted.values().iterator().next()).fillsGaps();
+  /** EXPLAIN shows a step before its subqueries have been read, but it cannot run like that. */
+  private static Layout onlyAsOutline(Layout outline) {
+    return outline.from(
+        new Plan.Staged(
+            new Plan.Values(List.of(), Node.ONE_ROW.rows()),
+            outline.plan().types(),
+            _ -> {
+              throw Errors.unsupported(
+                  "a time-weighted aggregate whose range comes from joined rows (compute it in a LATERAL subquery)");
+            },
+            outline::plan));
+  }
+
+  private Weighing weighing() {
+    TimeRange times = TimeRange.ALL;
+    long from = Long.MIN_VALUE;
+    long to = Long.MAX_VALUE;
+    for (Node.Edge edge : group.range()) {
+      TimeRange stated = requireNonNull(TimeRange.statedBy(edge.on(time), time));
+      Constant bound = Evaluator.fold(edge.value());
+      if (bound.hasValue()) {
+        long at = ids.asWritten(bound.asLong());
+        // Gap filling repeats "time > a" as "time >= a + 1 ns", and the range still starts at a.
+        if (stated.first() != Long.MIN_VALUE && stated.first() >= times.first()) {
+          from = stated.first() > times.first() ? at : Math.min(from, at);
+        }
+        to = stated.last() == Long.MAX_VALUE ? to : Math.min(to, at);
+      }
+      times = times.intersect(stated);
+    }
+    long now =
+        group.ends().stream()
+            .map(Evaluator::fold)
+            .filter(Constant::hasValue)
+            .mapToLong(end -> ids.asWritten(end.asLong()))
+            .reduce(group.first().now(), Math::min);
+    return new Weighing(
+        from,
+        to,
+        times.first(),
+        times.last(),
+        now,
+        TimeGrain.of(group.keys().values(), group.bucket()),
+        null);
   }
 
   private Layout weighted() {
     List<Expression> values = new ArrayList<>(group.keys().keySet());
     group.reductions().values().forEach(each -> values.add(valueOf((Reduction.TimeWeighted) each)));
-    Expression.Bucket grain = TimeGrain.of(group.keys().values(), time);
-    if (grain != null && grain.width() == 1) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate that is grouped by its time, other than with time_bucket, date_bin, date_trunc, extract or a date,");
-    }
-    Weighing weighing = range.weighing(first.now(), grain);
+    Weighing weighing = weighing();
     Expression hasRow =
-        weighing.bucket() == null || first.fillsGaps()
+        weighing.bucket() == null || group.first().fillsGaps()
             ? null
             : sum(Aggregate.Function.MAX, new Column(Weigher.HAS_ROW, ValueType.BOOLEAN));
     Function<Weighing, Plan> plan = runsOnOwners() ? this::onOwners : this::onGateway;
@@ -130,9 +151,6 @@ final class TimeWeightedPlanner {
   }
 
   private Expression valueOf(Reduction.TimeWeighted reduction) {
-    if (!reduction.time().equals(time)) {
-      throw Errors.unsupported("time-weighted aggregates over different times in one SELECT");
-    }
     if (!measures.contains(reduction.measure())) {
       measures.add(reduction.measure());
     }
@@ -160,13 +178,15 @@ final class TimeWeightedPlanner {
   private Plan inBucketsWithRows(Weighing weighing, Function<Weighing, Plan> plan) {
     Expression.Bucket bucket = bucketOf(time, weighing);
     Plan inAll = plan.apply(weighing);
-    if (!group.keys().containsValue(bucket)
+    if (!group.keys().containsValue(bucketOf(group.bucket(), weighing))
         || (double) weighing.last() - (double) weighing.first()
             <= (double) bucket.width() * MOST_BUCKETS_UNASKED) {
       return inAll;
     }
     Column start = ids.next(bucket.type());
-    Node starts = new Node.Group(group.input(), Map.of(start, bucket), Map.of());
+    Node starts =
+        new Node.Group(
+            new NearbySamples(planner, group).inRange(), Map.of(start, bucket), Map.of());
     return new Plan.Staged(
         planner.exactly(starts, List.of(start)).plan(),
         inAll.types(),
@@ -185,16 +205,17 @@ final class TimeWeightedPlanner {
   }
 
   private boolean runsOnOwners() {
-    Node.Table table = Nodes.tableOf(range.rows());
+    Node.Table table = Nodes.tableOf(group.input());
     return planner.sendsNewSteps()
         && table != null
         && table.time().equals(time)
+        && group.series().equals(table.tags())
         && Expressions.columns(group.keys().values()).stream()
-            .allMatch(column -> column.equals(time) || table.isOfSeries(column));
+            .allMatch(column -> column.equals(group.bucket()) || table.isOfSeries(column));
   }
 
   private Plan onOwners(Weighing weighing) {
-    Node.Table table = requireNonNull(Nodes.tableOf(range.rows()));
+    Node.Table table = requireNonNull(Nodes.tableOf(group.input()));
     List<Expression> keys = Expressions.map(table.tags(), table::inSchema);
     if (weighing.bucket() != null) {
       keys.add(bucketOf(table.inSchema(time), weighing));
@@ -204,7 +225,7 @@ final class TimeWeightedPlanner {
     for (Aggregate measure : withInputs(measures, table::inSchema)) {
       spans.add(new Aggregate(measure.function(), measure.input(), table.inSchema(time)));
     }
-    return new ScanPlanner(table, Nodes.conditionsOf(range.rows()))
+    return new ScanPlanner(table, Nodes.conditionsOf(group.input()))
         .giving(
             new ScanPlan.WholeSeries(
                 Planner.groups(keys, spans, planner.limits()),
@@ -219,101 +240,14 @@ final class TimeWeightedPlanner {
   }
 
   private Plan onGateway(Weighing weighing) {
-    Node stored = range.stored();
-    if (stored == null) {
-      return overRows(range.rows(), weighing, planner::plan);
-    }
-    Node.Table table = requireNonNull(Nodes.tableOf(stored));
-    List<Column> columns = Expressions.concat(table.tags(), List.of(table.time()));
-    Set<Column> fields = Nodes.referenced(group);
-    fields.removeIf(Nodes.of(table).negate().or(columns::contains));
-    columns.addAll(fields);
-    List<Expression> all = List.copyOf(columns);
-    UnaryOperator<Node> over =
-        rows -> Nodes.upwards(range.rows(), node -> node.equals(stored) ? rows : node);
-    Function<Node, Node> withRange =
-        neighbours -> {
-          Node inRange = Nodes.where(stored, range.conditions());
-          return over.apply(
-              new Node.Union(
-                  columns, List.of(new Projection(neighbours, all), new Projection(inRange, all))));
-        };
-    Plan outline =
-        overRows(withRange.apply(new Node.Shared(ids.slot(), columns)), weighing, planner::plan);
-    return new Plan.Staged(
-        neighbours(stored, List.copyOf(fields), Planner.typesOf(columns), weighing),
-        outline.types(),
-        rows -> {
-          Node neighbours = new Node.Values(columns, rows);
-          Supplier<Plan> nearby =
-              () -> overRows(withRange.apply(neighbours), weighing, planner::inStages);
-          return rows.size() == 0 || !joinsTellRowsApart(stored)
-              ? nearby.get()
-              : new Plan.Staged(
-                  samplesAmong(over.apply(neighbours)),
-                  outline.types(),
-                  // Where a neighbour has no partner, the sample may be any row further away.
-                  samples ->
-                      samples.size() >= rows.size()
-                          ? nearby.get()
-                          : overRows(range.rows(), weighing, planner::inStages),
-                  () -> outline);
-        },
-        () -> outline);
-  }
-
-  /** Whether the joins above the table may keep some rows of a series and drop others. */
-  private boolean joinsTellRowsApart(Node stored) {
-    Node.Table table = requireNonNull(Nodes.tableOf(stored));
-    return Nodes.referenced(Nodes.upwards(range.rows(), node -> node.equals(stored) ? table : node))
-        .stream()
-        .anyMatch(column -> Nodes.provides(table, column) && !table.isOfSeries(column));
-  }
-
-  private Plan samplesAmong(Node rows) {
-    List<Expression> present =
-        measures.stream().map(each -> Expressions.isPresent(requireNonNull(each.input()))).toList();
-    return planner.inStages(new Projection(Nodes.where(rows, present), List.of(time)));
-  }
-
-  /** The stored rows next to the range that give each measure a sample. */
-  private Plan neighbours(
-      Node stored, List<Column> fields, List<ValueType> types, Weighing weighing) {
-    Node.Table table = requireNonNull(Nodes.tableOf(stored));
-    Plan.Scan all =
-        (Plan.Scan)
-            new ScanPlanner(table, Nodes.conditionsOf(stored))
-                .allRows(new LinkedHashSet<>(fields))
-                .plan();
-    Set<Plan> searches = new LinkedHashSet<>();
-    for (Aggregate measure : measures) {
-      Expression value = requireNonNull(measure.input());
-      ScanPlan samples = all.scan();
-      boolean needsJoin = Expressions.reads(value, Nodes.of(table).negate());
-      for (Expression part : needsJoin ? Expressions.columns(List.of(value)) : Set.of(value)) {
-        if (!Expressions.reads(part, Nodes.of(table).negate())) {
-          samples = samples.wherePresent(table.inSchema(part));
-        }
-      }
-      Plan.Scan scan = new Plan.Scan(all.table(), samples);
-      searches.add(new Plan.Nearest(scan, types, true, weighing.first()));
-      if (measure.function() == Aggregate.Function.LINEAR_SPAN) {
-        searches.add(new Plan.Nearest(scan, types, false, weighing.last()));
-      }
-    }
-    return new Plan.Concatenate(
-        types, searches.stream().<Supplier<Plan>>map(each -> () -> each).toList());
+    return new NearbySamples(planner, group)
+        .plan(measures, weighing, (rows, planning) -> overRows(rows, weighing, planning));
   }
 
   private Plan overRows(Node rows, Weighing weighing, Function<Projection, Plan> planning) {
-    List<Expression> series = new ArrayList<>(first.inputs().subList(2, first.inputs().size()));
-    // Rows that no table gave their time have one series in each group.
-    if (series.isEmpty() && range.stored() == null) {
-      group.keys().values().stream()
-          .filter(key -> TimeGrain.of(List.of(key), time) == null)
-          .forEach(series::add);
-    }
-    List<Column> columns = List.copyOf(Nodes.readBy(group));
+    List<Expression> series = group.series();
+    List<Column> columns =
+        Nodes.readBy(group).stream().filter(each -> !each.equals(group.bucket())).toList();
     Layout input =
         new Layout(planning.apply(new Projection(rows, List.copyOf(columns))), columns)
             .including(Expressions.concat(series, List.of(time)));
@@ -337,7 +271,7 @@ final class TimeWeightedPlanner {
   }
 
   private Expression overWeighed(Expression key, List<? extends Expression> sources) {
-    if (key.equals(time)) {
+    if (key.equals(group.bucket())) {
       return new Column(sources.size() + Weigher.TIME, key.type());
     }
     return key instanceof Column

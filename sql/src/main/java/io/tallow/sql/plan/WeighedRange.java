@@ -2,200 +2,513 @@ package io.tallow.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.expression.ValueType;
-import io.tallow.model.scan.Weighing;
+import io.tallow.sql.plan.Node.Edge;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the conditions on the time out of the input of time-weighted aggregates. They give the
- * range to weigh over, but must not hide the samples next to it.
+ * Reads the range of time-weighted aggregates from their input, as it was bound.
+ *
+ * <p>A condition on the time must never just hide samples, since the values next to them would be
+ * held in their place. So the time is followed down to its table, and each condition on that way
+ * that reads it either gives a {@link Bound} or is refused.
  */
-public final class WeighedRange {
-  private final Expression time;
-  private final Node rows;
-  private final Set<Expression> conditions = new LinkedHashSet<>();
+final class WeighedRange {
+  /** What lies between a condition and the aggregate. Each is further than the one before. */
+  enum Depth {
+    /** Only steps that the condition could as well stand above. */
+    OPEN,
+    /** An outer join or a union. */
+    INSIDE,
+    /** A limit or a window. More rows would change its result, so the condition stays in force. */
+    LIMITED,
+    /** Groups, which have other times than their rows. The condition only ends the last value. */
+    GROUPED;
 
-  /** The other conditions that every sample has passed. */
-  private final List<Expression> others = new ArrayList<>();
-
-  /** The columns that those conditions make equal to the time. */
-  private final Map<Column, Expression> aliases = new HashMap<>();
-
-  private @Nullable Node stored;
-  private boolean readsUnion;
-  private boolean mayBecomeNull;
-
-  public WeighedRange(Node input, Expression time) {
-    this.time = time;
-    // An equality may lie below the condition that needs it, so the first walk only finds those.
-    var _ = withoutRange(input);
-    others.clear();
-    this.rows = withoutRange(input);
+    Depth atLeast(Depth other) {
+      return compareTo(other) < 0 ? other : this;
+    }
   }
 
-  /** The time of a step's time-weighted aggregates, or null if it has none. */
-  public static @Nullable Expression timeOf(Node step) {
-    if (step instanceof Node.Group group) {
-      for (Reduction reduction : group.reductions().values()) {
-        if (reduction instanceof Reduction.TimeWeighted weighted) {
-          return weighted.time();
-        }
+  /** An edge of the aggregate's own time, and the condition that states it. */
+  record Bound(Edge edge, Expression condition, Depth depth) {}
+
+  /** Turns an edge of some value into one of the aggregate's time, or null if there is none. */
+  private interface Reading {
+    @Nullable Edge ofTime(Edge edge);
+  }
+
+  private static final Set<Operation> SHIFTS =
+      Set.of(
+          Operation.ADD, Operation.SHIFT, Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
+
+  private final Node rows;
+  private final Set<Column> used;
+  private final Map<Expression, Reading> readings = new LinkedHashMap<>();
+
+  /** The columns that the time is made of, or is joined to. */
+  private final Set<Column> times = new HashSet<>();
+
+  private final Map<Expression, Expression> aliases = new HashMap<>();
+  private final Set<Expression> links = new HashSet<>();
+  private final Map<Expression, Depth> conditions = new LinkedHashMap<>();
+
+  /** What is joined to the rows, each with whether it is a scalar subquery. */
+  private final IdentityHashMap<Node, Boolean> partners = new IdentityHashMap<>();
+
+  private final List<Bound> bounds = new ArrayList<>();
+  private boolean hasOuterJoin;
+  private boolean hidesRows;
+  private boolean endsUnevenly;
+
+  private WeighedRange(Node rows, Set<Column> used) {
+    this.rows = rows;
+    this.used = used;
+  }
+
+  /** {@code used} has the columns that the aggregates and their keys read. */
+  static WeighedRange of(Node rows, Expression time, Set<Column> used) {
+    WeighedRange range = new WeighedRange(rows, used);
+    range.addReading(time, edge -> edge);
+    range.read(Depth.OPEN);
+    return range;
+  }
+
+  /** The columns from which a value has its time. */
+  static Set<Column> timesIn(Expression value) {
+    Set<Column> columns = Expressions.columns(List.of(value));
+    Predicate<Column> isTime = each -> each.type().isTimestamp() || each.type() == ValueType.DATE;
+    if (columns.stream().anyMatch(isTime)) {
+      columns.removeIf(isTime.negate());
+    }
+    return columns;
+  }
+
+  List<Bound> bounds() {
+    return bounds;
+  }
+
+  boolean readsTime(Expression value) {
+    return Expressions.reads(value, times::contains);
+  }
+
+  /** The value that a join or a cast makes equal to this one, nearer to the aggregate's time. */
+  @Nullable Expression aliasOf(Expression value) {
+    return aliases.get(value);
+  }
+
+  /** Whether a join may add rows without a time. */
+  boolean hasOuterJoin() {
+    return hasOuterJoin;
+  }
+
+  /** Whether rows are hidden from a time on that no bound states. */
+  boolean hidesRows() {
+    return hidesRows;
+  }
+
+  /** Whether the branches of a union end at different times. */
+  boolean endsUnevenly() {
+    return endsUnevenly;
+  }
+
+  /** The joined step that gives a column one value for all rows, if there is one. */
+  @Nullable Node scalarWith(Column column) {
+    for (var each : partners.entrySet()) {
+      Node partner = each.getKey();
+      if (Nodes.provides(partner, column)
+          && (each.getValue() || isOneRow(partner))
+          && Nodes.referenced(partner).stream()
+              .noneMatch(read -> isMadeIn(rows, read) && !isMadeIn(partner, read))) {
+        return partner;
       }
     }
     return null;
   }
 
-  /** The input over all times. */
-  public Node rows() {
-    return rows;
+  static boolean isMadeIn(Node tree, Column column) {
+    return Nodes.any(tree, step -> Nodes.provides(step, column));
   }
 
-  public List<Expression> conditions() {
-    return List.copyOf(conditions);
+  private static boolean isOneRow(Node node) {
+    return (node instanceof Node.Values values && values.rows().size() == 1)
+        || (node instanceof Node.Group group && group.keys().isEmpty())
+        || (node instanceof Node.Top top && top.partitionKeys() == 0 && top.count() == 1)
+        || ((node instanceof Node.Filter || node instanceof Node.Compute)
+            && isOneRow(Nodes.inputs(node).getFirst()));
   }
 
-  /**
-   * Whether an outer join adds rows without a time, which the range would drop if it stood above
-   * it.
-   */
-  public boolean mayBecomeNull() {
-    return mayBecomeNull;
-  }
-
-  /** The part of the rows that reads and filters the time's table, if only joins lie above it. */
-  @Nullable Node stored() {
-    return stored;
-  }
-
-  Weighing weighing(long now, Expression.@Nullable Bucket bucket) {
-    TimeRange times = TimeRange.ALL;
-    long from = Long.MIN_VALUE;
-    long to = Long.MAX_VALUE;
-    for (Expression condition : conditions) {
-      TimeRange stated = requireNonNull(TimeRange.statedBy(condition, time));
-      if (condition.children().getLast() instanceof Constant bound && bound.hasValue()) {
-        // Gap filling repeats "time > a" as "time >= a + 1 ns", and the range still starts at a.
-        if (stated.first() != Long.MIN_VALUE && stated.first() >= times.first()) {
-          from = stated.first() > times.first() ? bound.asLong() : Math.min(from, bound.asLong());
-        }
-        to = stated.last() == Long.MAX_VALUE ? to : Math.min(to, bound.asLong());
+  private void addReading(Expression value, Reading reading) {
+    if (readings.putIfAbsent(value, reading) != null) {
+      return;
+    }
+    times.addAll(timesIn(value));
+    if (value instanceof Expression.Call(Operation operation, var arguments, ValueType type)
+        && SHIFTS.contains(operation)
+        && type.isTimestamp()
+        && arguments.getFirst().type().isTimestamp()
+        && arguments.stream().skip(1).allMatch(Constant.class::isInstance)) {
+      Expression operand = arguments.getFirst();
+      List<Expression> rest = arguments.subList(1, arguments.size());
+      if (operation == Operation.CAST) {
+        aliases.put(
+            operand,
+            new Expression.Call(
+                operation, Expressions.concat(List.of(value), rest), operand.type()));
       }
-      times = times.intersect(stated);
-    }
-    return new Weighing(from, to, times.first(), times.last(), now, bucket, null);
-  }
-
-  /** Checks the query as it was written, since rewrites add tests of the time to as-of joins. */
-  void requirePlain() {
-    if (others.stream().anyMatch(condition -> testsAlone(condition, time))) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate whose range is not written as time >= start AND time < end");
-    }
-    if (readsUnion && !conditions.isEmpty()) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate over a range of a UNION (compute it in each branch)");
+      addRounded(value, reading);
+      addReading(
+          operand,
+          edge ->
+              reading.ofTime(
+                  new Edge(
+                      edge.operation(),
+                      new Expression.Call(
+                          operation, Expressions.concat(List.of(edge.value()), rest), type))));
+    } else {
+      addRounded(value, reading);
     }
   }
 
-  /** Checks the query once its subqueries have been read, and their values are constants. */
-  void requireSameForAllRows() {
-    if (others.stream().anyMatch(condition -> hasVaryingBound(condition, time, rows))) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate whose range comes from joined rows (compute it in a LATERAL subquery)");
-    }
-  }
-
-  /**
-   * Such a test would only hide samples, and the values next to them would be held in their place.
-   */
-  static boolean testsAlone(Expression condition, Expression time) {
-    return (condition.type() == ValueType.BOOLEAN
-            && Expressions.columns(List.of(condition)).equals(Set.of(time)))
-        || condition.children().stream().anyMatch(part -> testsAlone(part, time));
-  }
-
-  /** In the outline that EXPLAIN shows, shared rows and outer columns stand for later constants. */
-  static boolean hasVaryingBound(Expression condition, Expression time, Node rows) {
-    Comparison bound = Comparison.across(condition, time::equals);
-    return bound != null
-        && !bound.isEquality()
-        && bound.left().equals(time)
-        && Expressions.reads(
-            bound.right(),
-            column ->
-                Nodes.provides(rows, column)
-                    && !Nodes.any(
-                        rows, step -> step instanceof Node.Shared && Nodes.provides(step, column)));
-  }
-
-  /** Takes the range out of some conditions, and returns the rest. */
-  private List<Expression> take(List<Expression> all) {
-    List<Expression> rest = new ArrayList<>();
-    for (Expression condition : all) {
-      Expression ofTime = Expressions.replace(condition, aliases);
-      if (TimeRange.statedBy(ofTime, time) != null) {
-        conditions.add(ofTime);
-        continue;
+  /** A time that is rounded down has the range of the time itself. */
+  private void addRounded(Expression value, Reading reading) {
+    for (Column column : timesIn(value)) {
+      if (TimeGrain.isStartOfBucket(value, column)) {
+        addReading(column, reading);
       }
-      rest.add(condition);
-      Comparison same = Comparison.across(condition, time::equals);
+    }
+  }
+
+  private void read(Depth depth) {
+    // An equality may lie below the step that needs it.
+    int known;
+    do {
+      known = links.size();
+      conditions.clear();
+      partners.clear();
+      bounds.clear();
+      walk(rows, depth);
+    } while (links.size() > known);
+    conditions.forEach((condition, at) -> {
+      // Gap filling writes its range so where it must spare the rows without a time.
+      if (condition instanceof Expression.Call(Operation operation, var arguments, _)
+          && operation == Operation.COALESCE
+          && arguments.equals(List.of(arguments.getFirst(), Constant.TRUE))) {
+        hasOuterJoin |= readsTime(condition);
+        Expressions.conjuncts(arguments.getFirst())
+            .forEach(part -> classify(part, condition, at.atLeast(Depth.INSIDE)));
+      } else {
+        classify(condition, condition, at);
+      }
+    });
+  }
+
+  private boolean hasTime(Node node) {
+    return times.stream().anyMatch(Nodes.of(node));
+  }
+
+  private void walk(Node node, Depth depth) {
+    if (!hasTime(node)) {
+      partners.put(node, false);
+      return;
+    }
+    switch (node) {
+      case Node.Table _, Node.Values _ -> {}
+      case Node.Shared _ -> hidesRows |= depth == Depth.GROUPED;
+      case Node.Filter filter -> {
+        note(filter.conditions(), depth);
+        walk(filter.input(), depth);
+      }
+      case Node.Compute compute -> {
+        follow(compute.values(), this);
+        walk(compute.input(), depth);
+      }
+      case Node.Expand expand -> walk(expand.input(), depth);
+      case Node.Let let -> walk(let.body(), depth);
+      case Node.Top top ->
+          walk(
+              top.input(),
+              top.offset() == 0 && top.count() == Node.NO_LIMIT
+                  ? depth
+                  : depth.atLeast(Depth.LIMITED));
+      case Node.Window window -> {
+        hidesRows |= window.calls().keySet().stream().anyMatch(times::contains);
+        walk(window.input(), depth.atLeast(Depth.LIMITED));
+      }
+      case Node.FillGaps fill -> {
+        hidesRows |= fill.filled().keySet().stream().anyMatch(times::contains);
+        walk(fill.input(), Depth.GROUPED);
+      }
+      case Node.Group group -> {
+        Map<Column, Expression> sources = new HashMap<>(group.keys());
+        group
+            .reductions()
+            .forEach((column, reduction) ->
+                reduction.inputs().stream()
+                    .limit(1)
+                    .filter(input -> input.type() == column.type())
+                    .forEach(input -> sources.put(column, input)));
+        follow(sources, this);
+        walk(group.input(), Depth.GROUPED);
+      }
+      case Node.Union union -> walkBranches(union, depth.atLeast(Depth.INSIDE));
+      case Node.Join join -> walkSides(join, depth);
+      case Node.Weigh _ -> throw new IllegalArgumentException("outer aggregates are read first");
+    }
+  }
+
+  /** Tells a range what the readings are in terms of a step's input. */
+  private void follow(Map<Column, Expression> sources, WeighedRange below) {
+    new LinkedHashMap<>(readings)
+        .forEach((value, reading) -> {
+          if (Expressions.reads(value, sources::containsKey)) {
+            below.addReading(Expressions.replace(value, sources), reading);
+          }
+        });
+  }
+
+  private void walkSides(Node.Join join, Depth depth) {
+    Node.Kind kind = join.kind();
+    boolean isOnRight = kind.showsRight() && hasTime(join.right());
+    if (kind == Node.Kind.INNER || kind == Node.Kind.FULL || isOnRight) {
+      hasOuterJoin |= kind != Node.Kind.INNER;
+      Depth inner =
+          kind == Node.Kind.INNER
+              ? depth
+              : depth.atLeast(kind.keepsLeftAsItIs() ? Depth.GROUPED : Depth.INSIDE);
+      note(kind == Node.Kind.FULL ? List.of() : join.conditions(), inner);
+      hidesRows |= !isOnRight && !isOneRow(join.right()) && !testsIn(join.right()).isEmpty();
+      walk(join.left(), inner);
+      walk(join.right(), inner);
+      return;
+    }
+    partners.put(join.right(), kind == Node.Kind.SINGLE);
+    Predicate<Column> isAdded = Nodes.of(join).and(Nodes.of(join.left()).negate());
+    // Such a join hides no row until a condition asks what it has found.
+    if (conditions.keySet().stream().anyMatch(each -> Expressions.reads(each, isAdded))) {
+      if (kind == Node.Kind.LEFT) {
+        note(join.conditions().stream().filter(each -> partnerIn(each) == null).toList(), depth);
+      } else if (!kind.showsRight()) {
+        checkSubquery(join, depth);
+      }
+    }
+    walk(join.left(), depth);
+  }
+
+  /** IN and EXISTS may match samples one by one, but may not pick stretches of time. */
+  private void checkSubquery(Node.Join join, Depth depth) {
+    boolean excludes =
+        conditions.containsKey(Expressions.test(Operation.NOT, requireNonNull(join.mark())));
+    for (Expression test : testsIn(join.with(Node.Side.LEFT, Node.ONE_ROW))) {
+      Column other = partnerIn(test);
+      if (other == null || !(excludes || isStored(join.right(), other))) {
+        refuseUnlessGrouped(depth);
+      }
+      hidesRows |= !excludes;
+    }
+  }
+
+  /** The column that a condition makes equal to the time itself. */
+  private @Nullable Column partnerIn(Expression condition) {
+    Comparison same = Comparison.across(condition, times::contains);
+    return same != null
+            && same.isEquality()
+            && readings.containsKey(same.left())
+            && same.right() instanceof Column other
+        ? other
+        : null;
+  }
+
+  private void note(List<Expression> found, Depth depth) {
+    for (Expression condition : found) {
+      conditions.merge(condition, depth, (outer, _) -> outer);
+      Comparison same = Comparison.across(condition, times::contains);
       if (same != null
           && same.isEquality()
-          && same.left().equals(time)
-          && same.right() instanceof Column alias) {
-        aliases.put(alias, time);
+          && same.right() instanceof Column other
+          && isStored(rows, other)) {
+        links.add(condition);
+        aliases.put(other, same.left());
+        Reading reading = readings.get(same.left());
+        hidesRows |= reading == null;
+        addReading(other, reading == null ? edge -> ofBucket(same.left(), edge) : reading);
       }
     }
-    others.addAll(rest);
-    return rest;
   }
 
-  private Node withoutRange(Node node) {
-    if (!Expressions.reads(time, Nodes.of(node))
-        && aliases.keySet().stream().noneMatch(Nodes.of(node))) {
-      return node;
+  /** A range of whole buckets is a range of the time too. */
+  private @Nullable Edge ofBucket(Expression bucket, Edge edge) {
+    Column time = timesIn(bucket).iterator().next();
+    Reading reading = readings.get(time);
+    return reading != null
+            && (edge.operation() == Operation.LESS
+                || edge.operation() == Operation.GREATER_OR_EQUAL)
+            && TimeGrain.isStartOfBucket(bucket, time)
+            && Expressions.replace(bucket, Map.of(time, edge.value())).equals(edge.value())
+        ? reading.ofTime(edge)
+        : null;
+  }
+
+  /** Whether a column has the times of a table's rows, perhaps rounded or shifted. */
+  private static boolean isStored(Node node, Column column) {
+    if (node instanceof Node.Table table) {
+      return table.time().equals(column);
     }
-    Node rest =
-        switch (node) {
-          case Node.Filter filter -> {
-            List<Expression> kept = take(filter.conditions());
-            yield Nodes.where(withoutRange(filter.input()), kept);
-          }
-          case Node.Join join when join.kind() == Node.Kind.INNER ->
-              Nodes.mapInputs(
-                  join.with(join.left(), join.right(), take(join.conditions())),
-                  this::withoutRange);
-          case Node.Compute _, Node.Join _ -> Nodes.mapInputs(node, this::withoutRange);
-          case Node.Let let ->
-              new Node.Let(let.slot(), let.definition(), let.recursion(), withoutRange(let.body()));
-          case Node.Top top when top.offset() == 0 && top.count() == Node.NO_LIMIT ->
-              withoutRange(top.input());
-          case Node.Top _, Node.Window _ -> {
-            // More rows would change what these steps give, so their range stays in force.
-            conditions.addAll(new WeighedRange(Nodes.inputs(node).getFirst(), time).conditions);
-            yield node;
-          }
-          default -> node;
-        };
-    readsUnion |= node instanceof Node.Union;
-    mayBecomeNull |=
-        node instanceof Node.Join join
-            && join.kind() != Node.Kind.INNER
-            && (join.kind() == Node.Kind.FULL || Expressions.reads(time, Nodes.of(join.right())));
-    Node.Table table = Nodes.tableOf(rest);
-    if (table != null && table.time().equals(time)) {
-      stored = rest;
+    if (node instanceof Node.Union union && union.columns().contains(column)) {
+      return union.branches().stream()
+          .anyMatch(each -> hasStored(each.input(), each.named(union.columns()).get(column)));
     }
-    return rest;
+    Expression source =
+        node instanceof Node.Group group
+            ? group.keys().getOrDefault(column, column)
+            : node instanceof Node.Compute compute
+                ? compute.values().getOrDefault(column, column)
+                : column;
+    return (node instanceof Node.Join join && join.kind() == Node.Kind.SINGLE)
+        ? isStored(join.left(), column)
+        : Nodes.inputs(node).stream().anyMatch(input -> hasStored(input, source));
+  }
+
+  private static boolean hasStored(Node node, @Nullable Expression value) {
+    return value != null && timesIn(value).stream().anyMatch(column -> isStored(node, column));
+  }
+
+  private void classify(Expression test, Expression condition, Depth depth) {
+    Expression present =
+        Expressions.operandOf(Operation.IS_NULL, Expressions.operandOf(Operation.NOT, test));
+    if (!readsTime(test) || links.contains(test) || readings.containsKey(present)) {
+      return;
+    }
+    Comparison written = Comparison.of(test);
+    Comparison turned = written != null && readsTime(written.right()) ? written.flipped() : written;
+    Edge edge =
+        turned == null || readsTime(turned.right())
+            ? null
+            : readings
+                .getOrDefault(turned.left(), _ -> null)
+                .ofTime(new Edge(turned.operation(), turned.right()));
+    if (edge != null) {
+      bounds.add(new Bound(edge, condition, depth));
+    } else if (turned != null && turned.isEquality() && looksUp(turned.right())) {
+      hidesRows = true;
+    } else if (!testsIn(test).stream()
+        .allMatch(each -> Expressions.reads(each, this::isOfSample))) {
+      refuseUnlessGrouped(depth);
+    }
+  }
+
+  /**
+   * Whether this is the key of a joined table from which the query takes values, such as prices.
+   */
+  private boolean looksUp(Expression key) {
+    Set<Column> read = Expressions.columns(List.of(key));
+    return partners.keySet().stream()
+        .map(Nodes::of)
+        .anyMatch(isOfPartner ->
+            read.stream().anyMatch(isOfPartner)
+                && used.stream().anyMatch(isOfPartner.and(each -> !read.contains(each))));
+  }
+
+  /** A test such as {@code received - time < INTERVAL '1 minute'} is one of a field. */
+  private boolean isOfSample(Column column) {
+    return !times.contains(column)
+        && isMadeIn(rows, column)
+        && partners.keySet().stream().noneMatch(partner -> Nodes.provides(partner, column))
+        && !Nodes.any(
+            rows, step -> step instanceof Node.Table table && table.tags().contains(column));
+  }
+
+  private void refuseUnlessGrouped(Depth depth) {
+    if (depth != Depth.GROUPED) {
+      throw Errors.unsupported(
+          "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
+    }
+    hidesRows = true;
+  }
+
+  private List<Expression> testsIn(Node tree) {
+    List<Expression> tests = new ArrayList<>();
+    Nodes.expressions(tree).forEach(each -> tests.addAll(testsIn(each)));
+    Nodes.inputs(tree).forEach(each -> tests.addAll(testsIn(each)));
+    return tests;
+  }
+
+  /** The innermost conditions that read the time. */
+  private List<Expression> testsIn(Expression value) {
+    List<Expression> tests = new ArrayList<>();
+    value.children().forEach(each -> tests.addAll(testsIn(each)));
+    return tests.isEmpty() && value.type() == ValueType.BOOLEAN && readsTime(value)
+        ? List.of(value)
+        : tests;
+  }
+
+  private void walkBranches(Node.Union union, Depth depth) {
+    List<List<Bound>> branches = new ArrayList<>();
+    for (Projection branch : union.branches()) {
+      WeighedRange inner = new WeighedRange(branch.input(), Expressions.columns(branch.outputs()));
+      follow(branch.named(union.columns()), inner);
+      inner.read(depth);
+      partners.putAll(inner.partners);
+      hasOuterJoin |= inner.hasOuterJoin;
+      hidesRows |= inner.hidesRows;
+      endsUnevenly |= inner.endsUnevenly;
+      // Rows that the statement lists beside a table's have no range of their own.
+      if (!inner.bounds.isEmpty()
+          || inner.times.stream().anyMatch(each -> isStored(inner.rows, each))) {
+        branches.add(inner.bounds);
+      }
+    }
+    addCommonBounds(branches, false);
+    addCommonBounds(branches, true);
+  }
+
+  /** A union has the bounds that its branches share, but none where one continues another. */
+  private void addCommonBounds(List<List<Bound>> branches, boolean ofEnd) {
+    List<Bound> all = branches.stream().flatMap(List::stream).toList();
+    Predicate<Edge> isSeam =
+        edge ->
+            all.stream()
+                .anyMatch(other ->
+                    other.edge.isEnd() != ofEnd && other.edge.value().equals(edge.value()));
+    List<Set<Edge>> outer =
+        branches.stream()
+            .map(each ->
+                each.stream()
+                    .map(Bound::edge)
+                    .filter(edge -> edge.isEnd() == ofEnd)
+                    .collect(Collectors.toSet()))
+            .filter(edges -> edges.stream().noneMatch(isSeam))
+            .distinct()
+            .toList();
+    all.stream()
+        .filter(bound ->
+            !outer.isEmpty() && outer.stream().allMatch(edges -> edges.contains(bound.edge)))
+        .forEach(bounds::add);
+    endsUnevenly |= ofEnd && outer.size() > 1;
+    if (outer.size() > 1 && outer.stream().noneMatch(Set::isEmpty)) {
+      throw unevenBranches();
+    }
+  }
+
+  static TallowException unevenBranches() {
+    return Errors.unsupported(
+        "a time-weighted aggregate over a UNION whose branches have different ranges (compute it in each branch, or let one start where another ends)");
   }
 }

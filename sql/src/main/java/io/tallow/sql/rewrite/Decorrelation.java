@@ -50,7 +50,7 @@ record Decorrelation(ColumnIds ids) {
         kind == Node.Kind.INNER
             || ((kind == Node.Kind.LEFT || kind == Node.Kind.SINGLE)
                 && join.conditions().isEmpty());
-    if (plain && join.right() instanceof Node.Group group && group.keys().isEmpty()) {
+    if (plain && join.right() instanceof Node.Grouped group && group.keys().isEmpty()) {
       return oneGroup(join, group);
     }
     if (plain && join.right() instanceof Node.Top top && top.partitionKeys() == 0) {
@@ -96,7 +96,7 @@ record Decorrelation(ColumnIds ids) {
   }
 
   /** An aggregate without GROUP BY has its row even for a left row that nothing matches. */
-  private @Nullable Node oneGroup(Node.Join join, Node.Group group) {
+  private @Nullable Node oneGroup(Node.Join join, Node.Grouped group) {
     Map<Column, Reduction> reductions = new LinkedHashMap<>();
     Map<Column, Expression> values = new LinkedHashMap<>();
     group
@@ -107,7 +107,7 @@ record Decorrelation(ColumnIds ids) {
           values.put(column, Reductions.orOfNoRows(reduction, found));
         });
     Lifted lifted =
-        liftGroup(new Node.Group(group.input(), Map.of(), reductions), Nodes.of(join.left()));
+        liftGroup(group.with(group.input(), Map.of(), reductions), Nodes.of(join.left()));
     if (lifted == null) {
       return null;
     }
@@ -157,7 +157,7 @@ record Decorrelation(ColumnIds ids) {
         yield input == null ? null : split(input, filter.conditions(), outer);
       }
       case Node.Join join -> liftJoin(join, outer);
-      case Node.Group group when !group.keys().isEmpty() -> liftGroup(group, outer);
+      case Node.Grouped group when !group.keys().isEmpty() -> liftGroup(group, outer);
       case Node.Top top when !readsItself(top, outer) -> liftTop(top, outer);
       case Node.Compute _, Node.Expand _ when !readsItself(node, outer) -> {
         Lifted input = lift(Nodes.inputs(node).getFirst(), outer);
@@ -193,7 +193,7 @@ record Decorrelation(ColumnIds ids) {
   }
 
   /** Groups by the inner side of each equality too. */
-  private @Nullable Lifted liftGroup(Node.Group group, Predicate<Column> outer) {
+  private @Nullable Lifted liftGroup(Node.Grouped group, Predicate<Column> outer) {
     Lifted input = readsItself(group, outer) ? null : lift(group.input(), outer);
     List<Comparison> equalities = input == null ? null : equalities(input, outer);
     if (input == null || equalities == null || equalities.isEmpty()) {
@@ -202,11 +202,15 @@ record Decorrelation(ColumnIds ids) {
     Map<Column, Expression> keys = new LinkedHashMap<>(group.keys());
     List<Expression> conditions = new ArrayList<>();
     for (Comparison equality : equalities) {
+      // A sample that a condition hides ends no stretch of time, but one of another group does.
+      if (group instanceof Node.Weigh weigh && !weigh.isOfSeries(equality.left())) {
+        return null;
+      }
       Column key = ids.next(equality.left().type());
       keys.put(key, equality.left());
       conditions.add(Expressions.test(Operation.EQUAL, key, equality.right()));
     }
-    return new Lifted(new Node.Group(input.node, keys, group.reductions()), conditions);
+    return new Lifted(group.with(input.node, keys, group.reductions()), conditions);
   }
 
   /** Counts rows apart for each value of the inner side of the equalities. */

@@ -61,6 +61,12 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
           value instanceof Column column && group.keys().get(column) instanceof Column key
               ? of(group.input(), key)
               : NONE;
+      case Node.Weigh weigh ->
+          value instanceof Column column
+                  && weigh.keys().get(column) instanceof Column key
+                  && weigh.isOfSeries(key)
+              ? of(weigh.input(), key)
+              : NONE;
       case Node.Top top when top.offset() == 0 && top.count() == Node.NO_LIMIT ->
           passed(top.input(), value);
       case Node.Top top -> passed(top.input(), value).reachedIf(top.partition().contains(value));

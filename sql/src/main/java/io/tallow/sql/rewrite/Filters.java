@@ -10,9 +10,7 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.TimeRange;
-import io.tallow.sql.plan.WeighedRange;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +36,15 @@ final class Filters {
       case Node.Compute(Node input, var values) ->
           new Node.Compute(push(input, replaced(conditions, values)), values);
       case Node.Group group -> group(group, conditions);
+      // Without keys there is a group even over no rows.
+      case Node.Weigh weigh when weigh.keys().isEmpty() ->
+          Nodes.where(Nodes.mapInputs(node, Filters::pushDown), conditions);
+      case Node.Weigh weigh ->
+          through(
+              weigh,
+              conditions,
+              column -> weigh.isOfSeries(weigh.keys().getOrDefault(column, column)),
+              weigh.keys());
       case Node.Top top -> top(top, conditions);
       case Node.Window window -> window(window, conditions);
       case Node.Expand expand ->
@@ -67,25 +74,8 @@ final class Filters {
     return Nodes.where(Nodes.mapInputs(node, input -> push(input, replaced(passed, below))), kept);
   }
 
-  private static Node group(Node.Group group, List<Expression> conditions) {
-    Expression time = WeighedRange.timeOf(group);
-    WeighedRange range = time == null ? null : new WeighedRange(group.input(), time);
-    if (range != null && !range.mayBecomeNull()) {
-      // The rows next to the range are samples too, so the range must reach no step below.
-
-      Node pushed =
-          groupOfAllRows(
-              new Node.Group(range.rows(), group.keys(), group.reductions()), conditions);
-      Node below = pushed instanceof Node.Filter filter ? filter.input() : pushed;
-      return Nodes.where(
-          Nodes.mapInputs(below, rows -> Nodes.where(rows, range.conditions())),
-          Nodes.conditionsOf(pushed));
-    }
-    return groupOfAllRows(group, conditions);
-  }
-
   /** A condition on a time bucket stays above: in the scan it would rule out minute summaries. */
-  private static Node groupOfAllRows(Node.Group group, List<Expression> conditions) {
+  private static Node group(Node.Group group, List<Expression> conditions) {
     if (group.keys().isEmpty() || conditions.isEmpty()) {
       return Nodes.where(Nodes.mapInputs(group, Filters::pushDown), conditions);
     }
@@ -139,8 +129,7 @@ final class Filters {
   private static Node union(Node.Union union, List<Expression> conditions) {
     List<Projection> branches = new ArrayList<>();
     for (Projection branch : union.branches()) {
-      Map<Column, Expression> values = new HashMap<>();
-      union.columns().forEach(column -> values.put(column, branch.outputs().get(values.size())));
+      Map<Column, Expression> values = branch.named(union.columns());
       branches.add(branch.over(push(branch.input(), replaced(conditions, values))));
     }
     return new Node.Union(union.columns(), branches);

@@ -7,8 +7,10 @@ import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Writes computed columns out where they are read, so that they stand in the way of no other
@@ -16,6 +18,9 @@ import java.util.Map;
  */
 final class Inlining {
   private final Map<Column, Expression> inlined = new HashMap<>();
+
+  /** Gap filling names these, and can take nothing in their place. */
+  private final Set<Column> fixed = new HashSet<>();
 
   private Inlining() {}
 
@@ -41,7 +46,11 @@ final class Inlining {
           visit(join.right(), kind.showsRight() && (mayBecomeNull || kind != Node.Kind.INNER));
       return replaceIn(join.with(left, right, join.conditions()));
     }
-    boolean passedOn = !(node instanceof Node.Group || node instanceof Node.Union);
+    if (node instanceof Node.FillGaps fill) {
+      fixed.add(fill.bucket());
+      fixed.addAll(fill.series());
+    }
+    boolean passedOn = !(node instanceof Node.Grouped || node instanceof Node.Union);
     boolean below = node instanceof Node.FillGaps || (mayBecomeNull && passedOn);
     Node visited = Nodes.mapInputs(node, input -> visit(input, below));
     if (visited instanceof Node.Group group) {
@@ -57,7 +66,7 @@ final class Inlining {
     Map<Column, Expression> kept = new LinkedHashMap<>();
     values.forEach((column, value) -> {
       boolean renames = value instanceof Column other && Nodes.provides(input, other);
-      (renames || !mayBecomeNull ? inlined : kept).put(column, value);
+      ((renames && !fixed.contains(column)) || !mayBecomeNull ? inlined : kept).put(column, value);
     });
     return Nodes.compute(input, kept);
   }

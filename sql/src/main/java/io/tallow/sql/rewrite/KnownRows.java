@@ -50,7 +50,7 @@ record KnownRows(ColumnIds ids) {
     }
     boolean inner = join.kind() == Node.Kind.INNER;
     if (inner && join.left() instanceof Node.Values left && left.rows().size() == 1) {
-      Map<Column, Expression> row = row(left, 0);
+      Map<Column, Expression> row = left.row(0);
       Node right = Nodes.mapExpressions(join.right(), each -> Expressions.replace(each, row));
       return Nodes.where(Nodes.compute(right, row), join.conditions());
     }
@@ -58,7 +58,7 @@ record KnownRows(ColumnIds ids) {
       return join;
     }
     if (inner && right.rows().size() == 1) {
-      return Nodes.where(Nodes.compute(join.left(), row(right, 0)), join.conditions());
+      return Nodes.where(Nodes.compute(join.left(), right.row(0)), join.conditions());
     }
     if (join.conditions().isEmpty()) {
       return unconditional(join, right);
@@ -85,7 +85,7 @@ record KnownRows(ColumnIds ids) {
         || (kind.showsRight() && right.rows().size() > 1)) {
       return join;
     }
-    Map<Column, Expression> values = kind.showsRight() ? row(right, 0) : new HashMap<>();
+    Map<Column, Expression> values = kind.showsRight() ? right.row(0) : new HashMap<>();
     if (join.mark() != null) {
       values.put(join.mark(), found);
     }
@@ -104,7 +104,7 @@ record KnownRows(ColumnIds ids) {
         IntStream.range(0, size)
             .boxed()
             .sorted((one, other) -> order.compare(keys, one, keys, other))
-            .map(position -> row(right, position))
+            .map(position -> right.row(position))
             .toList();
     List<Expression> tests = new ArrayList<>();
     for (Map<Column, Expression> row : rows) {
@@ -135,19 +135,6 @@ record KnownRows(ColumnIds ids) {
     }
     arguments.add(otherwise);
     return new Expression.Call(Operation.CASE, arguments, otherwise.type());
-  }
-
-  /** The row at a position, or nulls if there are none. */
-  private static Map<Column, Expression> row(Node.Values values, int position) {
-    Map<Column, Expression> row = new LinkedHashMap<>();
-    for (Column column : values.columns()) {
-      row.put(
-          column,
-          values.rows().size() == 0
-              ? Constant.nullOf(column.type())
-              : Constant.at(column.type(), values.rows().column(row.size()), position));
-    }
-    return row;
   }
 
   /** An equality with any of the rows as an IN list, or null if that would be too long. */

@@ -2,7 +2,6 @@ package io.tallow.sql.rewrite;
 
 import io.tallow.model.ColumnRole;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
@@ -16,17 +15,14 @@ import io.tallow.sql.plan.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/**
- * Tells the scan on one side of a join which tags and times the other side has.
- *
- * @param weighedTimes a time-weighted aggregate would take bounds on these for its range
- */
-record Narrowing(Set<Column> weighedTimes) {
-  Node apply(Node node) {
+/** Tells the scan on one side of a join which tags and times the other side has. */
+final class Narrowing {
+  private Narrowing() {}
+
+  static Node apply(Node node) {
     if (!(node instanceof Node.Join join) || join.kind() == Node.Kind.FULL) {
       return node;
     }
@@ -35,7 +31,7 @@ record Narrowing(Set<Column> weighedTimes) {
     return dropsLeftRows ? narrow(narrowed, Node.Side.LEFT) : narrowed;
   }
 
-  private Node.Join narrow(Node.Join join, Node.Side side) {
+  private static Node.Join narrow(Node.Join join, Node.Side side) {
     Node target = join.side(side);
     List<Expression> added = new ArrayList<>();
     for (Comparison comparison : comparisons(join, side)) {
@@ -46,10 +42,7 @@ record Narrowing(Set<Column> weighedTimes) {
       }
       Facts other = Facts.of(join.side(side.other()), comparison.right());
       if (own.origin() == ColumnRole.TIME) {
-        boolean isOfRows =
-            weighedTimes.contains(column)
-                && Nodes.any(join.side(side.other()), Node.Values.class::isInstance);
-        TimeRange times = isOfRows ? TimeRange.ALL : other.range();
+        TimeRange times = other.range();
         if (!comparison.isBelow() && times.first() > own.range().first()) {
           added.add(Expressions.test(Operation.GREATER_OR_EQUAL, column, time(times.first())));
         }

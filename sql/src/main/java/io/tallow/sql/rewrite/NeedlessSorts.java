@@ -28,6 +28,8 @@ final class NeedlessSorts {
           case Node.Window window -> window.order().isEmpty();
           case Node.Group group ->
               Reduction.mergeable(List.copyOf(group.reductions().values())) == null;
+          case Node.Weigh weigh ->
+              weigh.reductions().values().stream().anyMatch(Reduction.Collected.class::isInstance);
           case Node.Let _ -> true;
           default -> orderShows;
         };

@@ -39,10 +39,11 @@ final class Pruning {
               new Node.Window(input, partition, order, only(calls, wanted));
           case Node.Group(Node input, var keys, var reductions) ->
               new Node.Group(input, keys, only(reductions, wanted));
+          // A Weigh keeps its aggregates, since they decide which silent series have a group.
           default -> node;
         };
     Set<Column> needed = Nodes.readBy(pruned);
-    if (!(node instanceof Node.Group)) {
+    if (!(node instanceof Node.Grouped)) {
       needed.addAll(wanted);
     }
     return Nodes.mapInputs(pruned, input -> prune(input, needed));

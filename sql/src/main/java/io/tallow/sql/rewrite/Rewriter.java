@@ -4,7 +4,6 @@ import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
-import io.tallow.sql.plan.WeighedEnd;
 import java.util.function.UnaryOperator;
 
 /** Applies the rewrites in their order. */
@@ -14,7 +13,8 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
   static boolean isSimple(Node node) {
     return switch (node) {
       case Node.Table _, Node.Values _ -> true;
-      case Node.Filter _, Node.Group _, Node.Top _ -> isSimple(Nodes.inputs(node).getFirst());
+      case Node.Filter _, Node.Group _, Node.Weigh _, Node.Top _ ->
+          isSimple(Nodes.inputs(node).getFirst());
       default -> false;
     };
   }
@@ -26,8 +26,8 @@ record Rewriter(ColumnIds ids, boolean sendsNewSteps) {
     result = apply(settle(result), new KnownRows(ids)::apply);
     result = settle(result);
     result = result.over(JoinOrder.apply(result.input()));
-    result = result.over(WeighedEnd.apply(result.input()));
-    result = settle(apply(result, new Narrowing(WeighedEnd.originsIn(result.input()))::apply));
+
+    result = settle(apply(result, Narrowing::apply));
     result = Pruning.apply(apply(result, Narrowing::cutAsOf));
     return Pruning.apply(settle(apply(result, this::groupOnStorage)));
   }

@@ -18,7 +18,6 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
-import io.tallow.sql.plan.WeighedRange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,25 +42,25 @@ final class ScannedJoins {
   private final Node.Join join;
   private final Node.Values known;
   private final int tableNumber;
-  private final Node.Group group;
+
   private final List<Comparison> keys = new ArrayList<>();
   private final List<Expression> others = new ArrayList<>();
   private final List<Vector> columns = new ArrayList<>();
   private final List<LookupColumn> sorted = new ArrayList<>();
 
-  private ScannedJoins(Node.Join join, Node.Values known, int tableNumber, Node.Group group) {
-    this.group = group;
+  private ScannedJoins(Node.Join join, Node.Values known, int tableNumber) {
     this.tableNumber = tableNumber;
     this.join = join;
     this.known = known;
   }
 
   static Node apply(Node node, ColumnIds ids) {
-    if (!(node instanceof Node.Group group) || !canRunOnStorage(group)) {
-      return node;
-    }
-    Node input = withoutJoins(group.input(), group, ids);
-    return input == null ? node : new Node.Group(input, group.keys(), group.reductions());
+    boolean suits =
+        node instanceof Node.Group group
+            ? canRunOnStorage(group.reductions())
+            : node instanceof Node.Weigh weigh && canRunOnStorage(weigh.reductions());
+    Node input = suits ? withoutJoins(Nodes.inputs(node).getFirst(), ids) : null;
+    return input == null ? node : Nodes.mapInputs(node, _ -> input);
   }
 
   /**
@@ -84,18 +83,18 @@ final class ScannedJoins {
     return values == null || values.size() > 1;
   }
 
-  private static boolean canRunOnStorage(Node.Group group) {
-    return group.reductions().values().stream()
+  private static boolean canRunOnStorage(Map<Column, Reduction> reductions) {
+    return reductions.values().stream()
         .allMatch(each ->
             each instanceof Reduction.TimeWeighted || Reduction.sampled(List.of(each)) != null);
   }
 
   /** The same rows from only a table, filters, windows and computed columns; or null. */
-  private static @Nullable Node withoutJoins(Node node, Node.Group group, ColumnIds ids) {
+  private static @Nullable Node withoutJoins(Node node, ColumnIds ids) {
     if (node instanceof Node.Filter
         || node instanceof Node.Compute
         || node instanceof Node.Window) {
-      Node input = withoutJoins(Nodes.inputs(node).getFirst(), group, ids);
+      Node input = withoutJoins(Nodes.inputs(node).getFirst(), ids);
       return input == null ? null : Nodes.mapInputs(node, _ -> input);
     }
     if (!(node instanceof Node.Join join)) {
@@ -110,23 +109,19 @@ final class ScannedJoins {
         || known.rows().columns().stream().mapToLong(Vector::weight).sum() > MOST_VALUES) {
       return null;
     }
-    Node stored = withoutJoins(join.side(side.other()), group, ids);
+    Node stored = withoutJoins(join.side(side.other()), ids);
     return stored == null
         ? null
-        : new ScannedJoins(join, known, ids.next(ValueType.BOOLEAN).id(), group).into(stored);
+        : new ScannedJoins(join, known, ids.next(ValueType.BOOLEAN).id()).into(stored);
   }
 
   private @Nullable Node into(Node stored) {
-    Expression weighed = WeighedRange.timeOf(group);
-    if (!findKeys() || (weighed != null && groupsByPartnersOf(weighed))) {
+    if (!findKeys()) {
       return null;
     }
     int[] byKeys = keys.isEmpty() ? null : orderOfRows();
-    // As a lookup, a range would be hidden from the checks of a time-weighted aggregate.
-    int[] order =
-        byKeys == null && weighed == null && join.kind() != Node.Kind.NEAREST
-            ? orderOfRanges()
-            : byKeys;
+
+    int[] order = byKeys == null && join.kind() != Node.Kind.NEAREST ? orderOfRanges() : byKeys;
     if (order == null) {
       return null;
     }
@@ -154,12 +149,6 @@ final class ScannedJoins {
           default -> List.of();
         };
     return Nodes.compute(Nodes.where(stored, required), values);
-  }
-
-  /** Such a key can change at any time, and storage nodes weigh only by buckets. */
-  private boolean groupsByPartnersOf(Expression time) {
-    return keys.stream().anyMatch(key -> Expressions.reads(key.right(), time::equals))
-        && group.keys().values().stream().anyMatch(key -> Expressions.reads(key, Nodes.of(known)));
   }
 
   /** Sorts the conditions into keys and others. An as-of join's bound is its last key. */

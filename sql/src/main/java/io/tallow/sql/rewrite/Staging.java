@@ -11,7 +11,8 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Sizes;
-import io.tallow.sql.plan.WeighedEnd;
+import io.tallow.sql.plan.Weighings;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -38,13 +39,16 @@ public final class Staging {
   }
 
   /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */
-  public Plan start(Projection query) {
-    if (WeighedEnd.isNeededIn(query.input())) {
-      WeighedEnd.check(Inlining.apply(query).input());
-    }
+  public Plan start(Projection bound) {
+    Projection query = Nodes.any(bound.input(), Weighings::isNeededAt) ? weighed(bound) : bound;
     return Rewriter.isSimple(query.input())
         ? plan(query)
         : new Plan.Concatenate(query.types(), List.of(() -> plan(query)));
+  }
+
+  private Projection weighed(Projection query) {
+    Projection apart = Inlining.apply(query.over(Weighings.withOwnInputs(query.input(), ids)));
+    return apart.over(Weighings.resolve(apart.input(), ids));
   }
 
   /** The first half of planning a query that needs no stages. */
@@ -133,13 +137,12 @@ public final class Staging {
     Node.@Nullable Let let;
     @Nullable Node side;
 
-    /** A time-weighted aggregate also reads rows outside its range, so its table must stay one. */
-    final Set<Column> weighedTimes;
+    /** Read first, the samples of a time-weighted aggregate would be those of all history. */
+    final Set<Column> weighedTimes = new HashSet<>();
 
     Cut(int slot, Node query) {
       this.slot = slot;
       this.readsTable = readsTable(query);
-      this.weighedTimes = WeighedEnd.originsIn(query);
     }
 
     Node apply(Node node) {
@@ -150,18 +153,33 @@ public final class Staging {
         let = found;
         return found.body();
       }
+      if (node instanceof Node.Weigh weigh) {
+        weighedTimes.addAll(Expressions.columns(List.of(weigh.time())));
+      }
       if (!(node instanceof Node.Join join)) {
         return Nodes.mapInputs(node, this::apply);
       }
       if (join.isDependent()) {
         return join.with(Node.Side.LEFT, apply(join.left()));
       }
-      Node.Side chosen = readsTable ? choose(join) : null;
-      if (chosen == null || weighedTimes.stream().anyMatch(Nodes.of(join.side(chosen)))) {
+      Node.Side chosen = readsTable || !weighedTimes.isEmpty() ? choose(join) : null;
+      if (chosen != null && hasSamples(join.side(chosen))) {
+        Node other = join.side(chosen.other());
+        boolean isOpen =
+            !(other instanceof Node.Values)
+                && !hasSamples(other)
+                && !join.foundLarge().contains(chosen.other());
+        chosen = isOpen && join.conditions().isEmpty() ? chosen.other() : null;
+      }
+      if (chosen == null) {
         return Nodes.mapInputs(join, this::apply);
       }
       side = chosen == Node.Side.LEFT ? join.left() : join.enoughOfRight();
       return join.with(chosen, new Node.Shared(slot, List.of()));
+    }
+
+    private boolean hasSamples(Node rows) {
+      return weighedTimes.stream().anyMatch(Nodes.of(rows));
     }
 
     /** Changes the join from which a side was taken. */

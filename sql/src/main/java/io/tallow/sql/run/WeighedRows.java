@@ -6,7 +6,6 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Aggregator;
 import io.tallow.model.scan.NearestRows;
 import io.tallow.model.scan.ScanPlan;
@@ -17,6 +16,7 @@ import io.tallow.model.scan.Span;
 import io.tallow.model.scan.Weigher;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.syntax.Errors;
@@ -24,6 +24,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Computes time-weighted aggregates on the gateway, where every row is a span of its own. */
 final class WeighedRows {
@@ -83,7 +84,7 @@ final class WeighedRows {
         for (int measure = 0; time != null && measure < values.size(); measure++) {
           boolean counts =
               time <= plan.weighing().last()
-                  || plan.measures().get(measure).function() == Aggregate.Function.LINEAR_SPAN;
+                  || plan.weighing().needsNextSample(plan.measures().get(measure));
           if (counts && !values.get(measure).isNull(row)) {
             weigher.add(measure, row, Span.ofSample(time, values.get(measure), row));
           }
@@ -127,28 +128,38 @@ final class WeighedRows {
             new ScanResult.Page(page.columns(), page.size(), List.of(), ScanStatistics.NONE));
   }
 
-  /** The aggregate of a window's frame, from its first sample to its last. */
+  /**
+   * The aggregate of a window's frame. Each series runs from its first sample there to its last.
+   */
   static double inFrame(Reduction.TimeWeighted reduction, Page rows) {
-    Page sorted =
-        Sorter.sort(rows, List.of(Plan.SortKey.ascending(1, ValueType.TIMESTAMP)), rows.size());
+    List<Plan.SortKey> series =
+        IntStream.range(2, reduction.inputs().size())
+            .mapToObj(tag -> Plan.SortKey.ascending(tag, reduction.inputs().get(tag).type()))
+            .toList();
+    List<Plan.SortKey> byTime = List.of(Plan.SortKey.ascending(1, ValueType.TIMESTAMP));
+    Page sorted = Sorter.sort(rows, Expressions.concat(series, byTime), rows.size());
+    int[] starts = series.isEmpty() ? new int[] {0} : Sorter.runStarts(sorted, series);
     long[] times = ((Vector.Longs) sorted.column(1)).values();
     Span before = Span.ofSample(times[0], sorted.column(0), 0);
     double amount = 0;
+    double nanos = 0;
     for (int row = 1; row < rows.size(); row++) {
       Span next = Span.ofSample(times[row], sorted.column(0), row);
-      amount +=
-          Span.between(
-              reduction.measure(),
-              before.lastTime(),
-              before.lastValue(),
-              times[row],
-              next.firstValue());
+      if (Arrays.binarySearch(starts, row) < 0) {
+        amount +=
+            Span.between(
+                reduction.measure(),
+                before.lastTime(),
+                before.lastValue(),
+                times[row],
+                next.firstValue());
+        nanos += Span.distance(before.lastTime(), times[row]);
+      }
       before = next;
     }
     if (!reduction.mean()) {
       return amount;
     }
-    double nanos = Span.distance(times[0], before.lastTime());
     return nanos > 0
         ? amount / nanos
         : Arrays.stream(((Vector.Doubles) sorted.column(0)).values(), 0, rows.size())

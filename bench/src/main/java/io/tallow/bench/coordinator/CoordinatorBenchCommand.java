@@ -111,7 +111,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
       try (var fleet = new StandInFleet(coordinators, nodePort, hosts, storagePerHost, 1)) {
         build(fleet, traffic);
         traffic.start(changesAMinute);
-        measureSteadyState(coordinators, fleet, traffic);
+        measureSteadyState(coordinators, fleet, traffic, logs);
         measureFailures(fleet);
         measureLeadersStall(coordinators, fleet);
         measureTakeover(coordinators, fleet, traffic);
@@ -177,8 +177,10 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
   }
 
   private void measureSteadyState(
-      Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic) throws IOException {
+      Coordinators coordinators, StandInFleet fleet, SchemaTraffic traffic, Path logs)
+      throws IOException {
     say("changing schemas %,d times a minute", changesAMinute);
+    long terms = countTerms(logs);
     long leader = coordinators.leader().pid();
     Pause.sleep(Duration.ofSeconds(seconds).dividedBy(2));
     traffic.takeLatencies();
@@ -187,7 +189,7 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     double cpu = ProcessUsage.cpuSeconds(leader);
     long start = System.nanoTime();
     Pause.sleep(Duration.ofSeconds(seconds));
-    if (coordinators.leader().pid() != leader) {
+    if (coordinators.leader().pid() != leader || countTerms(logs) != terms) {
       throw new IOException("the leader changed without a fault, so its load was not measured");
     }
     note("leader, cores", (ProcessUsage.cpuSeconds(leader) - cpu) / secondsSince(start));
@@ -205,6 +207,21 @@ public final class CoordinatorBenchCommand implements Callable<Integer> {
     note(
         "counting all regions, ms",
         medianMillis(coordinators, new AdminRequest.ListRegions(null, true)));
+  }
+
+  /** Leadership that goes round can come back to the same process. */
+  private static long countTerms(Path logs) throws IOException {
+    long terms = 0;
+    try (var files = Files.newDirectoryStream(logs, "*.log")) {
+      for (Path log : files) {
+        terms +=
+            Files.readString(log)
+                .lines()
+                .filter(line -> line.contains("leading the coordinators in term"))
+                .count();
+      }
+    }
+    return terms;
   }
 
   private static double medianMillis(Coordinators coordinators, AdminRequest<?> request) {

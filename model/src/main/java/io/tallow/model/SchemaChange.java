@@ -171,10 +171,19 @@ public sealed interface SchemaChange {
    * Applies changes to tables, views and rows in order, and all at one instant (S19).
    *
    * @param seen what the client found under each name that the changes use
+   * @param databaseId the database in which it found those, or 0 for whichever has the name
    */
   @Since(5)
-  record Block(String database, List<SchemaChange> changes, List<SeenTable> seen)
+  record Block(
+      String database,
+      List<SchemaChange> changes,
+      List<SeenTable> seen,
+      @Since(value = 5, hint = true) long databaseId)
       implements SchemaChange {
+    public Block(String database, List<SchemaChange> changes, List<SeenTable> seen) {
+      this(database, changes, seen, 0);
+    }
+
     /** A single statement, which acts on whatever has its names when its turn comes. */
     public static Block of(SchemaChange change) {
       return change instanceof Block block
@@ -183,11 +192,25 @@ public sealed interface SchemaChange {
     }
   }
 
-  /** In a block, changes rows of a table that existed before it. */
+  /**
+   * In a block, changes rows of a table that existed before it.
+   *
+   * @param firstNewId the id of the block's first new column when these were named, or 0
+   */
   @Since(5)
   record PutRows(
-      String database, String table, RowEffect effect, List<String> columns, RowValues rows)
-      implements SchemaChange {}
+      String database,
+      String table,
+      RowEffect effect,
+      List<String> columns,
+      RowValues rows,
+      @Since(value = 5, hint = true) int firstNewId)
+      implements SchemaChange {
+    public PutRows(
+        String database, String table, RowEffect effect, List<String> columns, RowValues rows) {
+      this(database, table, effect, columns, rows, 0);
+    }
+  }
 
   /**
    * Creates or redefines a staged table, which takes the rows for a table that an open block has

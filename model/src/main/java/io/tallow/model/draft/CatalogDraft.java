@@ -52,6 +52,9 @@ public final class CatalogDraft {
 
   /** Applies a block again. If its client has seen the changes succeed, a failure is a conflict. */
   public static CatalogDraft of(long databaseId, Base base, SchemaChange.Block block) {
+    if (block.databaseId() != 0 && block.databaseId() != databaseId) {
+      throw databaseWasDropped();
+    }
     block.seen().forEach(table -> table.requireStill(base.table(table.name())));
     var draft = new CatalogDraft(databaseId, base);
     try {
@@ -61,6 +64,39 @@ public final class CatalogDraft {
     }
     block.seen().forEach(draft::requireInTurn);
     return draft;
+  }
+
+  public static TallowException databaseWasDropped() {
+    return SeenTable.conflict("the database was dropped by another client");
+  }
+
+  /**
+   * Spells out what a change would do now. Other clients may add columns before the commit, and the
+   * result then does the same as now, or fails.
+   */
+  public SchemaChange decided(SchemaChange change) {
+    if (change instanceof SchemaChange.AlterTable alter) {
+      TableSchema table = find(alter.table());
+      if (table != null && !table.isView()) {
+        return new SchemaChange.AlterTable(
+            alter.database(), alter.table(), SchemaEditor.decided(table, alter.actions()), false);
+      }
+    } else if (change instanceof SchemaChange.PutRows put) {
+      return new SchemaChange.PutRows(
+          put.database(),
+          put.table(),
+          put.effect(),
+          put.columns(),
+          put.rows(),
+          firstNewId(require(put.table())));
+    }
+    return change;
+  }
+
+  private int firstNewId(TableSchema table) {
+    DraftTable drafted = touched(table.id());
+    TableSchema origin = drafted == null ? table : drafted.origin();
+    return origin == null ? 0 : origin.nextColumnId();
   }
 
   /** Every block that writes to a table gives it a new version. */
@@ -218,7 +254,17 @@ public final class CatalogDraft {
   private void put(SchemaChange.PutRows request) {
     TableSchema table = require(request.table());
     Map<String, Column> named = new HashMap<>();
-    table.columns().forEach(column -> named.put(column.name(), column));
+    int firstNewId = firstNewId(table);
+    int addedByOthers = request.firstNewId() == 0 ? 0 : firstNewId - request.firstNewId();
+    for (Column column : table.columns()) {
+      // A hidden column is named for its id, and the block's own ids follow the committed ones.
+      boolean hasMoved = addedByOthers != 0 && column.isHidden() && column.id() >= firstNewId;
+      named.put(
+          hasMoved ? ColumnEditor.hiddenName(column.id() - addedByOthers) : column.name(), column);
+    }
+    if (!named.keySet().containsAll(request.columns())) {
+      throw columnWasAddedTo(table);
+    }
     List<Column> columns =
         request.columns().stream().map(name -> requireNonNull(named.get(name))).toList();
     touch(table).rows.add(new CarriedRows(request.effect(), columns, request.rows()));
@@ -228,9 +274,13 @@ public final class CatalogDraft {
   private void attach(SchemaChange.AttachRows request) {
     TableSchema table = require(request.table());
     if (!Set.copyOf(table.columns()).containsAll(request.columns())) {
-      throw Checks.invalid("another client added a column to \"" + table.name() + "\"");
+      throw columnWasAddedTo(table);
     }
     touch(table).staged = request.staged();
+  }
+
+  private static TallowException columnWasAddedTo(TableSchema table) {
+    return Checks.invalid("another client added a column to \"" + table.name() + "\"");
   }
 
   private TableSchema require(String name) {

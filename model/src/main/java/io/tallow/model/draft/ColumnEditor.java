@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's columns, the hidden ones included, while one statement changes them. */
 final class ColumnEditor {
-  private static final String HIDDEN_PREFIX = "tallow:hidden:";
 
   private final String table;
   private final List<Column> columns;
@@ -71,8 +70,12 @@ final class ColumnEditor {
         new Column(nextId++, TableSchema.HIDDEN_TIME, ColumnType.TIMESTAMP, ColumnRole.TIME));
   }
 
+  static String hiddenName(int id) {
+    return "tallow:hidden:" + id;
+  }
+
   Column addHidden(ColumnType type, ColumnRole role, Declaration declared) {
-    return append(new ColumnDefinition(HIDDEN_PREFIX + nextId, type, role, declared.asHidden()));
+    return append(new ColumnDefinition(hiddenName(nextId), type, role, declared.asHidden()));
   }
 
   void add(ColumnDefinition column) {
@@ -144,7 +147,7 @@ final class ColumnEditor {
       return;
     }
     replace(old, old.withDeclaration(old.declaration().asHidden()));
-    rename(withId(old.id()), HIDDEN_PREFIX + old.id());
+    rename(withId(old.id()), hiddenName(old.id()));
     redeclare(
         append(wanted),
         declared.withFallback(new Fallback(Fallback.Source.FORMER_TYPE, old.id(), null)));

@@ -43,14 +43,21 @@ record IndexEditor(String table, ColumnEditor columns, TableDeclaration declared
     return name;
   }
 
-  TableDeclaration drop(AlterAction.DropIndex request) {
-    String name = request.name();
-    if (name.equals(requireNonNullElse(declared.keyName(), table + "_pkey"))) {
+  boolean has(String name) {
+    return isKey(name) || declared.index(name) != null;
+  }
+
+  private boolean isKey(String name) {
+    return name.equals(requireNonNullElse(declared.keyName(), table + "_pkey"));
+  }
+
+  TableDeclaration drop(String name) {
+    if (isKey(name)) {
       throw new TallowException(
           ErrorCode.NOT_SUPPORTED,
           "a primary key cannot be dropped; copy the rows to a new table instead");
     }
-    if (declared.index(name) == null && !request.ifExists()) {
+    if (!has(name)) {
       throw new TallowException(
           ErrorCode.UNKNOWN_OBJECT,
           "constraint \"" + name + "\" of table \"" + table + "\" does not exist");

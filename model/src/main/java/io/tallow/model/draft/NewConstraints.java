@@ -19,12 +19,22 @@ public record NewConstraints(List<Column> required, List<TableDeclaration.Index>
             .filter(column -> isNewlyRequired(before, after, column))
             .toList(),
         after.uniqueIndexes().stream()
-            .filter(index -> !before.uniqueIndexes().contains(index))
+            .filter(index ->
+                !before.uniqueIndexes().contains(index)
+                    || after.columnsOf(index).stream()
+                        .anyMatch(column -> isNewlyRounded(before, after, column)))
             .toList());
   }
 
   public boolean isEmpty() {
     return required.isEmpty() && unique.isEmpty();
+  }
+
+  private static boolean isNewlyRounded(TableSchema before, TableSchema after, Column column) {
+    Column former = after.fallbackOf(column);
+    return column.id() >= before.nextColumnId()
+        && former != null
+        && (Widening.rounds(former, column) || isNewlyRounded(before, after, former));
   }
 
   private static boolean isNewlyRequired(TableSchema before, TableSchema after, Column column) {

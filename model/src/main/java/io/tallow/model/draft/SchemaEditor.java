@@ -13,6 +13,7 @@ import io.tallow.model.TableChange;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -56,10 +57,41 @@ public final class SchemaEditor {
     return request.constraints() == null ? made : edit(made, request.constraints());
   }
 
+  /** The actions without their IF EXISTS and IF NOT EXISTS, and without those that these skip. */
+  static List<AlterAction> decided(TableSchema old, List<AlterAction> actions) {
+    return new SchemaEditor(old).applyAll(actions, old);
+  }
+
+  private List<AlterAction> applyAll(List<AlterAction> actions, TableSchema old) {
+    List<AlterAction> decided = new ArrayList<>();
+    for (AlterAction action : actions) {
+      AlterAction certain = decide(action);
+      if (certain != null) {
+        apply(certain, old);
+        decided.add(certain);
+      }
+    }
+    return decided;
+  }
+
+  private @Nullable AlterAction decide(AlterAction action) {
+    return switch (action) {
+      case AlterAction.AddColumn add when add.ifNotExists() ->
+          columns.has(add.column().name()) ? null : new AlterAction.AddColumn(add.column(), false);
+      case AlterAction.DropColumn drop when drop.ifExists() ->
+          columns.has(drop.column())
+              ? new AlterAction.DropColumn(drop.column(), false, drop.cascade())
+              : null;
+      case AlterAction.DropIndex drop when drop.ifExists() ->
+          indexes().has(drop.name()) ? new AlterAction.DropIndex(drop.name(), false) : null;
+      default -> action;
+    };
+  }
+
   /** Returns the table as the actions leave it, still under its old version and limit of expiry. */
   public static TableSchema edit(TableSchema old, List<AlterAction> actions) {
     var editor = new SchemaEditor(old);
-    actions.forEach(action -> editor.apply(action, old));
+    var _ = editor.applyAll(actions, old);
     return editor.result(old);
   }
 
@@ -206,19 +238,15 @@ public final class SchemaEditor {
           forgetsExpired = true;
         }
       }
-      case AlterAction.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
-        if (!ifNotExists || !columns.has(column.name())) {
-          columns.add(column);
-          if (column.role() == ColumnRole.TAG && !columns.hasTime()) {
-            throw Checks.invalid("the key of a table without a time column cannot grow");
-          }
+      case AlterAction.AddColumn(ColumnDefinition column, _) -> {
+        columns.add(column);
+        if (column.role() == ColumnRole.TAG && !columns.hasTime()) {
+          throw Checks.invalid("the key of a table without a time column cannot grow");
         }
       }
-      case AlterAction.DropColumn(String column, boolean ifExists, _) -> {
-        if (!ifExists || columns.has(column)) {
-          columns.drop(columns.require(column));
-          declared = indexes().withoutThoseOfDroppedColumns();
-        }
+      case AlterAction.DropColumn(String column, _, _) -> {
+        columns.drop(columns.require(column));
+        declared = indexes().withoutThoseOfDroppedColumns();
       }
       case AlterAction.RenameColumn(String column, String newName) ->
           columns.rename(columns.require(column), newName);
@@ -237,7 +265,7 @@ public final class SchemaEditor {
         }
       }
       case AlterAction.AddIndex index -> declared = indexes().add(index);
-      case AlterAction.DropIndex index -> declared = indexes().drop(index);
+      case AlterAction.DropIndex index -> declared = indexes().drop(index.name());
       case AlterAction.AddPrimaryKey(List<String> key) -> addPrimaryKey(table, key);
       case AlterAction.NameKey(String keyName) -> {
         Checks.checkName("constraint", keyName);

@@ -1,6 +1,7 @@
 package io.tallow.model.draft;
 
 import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
 import io.tallow.model.Declaration;
 import io.tallow.model.expression.ValueType;
 import java.util.List;
@@ -34,6 +35,13 @@ final class Widening {
     };
   }
 
+  /** Whether two of the old type's values can become one. */
+  static boolean rounds(Column old, Column next) {
+    return ValueType.shownFor(next) == ValueType.DOUBLE
+        && List.of(ValueType.BIGINT, ValueType.UNSIGNED, ValueType.NUMERIC)
+            .contains(ValueType.shownFor(old));
+  }
+
   private static int wholeDigits(ValueType type, Declaration declared) {
     return switch (type) {
       case SMALLINT -> 5;
@@ -56,6 +64,8 @@ final class Widening {
                   && before.scale() == after.scale()
                   && (before.length() == 0) == (after.length() == 0);
           case INTERVAL -> from == to;
+          // A field keeps the spelling that its collector sent.
+          case UUID -> from == to || old.role() != ColumnRole.FIELD;
           default -> true;
         };
   }

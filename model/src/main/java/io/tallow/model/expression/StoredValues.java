@@ -61,9 +61,10 @@ public final class StoredValues {
     if (!column.declaration().hasDefault(Declaration.Default.Kind.NOW)) {
       return Constant.nullOf(ValueType.of(column));
     }
-    return ValueType.shownFor(column) == ValueType.DATE
-        ? parse(
-            column, LocalDate.ofInstant(Instant.EPOCH.plusNanos(nowNanos), zone).toString(), zone)
-        : Constant.of(ValueType.TIMESTAMP, nowNanos);
+    // A date keeps its default when it is widened to text.
+    return ValueType.shownFor(column).isTimestamp()
+        ? Constant.of(ValueType.TIMESTAMP, nowNanos)
+        : parse(
+            column, LocalDate.ofInstant(Instant.EPOCH.plusNanos(nowNanos), zone).toString(), zone);
   }
 }

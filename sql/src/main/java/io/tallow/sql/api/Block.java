@@ -79,6 +79,10 @@ public final class Block {
   private final SequencedMap<String, Integer> statements = new LinkedHashMap<>();
 
   private List<SeenTable> seen = List.of();
+
+  /** A lone statement is decided only when its turn comes. */
+  private @Nullable SchemaChange firstAsWritten;
+
   private boolean mustBeAsDrafted;
   private @Nullable TableSchema beforeLastAlter;
   private @Nullable Database database;
@@ -123,7 +127,7 @@ public final class Block {
           CatalogDraft.of(
               database().id(),
               base,
-              new SchemaChange.Block(database().name(), listedChanges(), seen));
+              new SchemaChange.Block(database().name(), listedChanges(), seen, database().id()));
     }
     return draft;
   }
@@ -148,16 +152,18 @@ public final class Block {
   }
 
   /** Adds a change, or throws the error that it would have got by itself. */
-  public void add(Database of, SchemaChange change) {
+  public void add(Database of, SchemaChange written) {
     if (isEmpty()) {
+      firstAsWritten = written;
       database = of;
       draft = null;
       seen = List.of();
     } else if (database().id() != of.id()) {
       throw of.name().equals(database().name())
-          ? SeenTable.conflict("the database was dropped by another client")
+          ? CatalogDraft.databaseWasDropped()
           : Errors.unsupported("changing two databases in one transaction");
     }
+    SchemaChange change = draft().decided(written);
     requireKeepsCopiedRows(change);
     Entry entry = entryFor(change);
     CatalogDraft changed = draft();
@@ -238,6 +244,7 @@ public final class Block {
         && later instanceof SchemaChange.PutRows next
         && first.table().equals(next.table())
         && first.effect() == next.effect()
+        && first.firstNewId() == next.firstNewId()
         && first.columns().equals(next.columns());
   }
 
@@ -304,13 +311,13 @@ public final class Block {
    * @param clientHasSeen false if the client has had no chance to act on what it saw
    */
   CompletableFuture<?> commit(Backend statement, @Nullable String key, boolean clientHasSeen) {
+    boolean isLone = !clientHasSeen && entries.size() == 1 && entries.getFirst().definitions() == 1;
+    List<SchemaChange> changes =
+        isLone ? List.of(requireNonNull(firstAsWritten)) : withRowsJoined();
     SchemaChange whole =
-        !clientHasSeen
-                && entries.size() == 1
-                && entries.getFirst().definitions() == 1
-                && !mustBeAsDrafted
-            ? entries.getFirst().change()
-            : new SchemaChange.Block(database().name(), withRowsJoined(), seen);
+        isLone && !mustBeAsDrafted
+            ? changes.getFirst()
+            : new SchemaChange.Block(database().name(), changes, seen, database().id());
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
     statement.recordAs(List.copyOf(statements.keySet()));
     Runnable release = staged.handOver();
@@ -343,7 +350,8 @@ public final class Block {
               first.table(),
               first.effect(),
               first.columns(),
-              new RowValues(count, bytes.toByteArray())));
+              new RowValues(count, bytes.toByteArray()),
+              first.firstNewId()));
     }
     return joined;
   }

@@ -55,7 +55,7 @@ public record Defaults(Context context) implements DefaultBinder {
       Column present =
           column.withDeclaration(
               column.declaration().withDefault(new Default(Default.Kind.NOW, null)));
-      if ((type == ValueType.TIMESTAMP || type == ValueType.DATE)
+      if ((type == ValueType.TIMESTAMP || type == ValueType.DATE || type == ValueType.TEXT)
           && values.equals(
               TRIED_TIMES.stream()
                   .map(now -> StoredValues.defaultOf(present, now, context.zone()))

@@ -33,8 +33,8 @@ final class TableActions {
   /** The columns as the statement's next action will find them. */
   private final ColumnNames columns = new ColumnNames();
 
-  /** Those that the statement has added, or given another type. */
-  private final Map<String, @Nullable Column> retyped = new HashMap<>();
+  /** Those that the statement has added, or given another name or type. */
+  private final Map<String, @Nullable Column> changed = new HashMap<>();
 
   /** The table is null if it is not known. {@code isNameTaken} is asked about new indexes. */
   TableActions(
@@ -65,6 +65,7 @@ final class TableActions {
               new AlterAction.DropColumn(
                   remove(new Name(drop.column().text(), true)), drop.ifExists(), drop.cascade()));
       case Definition.RenameColumn(Name column, Name newName) -> {
+        changed.put(newName.text(), known(column));
         out.accept(new AlterAction.RenameColumn(remove(column), newName.text()));
         columns.add(newName.text());
       }
@@ -74,15 +75,14 @@ final class TableActions {
           out.accept(new AlterAction.SetComment(column == null ? null : exact(column), comment));
       case Definition.SetType(Name column, TypeName type) -> {
         ColumnDefinition field = NewColumns.ofType(exact(column), type);
-        boolean inKey =
-            table != null
-                && table.key().stream().anyMatch(each -> each.name().equals(field.name()));
-        retyped.put(field.name(), field.withId(0));
-        out.accept(new AlterAction.WidenColumn(inKey ? field.inKey() : field));
+        Column known = known(column);
+        ColumnDefinition wider =
+            known == null || known.role() == ColumnRole.FIELD ? field : field.inKey();
+        changed.put(wider.name(), wider.withId(0));
+        out.accept(new AlterAction.WidenColumn(wider));
       }
       case Definition.SetDefault(Name column, Syntax value) -> {
-        Column known =
-            retyped.getOrDefault(exact(column), table == null ? null : table.column(exact(column)));
+        Column known = known(column);
         out.accept(
             new AlterAction.SetDefault(
                 exact(column),
@@ -120,7 +120,7 @@ final class TableActions {
     }
     Declaration declared = column.declaration();
     if (!exists) {
-      retyped.put(name, column.withId(0));
+      changed.put(name, column.withId(0));
     }
     if (exists || !declared.hasDefault(Declaration.Default.Kind.NOW)) {
       out.accept(new AlterAction.AddColumn(column, add.ifNotExists()));
@@ -147,6 +147,11 @@ final class TableActions {
       throw new TallowException(
           ErrorCode.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
+  }
+
+  private @Nullable Column known(Name written) {
+    String name = exact(written);
+    return changed.getOrDefault(name, table == null ? null : table.column(name));
   }
 
   private String remove(Name written) {

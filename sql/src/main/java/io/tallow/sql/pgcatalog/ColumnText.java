@@ -35,7 +35,7 @@ public final class ColumnText {
     }
     return switch (byDefault.kind()) {
       case SERIAL -> null;
-      case NOW -> type == ValueType.DATE ? "CURRENT_DATE" : "now()";
+      case NOW -> type.isTimestamp() ? "now()" : "CURRENT_DATE";
       case RANDOM_UUID -> "gen_random_uuid()";
       case CONSTANT -> {
         String value = requireNonNull(byDefault.value());

@@ -21,7 +21,7 @@ public sealed interface Definition extends Statement {
                   switch (action) {
                     case AddColumn add ->
                         add.column().notNull() || add.column().byDefault() != null;
-                    case SetDefault _, SetNotNull _, AddIndex _ -> true;
+                    case SetDefault _, SetNotNull _, SetType _, AddIndex _ -> true;
                     default -> false;
                   });
       default -> false;

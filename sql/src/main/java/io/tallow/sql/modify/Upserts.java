@@ -74,7 +74,7 @@ final class Upserts {
             Plan source =
                 new Staging(limits, context.sendsNewSteps(), ids).start(select.rows().projection());
             // A query of the target would come upon the pieces that are already stored.
-            return doesNothing()
+            return Backfill.keepsStoredValues(upsert)
                     && upsert.returning().isEmpty()
                     && !select.read().contains(select.targets().table())
                     && !session.defers(select.targets().table())

@@ -12,7 +12,7 @@ beyond the index at which this one began, or an id that was never given out, sto
 Having disk nodes merely keep unknown regions was not enough: the older coordinator gives their ids out again, and its flushes delete newer objects.
 Comparing with the present index was not either, since every start commits a little. For that reason the finding is also kept in a file.
 
-**Tests.** `LoneGuardTest`, `LostFilesTest.aLoneCoordinatorIsShownItsLastStampAfterAPowerLoss`.
+**Tests.** `OldCatalogGuardTest`, `LostFilesTest.aLoneCoordinatorIsShownItsLastStampAfterAPowerLoss`.
 
 **Cost.** Two hints in messages, and a 20-byte file that a disk node syncs at most every 2 s. After a lone coordinator's start, flushes and new leases wait up to 2 s.
 A folder that lacks only the last 2 s of changes, and no region or log, is not noticed.

@@ -14,4 +14,4 @@ and the record is the older folder's. Writing the record at version 3 would let 
 **Cost.** There is no way back to 0.3.0 after an accepted loss. A storage node of 0.3.0 gets no lease until it is restarted from this release, and the leader's log names it.
 `tallow cluster roll` waits for it, so that takes `restart`, or `down` and `up`.
 
-**Tests.** `AcceptedLossTest.norIsItInTheMiddleOfAnUpgrade`, `LoneGuardTest`.
+**Tests.** `AcceptedLossTest.norIsItInTheMiddleOfAnUpgrade`, `OldCatalogGuardTest`.

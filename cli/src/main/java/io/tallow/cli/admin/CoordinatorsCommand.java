@@ -133,6 +133,12 @@ public final class CoordinatorsCommand {
                 + present.size()
                 + " answer");
       }
+      if (present.stream()
+          .flatMap(address -> standing(client, address).stream())
+          .allMatch(standing -> standing.lastIndex() < 0)) {
+        throw new IOException(
+            "neither coordinator has a catalog, so forcing would lose every table; start the third, or put a folder back");
+      }
       for (Address address : present) {
         client.ask(RaftPort.of(address), new RaftRequest.ForceStart(), PATIENCE);
       }

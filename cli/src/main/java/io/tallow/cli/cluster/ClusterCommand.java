@@ -57,6 +57,10 @@ public final class ClusterCommand {
       try (var health = new Health(folder, layout)) {
         health.requireCopiesBeside(name);
       }
+    } else if (node.kind().isVoter() && Files.exists(folder.data(node).resolve("raft"))) {
+      try (var health = new Health(folder, layout)) {
+        health.requireCatalogBeside(node);
+      }
     }
     startAgain(folder, name, ClusterFolder::stop, old -> setAside(folder, old));
   }

@@ -9,6 +9,7 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.RaftRequest;
+import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
@@ -22,7 +23,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -99,6 +104,36 @@ final class Health implements AutoCloseable {
     }
   }
 
+  /** A leader has every committed change. So have any two other voters between them (S15). */
+  void requireCatalogBeside(Member voter) throws IOException {
+    Set<Address> asked = new HashSet<>(Set.of(raftAddress(voter)));
+    Deque<Address> toAsk =
+        new ArrayDeque<>(layout.coordinators().stream().map(RaftPort::of).toList());
+    // By boot id, since two addresses may lead to one voter.
+    Map<Long, Standing> others = new HashMap<>();
+    while (!toAsk.isEmpty()) {
+      Address next = toAsk.removeFirst();
+      if (asked.add(next)) {
+        standingAt(next)
+            .ifPresent(standing -> {
+              others.put(standing.bootId(), standing);
+              toAsk.addAll(Objects.requireNonNullElse(standing.reachedAt(), List.of()));
+            });
+      }
+    }
+    standingAt(raftAddress(voter)).ifPresent(own -> others.remove(own.bootId()));
+    List<Standing> whole =
+        others.values().stream()
+            .filter(peer -> peer.admitted() || (!peer.refilling() && peer.lastIndex() >= 0))
+            .toList();
+    if (whole.size() < 2 && whole.stream().noneMatch(Standing::leading)) {
+      throw new IOException(
+          ("%s may hold the only copy of changes to the catalog: no other voter leads, and fewer than two answer with a whole log."
+                  + " Start the others first, and check them with `tallow coordinators status`")
+              .formatted(voter.name()));
+    }
+  }
+
   List<Reports.Node> nodes() throws IOException {
     return report().nodes();
   }
@@ -169,12 +204,18 @@ final class Health implements AutoCloseable {
 
   /** A coordinator's other ports answer before it has read its log. */
   boolean answersItsPeers(Member coordinator) {
-    Address raft = RaftPort.of(new Address(layout.address(), coordinator.port()));
+    return standingAt(raftAddress(coordinator)).isPresent();
+  }
+
+  private Address raftAddress(Member voter) {
+    return RaftPort.of(new Address(layout.address(), voter.port()));
+  }
+
+  private Optional<Standing> standingAt(Address raft) {
     try {
-      client.ask(raft, new RaftRequest.AskStanding(null), PATIENCE);
-      return true;
+      return Optional.of(client.ask(raft, new RaftRequest.AskStanding(null), PATIENCE));
     } catch (IOException silent) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,39 +64,62 @@ public final class ClusterIds {
 
   /**
    * Waits until a node with an empty folder knows its cluster. The first coordinator founds a new
-   * one, but only once both of the others say that they belong to none. So coordinators that have
-   * all lost their disks cannot tell the old disk nodes to delete their data.
+   * one, but only once both of the others say that they belong to none, and the result is then
+   * empty. A coordinator takes an id only from a peer that takes requests, which shows that the
+   * peer has the log or founded the cluster. So coordinators that have all lost their disks, even
+   * one by one, cannot tell the old disk nodes to delete their data.
    *
    * @param host where the node's neighbours are, which may know of coordinators that have moved
+   * @param asMemberOf gives a network that greets as a node of that cluster
    */
-  String learn(Address self, Path host) throws IOException {
+  Optional<String> learn(Address self, Path host, Function<String, NettyNetwork> asMemberOf)
+      throws IOException {
     int position = coordinators.indexOf(self);
     long remindAt = System.nanoTime() + REMINDER_PERIOD.toNanos();
     for (int tries = 1; ; tries++) {
       List<String> answers = answers();
-      Optional<String> known = majority(answers, position < 0 ? coordinators.size() / 2 + 1 : 1);
-      if (known.isPresent()) {
-        return known.get();
-      }
-      // The others on the list may have moved, and then no majority of it will ever answer.
-      known = majority(answers, 1).filter(id -> NodeFolder.isClusterOf(host, id));
-      if (known.isPresent()) {
-        return known.get();
-      }
-      for (MovedLeader note : MovedLeader.notedOn(host, coordinators)) {
-        if (isAnsweredBy(note.leader(), note.clusterId())) {
-          return note.clusterId();
-        }
-      }
-      if (position == 0 && Collections.frequency(answers, "") == coordinators.size()) {
-        return random();
+      Optional<String> known =
+          position < 0
+              ? toldToOthers(answers, host)
+              : majority(answers, 1)
+                  .or(() -> ofMovedLeader(host))
+                  .filter(id -> isServedTo(asMemberOf.apply(id), host));
+      if (known.isPresent()
+          || (position == 0 && Collections.frequency(answers, "") == coordinators.size())) {
+        return known;
       }
       if (System.nanoTime() > remindAt) {
-        LOG.warn("still waiting for the coordinators at {}", coordinators);
+        LOG.warn(
+            "still waiting for the coordinators at {}{}",
+            coordinators,
+            position >= 0 && majority(answers, 1).isPresent()
+                ? ": none that answers has the catalog"
+                : "");
         remindAt += REMINDER_PERIOD.toNanos();
       }
       Pause.sleep(RETRY_PAUSE.after(tries));
     }
+  }
+
+  private Optional<String> toldToOthers(List<String> answers, Path host) {
+    return majority(answers, coordinators.size() / 2 + 1)
+        // The others on the list may have moved, and then no majority of it will ever answer.
+        .or(() -> majority(answers, 1).filter(id -> NodeFolder.isClusterOf(host, id)))
+        .or(() -> ofMovedLeader(host));
+  }
+
+  private Optional<String> ofMovedLeader(Path host) {
+    return MovedLeader.notedOn(host, coordinators).stream()
+        .filter(note -> isAnsweredBy(note.leader(), note.clusterId()))
+        .map(MovedLeader::clusterId)
+        .findFirst();
+  }
+
+  private boolean isServedTo(NettyNetwork member, Path host) {
+    Stream<Address> moved =
+        MovedLeader.notedOn(host, coordinators).stream().map(MovedLeader::leader);
+    return greet(member, Stream.concat(coordinators.stream(), moved).toList()).stream()
+        .anyMatch(Hello::serving);
   }
 
   /** Whether a node of that cluster answers at an address. */
@@ -116,14 +141,17 @@ public final class ClusterIds {
   }
 
   private List<String> answersOf(List<Address> addresses) {
-    List<CompletableFuture<Optional<String>>> asked =
+    return greet(network, addresses).stream().map(Hello::clusterId).toList();
+  }
+
+  private List<Hello> greet(NettyNetwork from, List<Address> addresses) {
+    List<CompletableFuture<Optional<Hello>>> asked =
         addresses.stream()
             .map(address ->
                 CompletableFuture.completedFuture(address)
-                    .thenComposeAsync(network::greet, loop)
-                    .thenApply(Hello::clusterId)
+                    .thenComposeAsync(from::greet, loop)
                     .orTimeout(2, TimeUnit.SECONDS)
-                    .handle((id, _) -> Optional.ofNullable(id)))
+                    .handle((hello, _) -> Optional.ofNullable(hello)))
             .toList();
     return asked.stream().flatMap(answer -> answer.join().stream()).toList();
   }

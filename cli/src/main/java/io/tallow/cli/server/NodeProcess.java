@@ -73,13 +73,7 @@ final class NodeProcess {
       network.listen(options.network.listen());
     }
     String clusterId =
-        stored.isPresent()
-            ? stored.get()
-            : whole
-                ? ClusterIds.random()
-                : ids.learn(
-                    options.address(),
-                    options.folder.toAbsolutePath().resolve("../..").normalize());
+        stored.isPresent() ? stored.get() : whole ? ClusterIds.random() : learnClusterId(ids, loop);
     if (stored.isEmpty()) {
       folder.label(clusterId);
     }
@@ -121,6 +115,23 @@ final class NodeProcess {
         clusterId,
         options.network.listen(),
         options.network.port());
+  }
+
+  private String learnClusterId(ClusterIds ids, NettyLoop loop) throws IOException {
+    var trial = new Transport(options.shared.nodeCredentials());
+    NettyNetwork network = trial.network(loop, new Address(Transport.IN_PROCESS, 0));
+    Optional<String> learned =
+        ids.learn(
+            options.address(),
+            options.folder.toAbsolutePath().resolve("../..").normalize(),
+            id -> {
+              trial.join(id);
+              return network;
+            });
+    if (learned.isPresent() && options.role == NodeKind.COORDINATOR) {
+      new AwaitedLog(options.folder).note();
+    }
+    return learned.orElseGet(ClusterIds::random);
   }
 
   void closeLoop() {

@@ -113,6 +113,10 @@ final class Roles {
     RatisConsensus consensus = consensus(self, environment, folder);
     var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
     node.failure().thenAccept(onFailure);
+    var awaited = new AwaitedLog(folder);
+    if (awaited.isNoted()) {
+      node.awaitLog().thenRunAsync(awaited::arrived, Thread::startVirtualThread);
+    }
     if (!whole) {
       var place = new Place(folder, self.address().host());
       if (place.isNew()) {

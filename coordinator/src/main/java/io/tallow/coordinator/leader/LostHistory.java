@@ -18,9 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a lone coordinator go on from an older folder, once an operator has accepted the loss. Other
- * nodes still remember what was lost, so its ids, indexes, epochs and versions must never be used
- * again.
+ * Lets a leader go on from an older catalog, once an operator has accepted the loss. Other nodes
+ * still remember what was lost, so its ids, indexes, epochs and versions must never be used again.
  */
 public final class LostHistory {
   private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);

@@ -19,6 +19,7 @@ import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Node;
 import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
@@ -34,6 +35,7 @@ import io.tallow.wire.node.SyncTimer;
 import io.tallow.wire.runtime.Environment;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
   private static final int WITNESSES_SINCE = 3;
+  private static final Duration WARNING_LIMIT = Duration.ofSeconds(2);
 
   private final Environment environment;
   private final CoordinatorConfig config;
@@ -54,7 +57,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final SyncTimer syncTimer;
   private final LeaderHostWatch vigil;
   private final ProbeGaps probeGaps;
-  private final @Nullable LoneGuard loneGuard;
+  private final OldCatalogGuard guard;
   private final HostClocks clocks;
   private final Relocation relocation;
   private final LastHandOver lastHandOver = new LastHandOver();
@@ -66,6 +69,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private @Nullable Leader leader;
   private long term;
+  private CompletableFuture<Done> logArrived = CompletableFuture.completedFuture(Done.DONE);
   private @Nullable String followed;
 
   public CoordinatorNode(Environment environment, CoordinatorConfig config, Consensus consensus) {
@@ -79,12 +83,27 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     syncTimer = new SyncTimer(environment);
     probeGaps = new ProbeGaps(environment.loop(), config);
     vigil = new LeaderHostWatch(environment, config, () -> committed.cluster());
-    loneGuard =
-        config.coordinators().size() == 1
-            ? new LoneGuard(environment, config.self().bootId(), () -> committed.cluster())
-            : null;
+    guard =
+        new OldCatalogGuard(
+            environment,
+            config.self().bootId(),
+            config.coordinators().size() == 1,
+            () -> committed.cluster(),
+            this::warnPeers);
     var client = new CoordinatorClient(loop, environment.network(), config.coordinators());
     presence = new Presence(loop, client, this::state);
+  }
+
+  private CompletableFuture<?> warnPeers() {
+    var warning =
+        new CoordinatorRequest.FetchDuties(
+            config.self().name(), List.of(), null, CatalogStamp.BEYOND_ALL, null);
+    return CompletableFuture.allOf(
+        consensus.members().stream()
+            .flatMap(peer -> consensus.addressOf(peer.name()).stream())
+            .filter(peer -> !peer.equals(config.self().address()))
+            .map(peer -> environment.network().call(peer, warning, WARNING_LIMIT))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private Probe.Reply state() {
@@ -100,12 +119,20 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     return relocation.suspect();
   }
 
+  /**
+   * Says, before the start, that the folder has the cluster's id but none of its log. The node then
+   * takes no requests until the log arrives, which the result tells. An empty peer takes the id
+   * only from a node that takes requests, so the id cannot outlive the last copy of the log.
+   */
+  public CompletableFuture<Done> awaitLog() {
+    logArrived = new CompletableFuture<>();
+    return logArrived;
+  }
+
   /** Call it on the loop. */
   public void start() {
-    environment.network().serve(this::handle);
-    if (loneGuard != null) {
-      loneGuard.start();
-    }
+    logArrived.thenRun(() -> environment.network().serve(this::handle));
+    guard.start();
     consensus.start(this);
     presence.register(config.self());
 
@@ -120,7 +147,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   /** Completes if this coordinator finds that it must not go on. */
   public CompletableFuture<IOException> failure() {
-    return loneGuard == null ? new CompletableFuture<>() : loneGuard.failure();
+    return guard.failure();
   }
 
   public boolean isLeader() {
@@ -157,6 +184,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   @Override
   public void apply(byte[] bytes) {
+    logArrived.complete(Done.DONE);
     Leader current = leader;
     // The leader's two copies of the state thus share their schemas.
     Entry own = current == null ? null : current.proposed(bytes);
@@ -177,9 +205,8 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void lead(long newTerm) {
     resign();
     term = newTerm;
-    if (loneGuard != null) {
-      loneGuard.leading();
-    }
+    logArrived.complete(Done.DONE);
+    guard.leading();
     LOG.info(
         "leading term {} with {} unfinished procedures",
         term,
@@ -219,6 +246,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   @Override
   public void restore(byte[] snapshot) {
+    logArrived.complete(Done.DONE);
     resign();
     Committed.Snapshot decoded = Committed.Snapshot.decode(snapshot);
     spare = new SpareState(environment.loop(), decoded);
@@ -260,12 +288,15 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     if (request instanceof PeerRequest.Identify) {
       return presence.identify();
     }
+    if (request instanceof CoordinatorRequest.FetchDuties fetch
+        && CatalogStamp.BEYOND_ALL.equals(fetch.stamp())) {
+      guard.foundOutdated();
+      return CompletableFuture.failedFuture(Leader.notLeader());
+    }
     relocation.heard(request);
     if (leader != null && request instanceof CoordinatorRequest<?> forLeader) {
       Leader current = leader;
-      return loneGuard == null
-          ? current.handle(forLeader)
-          : loneGuard.pass(forLeader, () -> current.handle(forLeader), current::skipLostHistory);
+      return guard.pass(forLeader, () -> current.handle(forLeader), current::skipLostHistory);
     }
     if (request instanceof CoordinatorRequest.FetchCatalog fetch) {
       fetch.requireSpeaks(committed.cluster().version());

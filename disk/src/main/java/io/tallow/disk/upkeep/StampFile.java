@@ -6,7 +6,9 @@ import io.tallow.wire.runtime.Volume;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** How far a lone coordinator has got, kept where an older copy of its folder does not reach. */
+/**
+ * How far the catalog has got, kept where an older copy of a coordinator's folder does not reach.
+ */
 public final class StampFile {
 
   private final Loop loop;

@@ -26,15 +26,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class LoneGuardTest {
+class OldCatalogGuardTest {
   private static final NodeIdentity DISK =
       new NodeIdentity("d", Role.DISK, "h", new Address("d", 1), 1);
 
   private final World world = new World(1);
   private final Machine machine = world.machine("coordinator");
   private final List<FetchDuties> skips = new ArrayList<>();
+  private boolean alone = true;
+  private int warnings;
   private ClusterState state;
-  private LoneGuard guard;
+  private OldCatalogGuard guard;
 
   @Test
   void aCurrentFolderGrantsLeasesOnceADiskHasAsked() {
@@ -97,7 +99,7 @@ class LoneGuardTest {
     startWith(9);
     ask(duties(stamp));
     world.await(guard.failure());
-    machine.volume().rename(LoneGuard.OUTDATED, LoneGuard.ACCEPTED);
+    machine.volume().rename(OldCatalogGuard.OUTDATED, OldCatalogGuard.ACCEPTED);
     startWith(9);
     assertThat(ask(duties(stamp))).isCompleted();
     world.runFor(Duration.ofSeconds(1));
@@ -108,7 +110,7 @@ class LoneGuardTest {
   @Test
   void anAcceptanceOutlastsAStartThatSkippedNothing() throws IOException {
     CatalogStamp stamp = stampAfter(10);
-    machine.volume().create(LoneGuard.ACCEPTED).close();
+    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
     startWith(9);
 
     startWith(12);
@@ -118,11 +120,40 @@ class LoneGuardTest {
 
   @Test
   void afterAnAcceptanceLeasesWaitUntilTheLeaderHasAnsweredADisk() throws IOException {
-    machine.volume().create(LoneGuard.ACCEPTED).close();
+    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
     startWith(9);
     guard.pass(duties(null), () -> CompletableFuture.failedFuture(Leader.notLeader()), skips::add);
 
     assertThat(ask(new CoordinatorRequest.AcquireLease(DISK, 0))).isCompletedExceptionally();
+  }
+
+  @Test
+  void aGroupsLeaderStopsItsPeersTooButNotIfItWasOnlyDeposed() {
+    alone = false;
+    CatalogStamp stamp = stampAfter(10);
+    startWith(9);
+    assertThat(
+            guard.pass(
+                duties(stamp),
+                () -> CompletableFuture.failedFuture(Leader.notLeader()),
+                skips::add))
+        .isCompletedExceptionally();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(guard.failure()).isNotDone();
+
+    assertThat(ask(duties(stamp))).isCompletedExceptionally();
+    assertThat(world.await(guard.failure())).hasMessageContaining("older");
+    assertThat(warnings).isOne();
+  }
+
+  @Test
+  void aMemberThatLeadsAgainHasCaughtUpWithOtherLeadersStamps() {
+    alone = false;
+    CatalogStamp stamp = stampAfter(10);
+    startWith(9);
+    commit(1);
+    guard.leading();
+    assertThat(ask(duties(stamp))).isCompleted();
   }
 
   private CatalogStamp stampAfter(int changes) {
@@ -133,7 +164,13 @@ class LoneGuardTest {
   private void startWith(int changes) {
     state = new ClusterState(ClusterState.Image.EMPTY);
     commit(changes);
-    guard = new LoneGuard(machine.boot(), world.random().nextLong(), () -> state);
+    guard =
+        new OldCatalogGuard(
+            machine.boot(),
+            world.random().nextLong(),
+            alone,
+            () -> state,
+            () -> CompletableFuture.completedFuture(++warnings));
     guard.start();
     guard.leading();
     world.runFor(Duration.ofSeconds(1));

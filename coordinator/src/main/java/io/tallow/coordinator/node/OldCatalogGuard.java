@@ -22,10 +22,11 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Stops a lone coordinator that was started on an older copy of its folder. It has no peers to tell
- * it so (S15), but disk nodes have heard of later changes, and would delete what they hold of them.
+ * Stops coordinators whose catalog lacks committed changes. Peers normally prevent that (S15), but
+ * a lone coordinator has none, and all of a group may have been given older or empty folders. Disk
+ * nodes have heard of the later changes, and would delete what they hold of them.
  */
-final class LoneGuard {
+final class OldCatalogGuard {
   /** Each start commits a little, and would in the end pass for current. So the finding is kept. */
   static final String OUTDATED = "outdated";
 
@@ -40,6 +41,8 @@ final class LoneGuard {
 
   private final Environment environment;
   private final long bootId;
+  private final boolean alone;
+  private final Supplier<CompletableFuture<?>> warnPeers;
   private final Supplier<ClusterState> committed;
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private Standing standing = Standing.UNREAD;
@@ -47,7 +50,14 @@ final class LoneGuard {
   private boolean awaitsDisk;
   private boolean acceptanceUsed;
 
-  LoneGuard(Environment environment, long bootId, Supplier<ClusterState> committed) {
+  OldCatalogGuard(
+      Environment environment,
+      long bootId,
+      boolean alone,
+      Supplier<ClusterState> committed,
+      Supplier<CompletableFuture<?>> warnPeers) {
+    this.alone = alone;
+    this.warnPeers = warnPeers;
     this.environment = environment;
     this.bootId = bootId;
     this.committed = committed;
@@ -62,7 +72,7 @@ final class LoneGuard {
             failure.complete(new IOException("cannot read the coordinator's folder", unreadable));
             return;
           }
-          standing = read;
+          standing = standing == Standing.OUTDATED ? standing : read;
           if (read == Standing.OUTDATED) {
             failure.complete(refusal());
           }
@@ -75,9 +85,22 @@ final class LoneGuard {
 
   /** Call it when the whole log is applied, and before any change is made. */
   void leading() {
-    if (indexAtStart < 0) {
+    if (!alone) {
+      // Every election would otherwise wait for a disk node.
+      indexAtStart = committed.get().index();
+      awaitsDisk = false;
+    } else if (indexAtStart < 0) {
       indexAtStart = committed.get().index();
       awaitsDisk = !committed.get().nodes(Role.DISK).isEmpty();
+    }
+  }
+
+  /** Stops this coordinator for good. Its peers must stop too, or the next leader might pass. */
+  void foundOutdated() {
+    if (standing != Standing.OUTDATED) {
+      standing = Standing.OUTDATED;
+      CompletableFuture.allOf(environment.loop().offload(this::noteOutdated), warnPeers.get())
+          .whenComplete((_, _) -> failure.complete(refusal()));
     }
   }
 
@@ -93,11 +116,16 @@ final class LoneGuard {
       Supplier<CompletableFuture<?>> leader,
       Predicate<FetchDuties> skip) {
     if (request instanceof FetchDuties fetch && standing == Standing.UNPROVEN && knowsMore(fetch)) {
-      standing = Standing.OUTDATED;
-      environment
-          .loop()
-          .offload(this::noteOutdated)
-          .whenComplete((_, _) -> failure.complete(refusal()));
+      if (!alone) {
+        // A deposed leader lacks changes too. Only one that can still answer is outdated.
+        return leader
+            .get()
+            .thenCompose(_ -> {
+              foundOutdated();
+              return CompletableFuture.failedFuture(Leader.notLeader());
+            });
+      }
+      foundOutdated();
     }
     boolean held =
         switch (request) {
@@ -123,7 +151,8 @@ final class LoneGuard {
     }
     if (standing != Standing.ACCEPTED) {
       awaitsDisk = false;
-    } else if (!skip.test(disk)) {
+    } else if ((alone || awaitsDisk || knowsMore(disk)) && !skip.test(disk)) {
+      awaitsDisk = true;
       return CompletableFuture.failedFuture(Leader.notLeader());
     }
     var stamp = new CatalogStamp(bootId, committed.get().index());
@@ -138,7 +167,7 @@ final class LoneGuard {
   /** An acceptance lasts until the skip has committed. One that outlasts it only causes another. */
   private void diskAnswered() {
     awaitsDisk = false;
-    if (standing == Standing.ACCEPTED && !acceptanceUsed) {
+    if (alone && standing == Standing.ACCEPTED && !acceptanceUsed) {
       acceptanceUsed = true;
       environment
           .loop()
@@ -156,7 +185,14 @@ final class LoneGuard {
     if (names.contains(OUTDATED)) {
       return Standing.OUTDATED;
     }
-    return names.contains(ACCEPTED) ? Standing.ACCEPTED : Standing.UNPROVEN;
+    if (!names.contains(ACCEPTED)) {
+      return Standing.UNPROVEN;
+    }
+    if (!alone) {
+      // It may never lead, and must not keep the acceptance for some later loss.
+      removeAcceptance();
+    }
+    return Standing.ACCEPTED;
   }
 
   private Done removeAcceptance() throws IOException {
@@ -171,9 +207,10 @@ final class LoneGuard {
     return Done.DONE;
   }
 
-  private static IOException refusal() {
+  private IOException refusal() {
     return new IOException(
-        "this coordinator's folder is older than what the disk nodes hold; put the latest one back. "
+        "this coordinator's folder is older than what the disk nodes hold; put the latest one back"
+            + (alone ? ". " : ", for all coordinators before you start any. ")
             + "To go on and lose all that is newer, rename its file \"%s\" to \"%s\""
                 .formatted(OUTDATED, ACCEPTED)
             + ". That turns on cluster version %d, so first restart any node of an earlier release from this one"

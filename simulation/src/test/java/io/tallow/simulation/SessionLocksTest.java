@@ -3,14 +3,17 @@ package io.tallow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.tallow.model.SessionLock;
 import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.LockHolder;
 import io.tallow.wire.LockHolder.Outcome;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +87,57 @@ final class SessionLocksTest {
     set(1, 2, List.of(), true);
     take(1, false);
     assertThat(take(2, false)).isEqualTo(Outcome.HELD);
+  }
+
+  @Test
+  void locksThatAreGrantedAfterAWaitKeepToTheLimit() {
+    List<SessionLock> shared = IntStream.range(0, 1000).mapToObj(key -> lock(key, false)).toList();
+    take(1, false);
+    for (int holder = 2; holder < 14; holder++) {
+      assertThat(set(holder, 1, shared, false)).isEqualTo(Outcome.WAITING);
+    }
+
+    set(1, 2, List.of(), true);
+
+    assertThat(stage.state().sessionLocks().count()).isEqualTo(10_000);
+    assertThatThrownBy(() -> set(13, 1, shared, false)).hasMessageContaining("too many locks");
+  }
+
+  @Test
+  void layersOfWaitersCostTheLeaderLittle() {
+    askAll(0, 1, List.of(lock(1, false)), Outcome.HELD);
+    askAll(1, 1, List.of(lock(2, false)), Outcome.HELD);
+    askAll(1, 2, List.of(lock(2, false), lock(1, true)), Outcome.WAITING);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    askAll(2, 1, List.of(lock(2, true)), Outcome.WAITING);
+
+    // Unlike time, this measure of work does not depend on the machine.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(500L << 20);
+    assertThat(set(1, 2, List.of(lock(1, false), lock(2, true)), true)).isEqualTo(Outcome.DEADLOCK);
+  }
+
+  @Test
+  void onlyTheSecondOfTwoThatWantTheirSharedLockAloneIsDeadlocked() {
+    List<SessionLock> both = List.of(lock(1, false), lock(1, true));
+    set(1, 1, List.of(lock(1, false)), false);
+    set(2, 1, List.of(lock(1, false)), false);
+
+    assertThat(set(1, 2, both, true)).isEqualTo(Outcome.WAITING);
+    assertThat(set(2, 2, both, true)).isEqualTo(Outcome.DEADLOCK);
+  }
+
+  private static SessionLock lock(int key, boolean exclusive) {
+    return new SessionLock(1, "advisory " + key, exclusive);
+  }
+
+  private void askAll(int layer, long sequence, List<SessionLock> locks, Outcome expected) {
+    IntStream.rangeClosed(1, 500)
+        .mapToObj(each -> new LockHolder(500L * layer + each, "gateway", "root", sequence, locks))
+        .map(holder -> stage.ask(new CoordinatorRequest.SetLocks(holder, false, 0)))
+        .toList()
+        .forEach(reply -> assertThat(stage.await(reply).outcome()).isEqualTo(expected));
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> addColumnAs(long holder) {

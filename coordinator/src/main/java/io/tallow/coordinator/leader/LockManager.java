@@ -1,23 +1,21 @@
 package io.tallow.coordinator.leader;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.coordinator.leader.LockWaiters.Waiter;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.LockTable;
 import io.tallow.coordinator.state.LockTable.Holding;
 import io.tallow.model.SessionLock;
+import io.tallow.model.TallowException;
 import io.tallow.wire.Author;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.LockHolder;
 import io.tallow.wire.LockHolder.Outcome;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,12 +41,9 @@ final class LockManager {
   private static final int MOST_OF_A_DATABASE = 10_000;
   private static final int MOST = 50_000;
 
-  /** A request that cannot be granted yet. Its reply may have been given, for want of time. */
-  private record Waiter(LockHolder wanted, CompletableFuture<Outcome> reply) {}
-
   private final Workspace workspace;
   private final LockTable table;
-  private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+  private final LockWaiters waiters;
   private final Map<Long, Integer> silentPeriods = new TreeMap<>();
 
   /**
@@ -60,6 +55,7 @@ final class LockManager {
   LockManager(Workspace workspace) {
     this.workspace = workspace;
     table = workspace.state().sessionLocks();
+    waiters = new LockWaiters(table);
   }
 
   void start() {
@@ -75,7 +71,7 @@ final class LockManager {
   private CompletableFuture<Outcome> decide(CoordinatorRequest.SetLocks request) {
     LockHolder wanted = request.holder();
     Holding known = table.find(wanted.id());
-    Waiter earlier = waiters.get(wanted.id());
+    Waiter earlier = waiters.find(wanted.id());
     if (known == null && (request.hasHeld() || ended.contains(wanted.id()))) {
       return completedFuture(Outcome.LOST);
     }
@@ -83,29 +79,51 @@ final class LockManager {
     if (known != null && wanted.sequence() <= known.holder().sequence()) {
       return completedFuture(Outcome.HELD);
     }
-    if (earlier != null && wanted.sequence() < earlier.wanted().sequence()) {
+    if (earlier != null && wanted.sequence() < earlier.wanted.sequence()) {
       return completedFuture(Outcome.WAITING);
     }
-    requireRoom(wanted);
-    // A renewal may come while the request that it repeats still waits.
-    boolean isRepeat =
-        earlier != null && earlier.wanted().equals(wanted) && !earlier.reply().isDone();
-    Waiter waiter = isRepeat ? requireNonNull(earlier) : new Waiter(wanted, workspace.promise());
-    waiters.put(wanted.id(), waiter);
-    if (canGrant(wanted)) {
-      grantWaiters();
-    } else if (waitsForItself(wanted)) {
-      waiters.remove(wanted.id());
-      waiter.reply().complete(Outcome.DEADLOCK);
+    // Only a new wait can close a cycle, so a repeat needs no search for one.
+    if (earlier != null && earlier.wanted.equals(wanted)) {
+      // A renewal may come while the request that it repeats still waits.
+      earlier.reply = earlier.reply.isDone() ? workspace.promise() : earlier.reply;
+      return answerInTime(earlier.reply, request);
     }
-    if (!waiter.reply().isDone()) {
+    return answerInTime(begin(wanted), request);
+  }
+
+  private CompletableFuture<Outcome> begin(LockHolder wanted) {
+    var waiter = new Waiter(wanted, lacking(wanted), workspace.promise());
+    waiters.remove(wanted.id());
+    try {
+      requireRoom(waiter.lacking);
+      if (!canGrant(waiter)) {
+        if (waiters.waitsForItself(waiter)) {
+          waiter.reply.complete(Outcome.DEADLOCK);
+        } else {
+          waiters.add(waiter);
+        }
+        return waiter.reply;
+      }
+    } catch (TallowException refusal) {
+      waiter.reply.completeExceptionally(refusal);
+      return waiter.reply;
+    }
+    if (grant(waiter)) {
+      grantWaiters();
+    }
+    return waiter.reply;
+  }
+
+  private CompletableFuture<Outcome> answerInTime(
+      CompletableFuture<Outcome> reply, CoordinatorRequest.SetLocks request) {
+    if (!reply.isDone()) {
       workspace
           .term()
           .schedule(
               Duration.ofMillis(Math.clamp(request.waitMillis(), 0, LONGEST_WAIT_MILLIS)),
-              () -> waiter.reply().complete(Outcome.WAITING));
+              () -> reply.complete(Outcome.WAITING));
     }
-    return waiter.reply();
+    return reply;
   }
 
   /** Submits a procedure, unless its client has lost the locks that it believes it holds. */
@@ -129,9 +147,7 @@ final class LockManager {
     return new LockHolder.Listing(
         within(databaseId, table.all().stream().map(Holding::holder)),
         within(
-            databaseId,
-            waiters.values().stream()
-                .map(each -> each.wanted().withLocks(lacking(each.wanted())))));
+            databaseId, waiters.all().stream().map(each -> each.wanted.withLocks(each.lacking))));
   }
 
   private static List<LockHolder> within(long databaseId, Stream<LockHolder> holders) {
@@ -149,24 +165,34 @@ final class LockManager {
     boolean released = true;
     while (released) {
       released = false;
-      for (Waiter waiter : List.copyOf(waiters.values())) {
-        LockHolder wanted = waiter.wanted();
-        if (canGrant(wanted)) {
-          released |= releases(wanted);
-          if (wanted.locks().isEmpty()) {
-            ended.add(wanted.id());
-          }
-          waiters.remove(wanted.id());
-          workspace.change(
-              new Change.LocksSet(new Holding(wanted, runningFor(table.find(wanted.id())))));
-          waiter.reply().complete(Outcome.HELD);
-        }
+      for (Waiter waiter : waiters.all()) {
+        released |= canGrant(waiter) && grant(waiter);
       }
     }
   }
 
-  private boolean canGrant(LockHolder wanted) {
-    return table.blockersOf(wanted).isEmpty()
+  /** Returns whether that has released a lock. Others may have used up the room while it waited. */
+  private boolean grant(Waiter waiter) {
+    LockHolder wanted = waiter.wanted;
+    waiters.remove(wanted.id());
+    try {
+      requireRoom(waiter.lacking);
+    } catch (TallowException refusal) {
+      waiter.reply.completeExceptionally(refusal);
+      return false;
+    }
+    boolean released = releases(wanted);
+    if (wanted.locks().isEmpty()) {
+      ended.add(wanted.id());
+    }
+    workspace.change(new Change.LocksSet(new Holding(wanted, runningFor(table.find(wanted.id())))));
+    waiter.reply.complete(Outcome.HELD);
+    return released;
+  }
+
+  private boolean canGrant(Waiter waiter) {
+    LockHolder wanted = waiter.wanted;
+    return !waiters.isBlocked(waiter)
         && (runningFor(table.find(wanted.id())).isEmpty() || !releases(wanted));
   }
 
@@ -190,23 +216,8 @@ final class LockManager {
         : holding.procedures().stream().filter(id -> workspace.ledger().find(id) != null).toList();
   }
 
-  private boolean waitsForItself(LockHolder wanted) {
-    Set<Long> reached = new HashSet<>();
-    Deque<LockHolder> left = new ArrayDeque<>(List.of(wanted));
-    while (!left.isEmpty()) {
-      for (long blocker : table.blockersOf(left.pop())) {
-        Waiter waiter = waiters.get(blocker);
-        if (reached.add(blocker) && waiter != null) {
-          left.push(waiter.wanted());
-        }
-      }
-    }
-    return reached.contains(wanted.id());
-  }
-
   /** No database may hold more than are left free, so that a newcomer finds room. */
-  private void requireRoom(LockHolder wanted) {
-    List<SessionLock> added = lacking(wanted);
+  private void requireRoom(List<SessionLock> added) {
     int most = Math.min(MOST_OF_A_DATABASE, MOST - table.count());
     for (SessionLock lock : added) {
       CatalogLimits.checkCount(

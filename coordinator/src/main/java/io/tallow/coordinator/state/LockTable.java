@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The locks that clients' connections hold (S21). Procedures have locks of their own. */
@@ -54,22 +53,25 @@ public final class LockTable {
     return countByDatabase.getOrDefault(databaseId, 0);
   }
 
-  /** The other connections that hold a lock which conflicts with a wanted one. */
-  public Set<Long> blockersOf(LockHolder wanting) {
-    Set<Long> blockers = new TreeSet<>();
-    for (SessionLock lock : wanting.locks()) {
-      blockers.addAll(holdersOf(lock, true));
-      if (lock.exclusive()) {
-        blockers.addAll(holdersOf(lock, false));
-      }
-    }
-    blockers.remove(wanting.id());
-    return blockers;
+  /** The forms of a lock in which others may not hold it beside this one. */
+  public static List<SessionLock> rivalsOf(SessionLock lock) {
+    var other = new SessionLock(lock.databaseId(), lock.name(), !lock.exclusive());
+    return lock.exclusive() ? List.of(lock, other) : List.of(other);
   }
 
-  private Set<Long> holdersOf(SessionLock lock, boolean exclusive) {
-    return holdersByLock.getOrDefault(
-        new SessionLock(lock.databaseId(), lock.name(), exclusive), Set.of());
+  /** Whether another connection stands in the way of one that wants a lock. */
+  public boolean isBlocked(long holderId, SessionLock lock) {
+    for (SessionLock rival : rivalsOf(lock)) {
+      Set<Long> holders = holdersOf(rival);
+      if (holders.size() > (holders.contains(holderId) ? 1 : 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Set<Long> holdersOf(SessionLock lock) {
+    return holdersByLock.getOrDefault(lock, Set.of());
   }
 
   /** A connection that is left without locks is forgotten. */

@@ -33,6 +33,11 @@ public record Rollup(
    */
   @Since(SINCE)
   public record Contents(int id, String query, long firstTime) {
+    public Contents {
+      // Every version of the table repeats it, and so does each region's manifest.
+      query = query.intern();
+    }
+
     public Contents from(long time) {
       return new Contents(id, query, Math.max(firstTime, time));
     }

@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,40 @@ final class CatalogSizeTest {
     assertThat(client.decide(GREEDY, wayOut).error()).isEmpty();
     stage.world.runFor(Duration.ofSeconds(1));
     assertThat(client.decide(GREEDY, "TRUNCATE t").error()).isEmpty();
+  }
+
+  @Test
+  void aViewsComputedConstantsCount() {
+    join(Role.GATEWAY, 32 << 20);
+    var client = new TextClient(stage.world, stage.cluster);
+    client.untilDecided(() -> client.write(GREEDY, "t,farm=a s=\"b\" 1"));
+    String view =
+        "CREATE MATERIALIZED VIEW %s AS SELECT date_bin('1 hour', time), count(*) FILTER (WHERE s = repeat('x', %d)) FROM t GROUP BY 1";
+
+    assertThat(client.decide(GREEDY, view.formatted("huge", 1_000_000)).error())
+        .contains("at most 524288 bytes");
+    assertThat(client.decide(GREEDY, view.formatted("one", 500_000)).error()).isEmpty();
+    assertThat(client.decide(GREEDY, view.formatted("two", 500_000)).error())
+        .contains("the catalog is full");
+    assertThat(client.decide(GREEDY, "DROP MATERIALIZED VIEW one").error()).isEmpty();
+    assertThat(client.decide(GREEDY, view.formatted("two", 500_000)).error()).isEmpty();
+  }
+
+  @Test
+  void aBlockCountsAllColumnsOfTheRowsThatItUpserts() {
+    var client = new TextClient(stage.world, stage.cluster);
+    String columns =
+        IntStream.range(0, 300)
+            .mapToObj(each -> ", c" + each + " BIGINT")
+            .collect(Collectors.joining());
+    assertThat(
+            client.decide(GREEDY, "CREATE TABLE t (id BIGINT PRIMARY KEY" + columns + ")").error())
+        .isEmpty();
+    String block =
+        "BEGIN; INSERT INTO t (id, c0) SELECT n, 1 FROM generate_series(1, %d) n ON CONFLICT DO NOTHING; COMMIT";
+
+    assertThat(client.decide(GREEDY, block.formatted(2000)).error()).contains("a transaction");
+    assertThat(client.decide(GREEDY, block.formatted(330)).error()).isEmpty();
   }
 
   @Test

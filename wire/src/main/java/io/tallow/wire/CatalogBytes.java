@@ -3,6 +3,7 @@ package io.tallow.wire;
 import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.Declaration;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.View;
@@ -38,6 +39,9 @@ public final class CatalogBytes {
     }
     if (table.declared() != null) {
       bytes += of(table.declared());
+    }
+    for (Rollup rollup : table.allRollups()) {
+      bytes += ofName(rollup.name()) + of(rollup.view()) + ofName(rollup.contents().query());
     }
     View view = table.view();
     return view == null ? bytes : bytes + of(view);

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * columns which the block adds, since regions prepare the correction before they know those.
  */
 public final class NetRows {
+  /** Gateways allow fewer. But a table can gain columns later, and 0.5.0 did not count new rows. */
+  private static final int MOST_CORRECTED_VALUES = 500_000;
+
   private static final class Row {
     /** Its fields by id, or null if it does not exist. */
     @Nullable Map<Integer, Constant> now;
@@ -141,6 +144,11 @@ public final class NetRows {
   public Correction.Listed correction() {
     List<Column> tags = committedColumns(ColumnRole.TAG);
     List<Column> fields = committedColumns(ColumnRole.FIELD);
+    Checks.checkCount(
+        "values in the rows that a transaction updates, deletes or upserts",
+        byKey.values().stream().filter(row -> row.isCorrected).count()
+            * (tags.size() + fields.size()),
+        MOST_CORRECTED_VALUES);
     int timeId = table.timeColumn().id();
     List<Correction.Edit> edits = new ArrayList<>();
     byKey.forEach((key, row) -> {

@@ -3,17 +3,26 @@ package io.tallow.model.scan;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +38,17 @@ public record RollupQuery(
     Expression period,
     @Nullable Expression filter,
     List<Aggregate> aggregates) {
+  /** Each flush of each region writes it again. */
+  private static final int MOST_BYTES_OF_A_VIEW = 512 << 10;
+
+  private static final int BYTES_OF_A_NODE = 12;
+
+  /** All regions of a table share one decoded query, for as long as its text is in use. */
+  private static final Map<String, RollupQuery> DECODED =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   public static RollupQuery of(Rollup.Contents contents) {
-    return decode(contents.query());
+    return DECODED.computeIfAbsent(contents.query(), RollupQuery::decode);
   }
 
   public static RollupQuery decode(String encoded) {
@@ -39,6 +57,33 @@ public record RollupQuery(
 
   public String encode() {
     return RollupQueryFormat.encode(this);
+  }
+
+  /** Encodes the query of a new view, unless its computed constants make it too large. */
+  public String encodeWithinLimit() {
+    Deque<Expression> left = new ArrayDeque<>(List.of(period));
+    Stream.concat(
+            Stream.of(filter),
+            aggregates.stream().flatMap(each -> Stream.of(each.input(), each.order())))
+        .filter(Objects::nonNull)
+        .forEach(left::add);
+    for (long bytes = 0; !left.isEmpty(); ) {
+      switch (left.pop()) {
+        case Expression.Constant value ->
+            bytes += value.text() == null ? 0 : value.asText().length();
+        case Expression.Call call -> left.addAll(call.arguments());
+        case Expression.Bucket inner -> left.add(inner.input());
+        case Expression.Column _, Expression.Lookup _ -> {}
+      }
+      bytes += BYTES_OF_A_NODE;
+      if (bytes > MOST_BYTES_OF_A_VIEW) {
+        throw new TallowException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "a materialized view's expressions can take at most %d bytes, once their constants are computed"
+                .formatted(MOST_BYTES_OF_A_VIEW));
+      }
+    }
+    return encode();
   }
 
   /** Returns the start of a time's bucket, or the earliest time if it starts before that. */

@@ -45,6 +45,6 @@ final class RollupBinder {
     return new BoundView(
         new View(view.query(), view.zone(), view.outputs(), view.sources(), true, true),
         plain.sourceIds(),
-        query.encode());
+        query.encodeWithinLimit());
   }
 }

@@ -56,12 +56,21 @@ public sealed interface GatewayRequest<R> extends Request<R> {
    * The leader's question whether a correction's client is still unanswered (S20).
    *
    * @param toCommit whether a yes lets it take effect
+   * @param isRepeat whether the last answer was that the gateway is still checking
    */
   @Since(5)
-  record IsAwaited(long statement, boolean toCommit) implements GatewayRequest<Awaited> {}
+  record IsAwaited(
+      long statement, boolean toCommit, @Since(value = 5, hint = true) boolean isRepeat)
+      implements GatewayRequest<Awaited> {}
 
+  /**
+   * The gateway's answer.
+   *
+   * @param isChecking whether to ask again, since the statement is still reading its subqueries. A
+   *     leader that ignores it rolls back.
+   */
   @Since(5)
-  record Awaited(boolean byClient) {}
+  record Awaited(boolean byClient, @Since(value = 5, hint = true) boolean isChecking) {}
 
   record Cancelled(boolean found) {}
 

@@ -21,15 +21,28 @@ final class Senders {
       CorrectionOrder.Sender sender,
       boolean toCommit,
       Supplier<Outcome<Task, Change>> then) {
-    var question = new GatewayRequest.IsAwaited(sender.statement(), toCommit);
+    return ask(
+        context, sender, new GatewayRequest.IsAwaited(sender.statement(), toCommit, false), then);
+  }
+
+  private static Outcome<Task, Change> ask(
+      Context context,
+      CorrectionOrder.Sender sender,
+      GatewayRequest.IsAwaited question,
+      Supplier<Outcome<Task, Change>> then) {
     return context.call(
         "its gateway",
         io ->
             io.network()
                 .call(sender.gateway(), question, LIMIT)
-                .handle((answer, failure) -> failure == null && answer.byClient()),
-        isAwaited -> {
-          if (!isAwaited) {
+                .exceptionally(_ -> new GatewayRequest.Awaited(false, false)),
+        answer -> {
+          if (answer.isChecking()) {
+            var repeat =
+                new GatewayRequest.IsAwaited(sender.statement(), question.toCommit(), true);
+            return ask(context, sender, repeat, then);
+          }
+          if (!answer.byClient()) {
             throw new TallowException(
                 ErrorCode.SERIALIZATION_FAILURE, "its client no longer waited");
           }

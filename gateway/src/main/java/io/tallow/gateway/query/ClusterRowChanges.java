@@ -1,6 +1,9 @@
 package io.tallow.gateway.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.gateway.routing.Corrections;
+import io.tallow.gateway.routing.LastCheck;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
@@ -9,6 +12,7 @@ import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.wire.Author;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,27 +36,43 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
 
   @Override
   public CompletableFuture<RowChanges.Count> correct(
-      TableSchema table, Correction correction, long earlierRows, @Nullable String idempotencyKey) {
-    return run(table, correction, earlierRows, idempotencyKey);
+      TableSchema table,
+      Correction correction,
+      long earlierRows,
+      @Nullable String idempotencyKey,
+      @Nullable Supplier<CompletableFuture<?>> lastCheck) {
+    LastCheck check =
+        lastCheck == null
+            ? null
+            : new LastCheck(() -> inTurn(completedFuture(lastCheck)).thenCompose(Supplier::get));
+    return run(table, correction, earlierRows, idempotencyKey, check);
   }
 
   @Override
   public CompletableFuture<RowChanges.Count> empty(
       TableSchema table, long rows, @Nullable String idempotencyKey) {
-    return run(table, null, rows, idempotencyKey);
+    return run(table, null, rows, idempotencyKey, null);
   }
 
   private CompletableFuture<RowChanges.Count> run(
-      TableSchema table, @Nullable Correction correction, long rows, @Nullable String key) {
+      TableSchema table,
+      @Nullable Correction correction,
+      long rows,
+      @Nullable String key,
+      @Nullable LastCheck check) {
     return correction instanceof Correction.Listed
         ? statement
             .compute(() -> Corrections.encode(table, correction))
-            .thenCompose(encoded -> send(table, encoded, rows, key))
-        : send(table, Corrections.encode(table, correction), rows, key);
+            .thenCompose(encoded -> send(table, encoded, rows, key, check))
+        : send(table, Corrections.encode(table, correction), rows, key, check);
   }
 
   private CompletableFuture<RowChanges.Count> send(
-      TableSchema table, Corrections.Encoded correction, long rows, @Nullable String key) {
+      TableSchema table,
+      Corrections.Encoded correction,
+      long rows,
+      @Nullable String key,
+      @Nullable LastCheck check) {
     String database = router.mirror().current().databaseNames().get(table.databaseId());
     if (database == null) {
       throw new StaleSchemaException();
@@ -61,7 +81,7 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
     var client =
         new Corrections.Client(
             statement.changing(Latencies.Kind.SCHEMA_CHANGE), database, databaseId, key, author);
-    return inTurn(router.corrections().run(client, table, correction, rows))
+    return inTurn(router.corrections().run(client, table, correction, rows, check))
         .thenApply(reply -> new RowChanges.Count(reply.rows(), reply.wasKnown()));
   }
 

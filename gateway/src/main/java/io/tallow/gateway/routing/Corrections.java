@@ -14,6 +14,7 @@ import io.tallow.wire.CoordinatorRequest.Corrected;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.fair.Job;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class Corrections {
   private static final int MOST_BYTES = 8 << 20;
 
   private static final int MOST_KEY_RANGES = 1024;
+
+  /** The leader waits a second for an answer. */
+  private static final Duration LONGEST_SILENCE = Duration.ofMillis(500);
 
   private final Router router;
   private final Map<Long, Run> awaited = new HashMap<>();
@@ -47,7 +51,7 @@ public final class Corrections {
 
   /** Gives the rows that an earlier try under the client's key has changed, if one took effect. */
   public CompletableFuture<OptionalLong> earlier(Client client) {
-    return new Run(client)
+    return new Run(client, null)
         .start(null)
         .thenApply(
             reply -> reply.finished() ? OptionalLong.of(reply.rows()) : OptionalLong.empty());
@@ -79,8 +83,12 @@ public final class Corrections {
 
   /** See {@link CorrectionOrder}. The reply is a finished one. */
   public CompletableFuture<Corrected> run(
-      Client client, TableSchema table, Encoded encoded, long countedRows) {
-    Run run = new Run(client);
+      Client client,
+      TableSchema table,
+      Encoded encoded,
+      long countedRows,
+      @Nullable LastCheck check) {
+    Run run = new Run(client, check);
     var sender = new CorrectionOrder.Sender(router.self().address(), run.statement);
     return run.start(
         new CorrectionOrder(
@@ -96,26 +104,45 @@ public final class Corrections {
 
   /** A client's hang-up may be unread until the next poll. */
   CompletableFuture<GatewayRequest.Awaited> answer(GatewayRequest.IsAwaited question) {
-    return CompletableFuture.supplyAsync(
-        () -> {
+    return CompletableFuture.supplyAsync(() -> question, router.loop()::afterPoll)
+        .thenCompose(_ -> {
           Run run = awaited.get(question.statement());
-          if (run == null || run.client.job().isStopped()) {
-            return new GatewayRequest.Awaited(false);
-          }
-          run.mayTakeEffect |= question.toCommit();
-          return new GatewayRequest.Awaited(true);
-        },
-        router.loop()::afterPoll);
+          return run == null || run.check == null || !question.toCommit()
+              ? CompletableFuture.completedFuture(answerNow(question))
+              : answerAfter(question.isRepeat() ? run.check.latest() : run.check.start(), question);
+        });
+  }
+
+  private CompletableFuture<GatewayRequest.Awaited> answerAfter(
+      CompletableFuture<?> check, GatewayRequest.IsAwaited question) {
+    return CompletableFuture.anyOf(check, router.loop().sleep(LONGEST_SILENCE))
+        .handleAsync(
+            (_, _) ->
+                check.isDone() && !check.isCompletedExceptionally()
+                    ? answerNow(question)
+                    : new GatewayRequest.Awaited(false, !check.isDone()),
+            router.loop()::afterPoll);
+  }
+
+  private GatewayRequest.Awaited answerNow(GatewayRequest.IsAwaited question) {
+    Run run = awaited.get(question.statement());
+    if (run == null || run.client.job().isStopped()) {
+      return new GatewayRequest.Awaited(false, false);
+    }
+    run.mayTakeEffect |= question.toCommit();
+    return new GatewayRequest.Awaited(true, false);
   }
 
   private final class Run {
     final long statement = router.loop().random().nextLong();
     final Client client;
     final String key;
+    final @Nullable LastCheck check;
     final CompletableFuture<Corrected> outcome = new CompletableFuture<>();
     boolean mayTakeEffect;
 
-    Run(Client client) {
+    Run(Client client, @Nullable LastCheck check) {
+      this.check = check;
       this.client = client;
       key = client.key() == null ? router.randomKey() : client.key();
     }
@@ -137,7 +164,7 @@ public final class Corrections {
             }
           });
       ask(order, order != null);
-      return outcome;
+      return check == null ? outcome : check.explain(outcome);
     }
 
     private void ask(@Nullable CorrectionOrder order, boolean mustExist) {

@@ -4,6 +4,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,20 @@ public interface RowChanges {
   /** Completes once every later query sees the effect. */
   default CompletableFuture<Count> correct(
       TableSchema table, Correction correction, @Nullable String idempotencyKey) {
-    return correct(table, correction, 0, idempotencyKey);
+    return correct(table, correction, 0, idempotencyKey, null);
   }
 
-  /** The same for the last piece of a statement, whose count includes the earlier ones' rows. */
+  /**
+   * The same for the last piece of a statement, whose count includes the earlier ones' rows.
+   *
+   * @param lastCheck runs once the rows to change are fixed. If it fails, none is changed.
+   */
   CompletableFuture<Count> correct(
-      TableSchema table, Correction correction, long earlierRows, @Nullable String idempotencyKey);
+      TableSchema table,
+      Correction correction,
+      long earlierRows,
+      @Nullable String idempotencyKey,
+      @Nullable Supplier<CompletableFuture<?>> lastCheck);
 
   /** Deletes all rows so that UNDROP can bring them back, and reports them as so many. */
   CompletableFuture<Count> empty(TableSchema table, long rows, @Nullable String idempotencyKey);

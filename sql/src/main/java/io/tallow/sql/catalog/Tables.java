@@ -299,6 +299,10 @@ public final class Tables {
         read.get().handle(this::outcomeOf).thenAccept(each -> outcomes.put(id, each)));
   }
 
+  public boolean wereReadForValues() {
+    return !outcomes.isEmpty();
+  }
+
   /** The binder decides what a failure means, unless the statement must start again anyway. */
   private Supplier<Page> outcomeOf(Page rows, @Nullable Throwable failure) {
     if (failure == null) {

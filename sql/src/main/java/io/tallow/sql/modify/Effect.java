@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param correction null to empty the table
  * @param rows those that it reports besides the ones that the regions count
  * @param returned what RETURNING gives, under the {@code columns}
+ * @param lastCheck must pass once the regions have fixed the rows to change
  * @param afterwards what the statement must do once the rows have changed
  */
 record Effect(
@@ -25,6 +26,7 @@ record Effect(
     long rows,
     List<ResultColumn> columns,
     Page returned,
+    @Nullable Supplier<CompletableFuture<?>> lastCheck,
     Supplier<CompletableFuture<?>> afterwards) {
   Effect(
       TableSchema table,
@@ -32,11 +34,15 @@ record Effect(
       long rows,
       List<ResultColumn> columns,
       Page returned) {
-    this(table, correction, rows, columns, returned, () -> completedFuture(table));
+    this(table, correction, rows, columns, returned, null, () -> completedFuture(table));
   }
 
   Effect followedBy(Supplier<CompletableFuture<?>> step) {
-    return new Effect(table, correction, rows, columns, returned, step);
+    return new Effect(table, correction, rows, columns, returned, lastCheck, step);
+  }
+
+  Effect checkedBy(Supplier<CompletableFuture<?>> check) {
+    return new Effect(table, correction, rows, columns, returned, check, afterwards);
   }
 
   static Effect withoutReturning(TableSchema table, @Nullable Correction correction, long rows) {

@@ -35,6 +35,7 @@ public record Modifications(SqlLimits limits) {
       Context context, Modification statement, @Nullable String key) {
     Session session = context.session();
     session.setSafeToRepeat(true);
+    var secondReading = new SecondReading();
     return Edits.untilSerialized(
         session,
         () ->
@@ -42,7 +43,7 @@ public record Modifications(SqlLimits limits) {
                 .thenCompose(rows ->
                     rows.isPresent()
                         ? completedFuture(countOnly(statement, rows.getAsLong()))
-                        : attempt(context, statement, key)));
+                        : attempt(context, statement, key, secondReading)));
   }
 
   /**
@@ -96,15 +97,17 @@ public record Modifications(SqlLimits limits) {
   }
 
   private CompletableFuture<Result> attempt(
-      Context context, Modification statement, @Nullable String key) {
+      Context context, Modification statement, @Nullable String key, SecondReading secondReading) {
     Session session = context.session();
     return Replanning.run(
         session,
         tables -> {
           Supplier<CompletableFuture<Effect>> effect =
               switch (statement) {
-                case Modification.Update update ->
-                    Updates.bind(context.again(), limits, tables, update)::effect;
+                case Modification.Update update -> {
+                  Updates first = Updates.bind(context.again(), limits, tables, update);
+                  yield () -> secondReading.effectOf(first);
+                }
                 case Modification.Upsert upsert ->
                     new Upserts(context.again(), limits, tables, upsert)::effect;
               };
@@ -170,7 +173,7 @@ public record Modifications(SqlLimits limits) {
     Correction correction = effect.correction();
     return (correction == null
             ? changes.empty(effect.table(), effect.rows(), key)
-            : changes.correct(effect.table(), correction, effect.rows(), key))
+            : changes.correct(effect.table(), correction, effect.rows(), key, effect.lastCheck()))
         .whenComplete((count, failure) -> {
           boolean mayHaveChanged =
               (failure != null || count.rows() > 0)

@@ -68,7 +68,14 @@ record Updates(
     return new AmbiguousTimes(this).refuse().thenCompose(_ -> cheapestEffect());
   }
 
-  private boolean changesKey() {
+  /** Whether what it does to a row depends on any other stored row. */
+  boolean readsOtherRows() {
+    return tables.wereReadForValues()
+        || Nodes.any(
+            bound.rows(), node -> node instanceof Node.Table && !node.equals(bound.source()));
+  }
+
+  boolean changesKey() {
     return bound.assigned().stream().anyMatch(column -> column.role() != ColumnRole.FIELD);
   }
 
@@ -163,7 +170,7 @@ record Updates(
     return new Staging(limits, context.sendsNewSteps(), ids).start(query);
   }
 
-  private @Nullable Correction asRule() {
+  @Nullable Correction asRule() {
     // A scan must give some column.
     Expression key = bound.valueOf(bound.table().rowKey().getLast());
     Plan plan = planOf(Stream.concat(bound.values().stream(), Stream.of(key)).toList());
@@ -192,7 +199,7 @@ record Updates(
         : value.mapChildren(child -> over(inputs, child));
   }
 
-  private CompletableFuture<Effect> listed() {
+  CompletableFuture<Effect> listed() {
     TableSchema table = bound.table();
     List<Column> key = table.rowKey();
     List<Column> compared = fieldsNamed();

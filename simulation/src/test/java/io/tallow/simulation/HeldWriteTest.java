@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A try whose packets are held up must not undo a correction that its client makes later (S9). */
 final class HeldWriteTest {
@@ -50,6 +51,18 @@ final class HeldWriteTest {
     held(job, Duration.ofMillis(500));
     stage.world.runFor(Duration.ofMillis(200));
     router(first).loop().execute(job::close);
+
+    correctAndCheck();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells this client from one that waits",
+      withExceptions = AssertionError.class)
+  void aWriteWhoseHangUpIsHiddenUndoesNoCorrection() {
+    stage.await(write(first, job(first), 0));
+    held(job(first), Duration.ofMillis(500));
+    stage.world.runFor(Duration.ofMillis(200));
 
     correctAndCheck();
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostClocksTest {
   private static final Duration YEAR = Duration.ofDays(365);
@@ -71,6 +72,16 @@ class HostClocksTest {
 
     world.runFor(Duration.ofHours(2));
     assertThat(clocks.alone().earliest()).isEqualTo(loop.wallNanos());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a long time switched off",
+      withExceptions = AssertionError.class)
+  void aLoneHostThatStartsWithItsClockAheadExpiresNothingEarly() {
+    machine.shiftWallClock(YEAR);
+
+    assertThat(new HostClocks(loop).alone().earliest()).isEqualTo(world.wallNanos());
   }
 
   @Test

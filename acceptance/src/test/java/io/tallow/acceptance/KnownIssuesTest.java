@@ -1,0 +1,84 @@
+package io.tallow.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Runs the scripts that show open bugs on real processes. Each exits with 1 while its bug shows,
+ * with 0 if it does not, and with 2 if it could not run. Whoever fixes a bug replaces its script by
+ * an ordinary test.
+ */
+@Tag("known")
+@Execution(ExecutionMode.CONCURRENT)
+class KnownIssuesTest {
+  private static final Path SCRIPTS = Path.of("src/test/known-issues").toAbsolutePath();
+  private static final int MOST_MINUTES = 5;
+
+  static List<String> scripts() throws IOException {
+    try (Stream<Path> files = Files.walk(SCRIPTS)) {
+      return files
+          .map(file -> SCRIPTS.relativize(file).toString())
+          .filter(name -> name.endsWith(".py") && !name.contains("/rig_"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("scripts")
+  @ExpectedToFail(value = "it is a known issue", withExceptions = AssertionError.class)
+  void thePromiseHolds(String script, @TempDir(cleanup = CleanupMode.ALWAYS) Path folder)
+      throws Exception {
+    Path output = folder.resolve("output.txt");
+    int status = run(script, folder, output);
+    String printed = new String(Files.readAllBytes(output), UTF_8);
+    System.out.println(script + " exited with " + status + ":\n" + printed);
+
+    assumeTrue(status <= 1 && !printed.contains("Traceback"), "it could not run here");
+    boolean isRace = Files.readAllLines(SCRIPTS.resolve("races.txt")).contains(script);
+    assumeFalse(status == 0 && isRace, "this run missed the race");
+    assertThat(status).as(printed).isZero();
+  }
+
+  /** In namespaces of its own, it meets no other test's ports, and its servers end with it. */
+  private static int run(String script, Path folder, Path output)
+      throws IOException, InterruptedException {
+    var command =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            "exec unshare --net --pid --mount-proc --kill-child"
+                + " sh -c 'ip link set lo up || exit 2; \"$@\"; exit $?' - \"$@\"",
+            "-",
+            SCRIPTS.resolve(script).toString(),
+            System.getProperty("tallow.launcher"),
+            "25000");
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "unshare --net true").start().waitFor() == 0,
+        "it needs root on Linux");
+    command.environment().put("TMPDIR", folder.toString());
+    command.environment().put("PYTHONDONTWRITEBYTECODE", "1");
+    Process process = command.redirectErrorStream(true).redirectOutput(output.toFile()).start();
+    if (!process.waitFor(MOST_MINUTES, TimeUnit.MINUTES)) {
+      process.destroyForcibly();
+    }
+    return process.waitFor();
+  }
+}

@@ -53,7 +53,7 @@ class AccessTest {
     Reply call(TallowClient client) throws IOException {
       String body =
           switch (path) {
-            case "/sql" -> "SELECT * FROM secrets";
+            case "/sql", "/sql/query" -> "SELECT * FROM secrets";
             case "/query" -> "q=CREATE+DATABASE+victim";
             default -> "secrets v=2 1";
           };

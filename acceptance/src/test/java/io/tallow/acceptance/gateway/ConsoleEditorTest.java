@@ -164,6 +164,7 @@ class ConsoleEditorTest extends ConsoleOnCluster {
     page.overwrite("SELECT 1");
     page.press("drafts", "New tab");
     page.run(CHANGE);
+    page.awaitHeldReplies(1);
 
     page.press("drafts", "Close tab");
     assertThat(page.question().getText()).contains("half-way");
@@ -181,6 +182,7 @@ class ConsoleEditorTest extends ConsoleOnCluster {
   @ValueSource(strings = {"", "/* /* nested */ SELECT */ "})
   void aChangeThatAReloadCutOffIsCalledUnknown(String comment) {
     page.run(comment + CHANGE);
+    page.awaitHeldReplies(1);
     assertThat(page.script("return dispatchEvent(new Event('beforeunload', {cancelable: true}))"))
         .as("the page may be left unasked")
         .isEqualTo(false);

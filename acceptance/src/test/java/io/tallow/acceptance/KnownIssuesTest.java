@@ -2,6 +2,7 @@ package io.tallow.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the scripts that show open bugs on real processes. Each exits with 1 while its bug shows,
@@ -43,7 +43,6 @@ class KnownIssuesTest {
 
   @ParameterizedTest
   @MethodSource("scripts")
-  @ExpectedToFail(value = "it is a known issue", withExceptions = AssertionError.class)
   void thePromiseHolds(String script, @TempDir(cleanup = CleanupMode.ALWAYS) Path folder)
       throws Exception {
     Path output = folder.resolve("output.txt");
@@ -54,7 +53,9 @@ class KnownIssuesTest {
     assumeTrue(status <= 1 && !printed.contains("Traceback"), "it could not run here");
     boolean isRace = Files.readAllLines(SCRIPTS.resolve("races.txt")).contains(script);
     assumeFalse(status == 0 && isRace, "this run missed the race");
-    assertThat(status).as(printed).isZero();
+    // @ExpectedToFail does the same, but ignores parameterized tests.
+    assertThat(status).as("it was expected to fail: %s", printed).isOne();
+    abort("it failed as expected");
   }
 
   /** In namespaces of its own, it meets no other test's ports, and its servers end with it. */

@@ -24,7 +24,6 @@ final class UniqueKeysTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("an update of the key does not take the table's turn")
   void aRowWhoseKeyChangesKeepsItsUniqueValueToItself() {
     for (int delay = 0; delay < 200; delay++) {
       var update = client.sql(DATABASE, "UPDATE parts SET id = id + 1");

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. `HeaderSearch.candidates` takes no line that holds a time, even if it spells the table's own columns.
 
-**Open.** No fix was tried, for lack of time. No wrong value is stored.
+**Fix.** The export puts an apostrophe before such a name, and the import removes it. An earlier export needs `--header 1`.
 
-**Test.** `ImportExportTest.aFieldWithADateForANameImportsAgain` is expected to fail.
+**Test.** `ImportExportTest.aFieldWithADateForANameImportsAgain`.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. Without a time, `HiddenRows.isDated` counts cells, but `TextCell.needsGuard` guards only lines that start with a time.
 
-**Open.** No fix was tried, for lack of time. No wrong value is stored.
+**Fix.** The export guards every text that has both a line break and a comma.
 
-**Test.** `ImportExportTest.aTextOfTwoLinesInATableWithoutATimeImportsAgain` is expected to fail.
+**Test.** `ImportExportTest.aTextOfTwoLinesInATableWithoutATimeImportsAgain`.

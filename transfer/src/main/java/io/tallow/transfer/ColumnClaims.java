@@ -10,11 +10,8 @@ record ColumnClaims(@Nullable String time, List<String> tags, List<String> field
   static ColumnClaims of(Optional<TableShape> table) {
     return new ColumnClaims(
         table.map(TableShape::time).orElse(null),
-        table.map(TableShape::tags).orElse(List.of()),
-        table.stream()
-            .flatMap(each -> each.fields().stream())
-            .map(TableShape.Field::name)
-            .toList());
+        table.map(TableShape::tagNames).orElse(List.of()),
+        table.stream().flatMap(each -> each.fields().stream()).map(TableColumn::name).toList());
   }
 
   boolean isTag(String heading) {

@@ -2,6 +2,7 @@ package io.tallow.transfer;
 
 import static io.tallow.transfer.TransferException.quote;
 
+import io.tallow.model.expression.ValueType;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;

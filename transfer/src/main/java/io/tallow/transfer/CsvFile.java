@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import io.tallow.client.Parallel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,8 +19,12 @@ record CsvFile(SourceFile source, char separator, boolean quotes) {
   private static final char NO_CHARACTER = '\uFFFF';
   private static final int BATCH_CHARACTERS = 1 << 16;
 
-  /** A record, and the line on which it starts. */
-  record Line(long number, List<String> cells) {
+  /** A record, the line on which it starts, and whether its first cell is in quotes. */
+  record Line(long number, List<String> cells, boolean startsWithQuote) {
+    Line(long number, List<String> cells) {
+      this(number, cells, false);
+    }
+
     long filledCells() {
       return cells.stream().filter(cell -> !cell.isBlank()).count();
     }
@@ -94,9 +100,21 @@ record CsvFile(SourceFile source, char separator, boolean quotes) {
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .allowUnclosedQuote(false)
             .allowExtraCharsAfterClosingQuote(true);
-    try (CsvReader<CsvRecord> records = builder.ofCsvRecord(source.open())) {
+    var firstCell =
+        new FieldModifier() {
+          boolean isQuoted;
+
+          @Override
+          public String modify(long line, int position, boolean quoted, String cell) {
+            isQuoted = position == 0 ? quoted : isQuoted;
+            return cell;
+          }
+        };
+    var handler = CsvRecordHandler.builder().fieldModifier(firstCell).build();
+    try (CsvReader<CsvRecord> records = builder.build(handler, source.open())) {
       for (CsvRecord each : records) {
-        if (!visitor.visit(new Line(each.getStartingLineNumber(), each.getFields()))) {
+        if (!visitor.visit(
+            new Line(each.getStartingLineNumber(), each.getFields(), firstCell.isQuoted))) {
           return;
         }
       }

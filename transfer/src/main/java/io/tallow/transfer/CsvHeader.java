@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -18,8 +17,15 @@ import java.util.regex.Pattern;
  * Where a file's table starts, below any titles and comments, and what its columns are called.
  *
  * @param units the lines between the names and the rows that are passed over
+ * @param isKeyless whether the table has no key, so that a row needs no value at all
  */
-record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, List<Line> units) {
+record CsvHeader(
+    FileTop top,
+    Line line,
+    List<String> names,
+    TimeColumns time,
+    List<Line> units,
+    boolean isKeyless) {
   /** What a spreadsheet shows in place of a time. Such a row is bad, and no comment. */
   private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#{3,}|#N/A|#[A-Z/0]+[!?]");
 
@@ -38,7 +44,8 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     List<Line> more = top.below(best.line()).stream().limit(options.headerLines - 1L).toList();
     List<String> names = distinctNames(best, more, options);
     if (options.noTime) {
-      return new CsvHeader(top, best.line(), names, TimeColumns.NONE, more);
+      boolean hasKey = table.map(TableShape::hasKey).orElse(!options.tags.isEmpty());
+      return new CsvHeader(top, best.line(), names, TimeColumns.NONE, more, !hasKey);
     }
     ColumnClaims claims = ColumnClaims.of(table);
     TimeColumns time = new TimeChoice(best, names, options, claims).choose();
@@ -46,7 +53,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     var units = new ArrayList<>(more);
     units.addAll(
         UnitLines.under(top, more.isEmpty() ? best.line() : more.getLast(), time, certain));
-    var header = new CsvHeader(top, best.line(), names, time, units);
+    var header = new CsvHeader(top, best.line(), names, time, units, false);
     if (options.header == null && options.time == null) {
       UnitLines.requireNotToBeTitle(header, best, claims);
     }
@@ -65,7 +72,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
   }
 
   private CsvHeader withTime(TimeColumns other) {
-    return new CsvHeader(top, line, names, other, units);
+    return new CsvHeader(top, line, names, other, units, isKeyless);
   }
 
   /** The position of a column that an option names, in any case if that is unambiguous. */
@@ -85,7 +92,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     if (!options.hasTypeLine && !options.noTime) {
       names.set(0, names.getFirst().replaceFirst("^# +", ""));
     }
-    names.replaceAll(cell -> Objects.requireNonNullElse(TextCell.read(cell), ""));
+    names.replaceAll(TextCell::readName);
     return names;
   }
 
@@ -102,7 +109,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
         continue;
       }
       // What looked like the mark of a comment may be part of the name.
-      String whole = Objects.requireNonNullElse(TextCell.read(line.cells().get(position)), "");
+      String whole = TextCell.readName(line.cells().get(position));
       String column = table.columnFor(whole).orElse(table.columnFor(name).orElse(name));
       if (names.contains(column)) {
         continue;
@@ -121,7 +128,10 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     return top.file();
   }
 
-  /** Whether a line holds no data: it is a title, the header, units, empty or a comment. */
+  /**
+   * Whether a line holds no data: it is a title, the header, units, empty or a comment. A quote
+   * tells an exported row of NULLs from the empty row of a spreadsheet.
+   */
   boolean isDecoration(Line other) {
     List<String> cells = other.cells();
     for (Line each : units) {
@@ -131,7 +141,7 @@ record CsvHeader(FileTop top, Line line, List<String> names, TimeColumns time, L
     }
     return other.number() <= line.number()
         || (!time.isNone() && cells.equals(line.cells()))
-        || cells.stream().allMatch(String::isBlank)
+        || (cells.stream().allMatch(String::isBlank) && !(isKeyless && other.startsWithQuote()))
         || isComment(other);
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import io.tallow.sql.syntax.TypeName;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -31,7 +33,6 @@ final class CsvOptions {
           "--separator",
           "--decimal",
           "--missing",
-          "--skip-bad-rows",
           "--encoding");
 
   @Option(
@@ -117,20 +118,24 @@ final class CsvOptions {
 
   @Option(
       names = "--types",
-      split = ",",
+      split = ",(?! *\\d+\\))",
+      splitSynopsisLabel = ",",
+      converter = {CommandLine.UseDefaultConverter.class, ColumnTypes.class},
       paramLabel = "COLUMN=TYPE",
-      description = "Types for new columns: double, bigint, unsigned, boolean or text.")
-  Map<String, ValueType> types = new HashMap<>();
+      description = "Types for new columns, as in SQL: double, bigint, numeric, text and so on.")
+  Map<String, TypeName> types = new HashMap<>();
 
   @Option(
       names = "--merge",
       description = "Let later rows win over those of the same tags and time.")
   boolean merge;
 
-  @Option(names = "--skip-bad-rows", description = "Leave out rows with no time or a wrong length.")
+  @Option(
+      names = "--skip-bad-rows",
+      description = "Leave out rows past the TTL, and CSV rows with no time or a wrong length.")
   boolean skipBadRows;
 
-  /** For a new table. Only a {@link TypeLine} sets these. */
+  /** For a new table. Only {@link ColumnKinds} set these. */
   String newTimeName = "time";
 
   @Nullable String firstTag;

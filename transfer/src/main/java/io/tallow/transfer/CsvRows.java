@@ -1,19 +1,20 @@
 package io.tallow.transfer;
 
 import static io.tallow.transfer.TransferException.quote;
+import static java.util.Objects.requireNonNull;
 
 import io.tallow.client.Parallel;
+import io.tallow.gateway.results.Formulas;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
 import io.tallow.transfer.CsvFile.Line;
-import io.tallow.transfer.TableShape.Field;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A surveyed file, as rows of a table.
  *
+ * @param sources one for each tag, and then one for each field
  * @param missing what stands for no value in a column that is not text
  * @param missingText the same for text, where NA or None may well be meant
  * @param skipped the lines of bad rows that the user chose to leave out
@@ -33,7 +35,6 @@ record CsvRows(
     RepeatedHours repeatedHours,
     @Nullable Periods periods,
     boolean assumedUtc,
-    List<Integer> tagPositions,
     List<Source> sources,
     Set<String> missing,
     Set<String> missingText,
@@ -42,23 +43,35 @@ record CsvRows(
     implements FileRows {
 
   /**
-   * Where a field's cells are, and how their numbers are written.
+   * Where a column's cells are, and how their numbers are written.
    *
    * @param unit what is written with each number, if anything
    * @param fractions whether it has any, and so is a measurement and not a code
    * @param mayRound whether the user has chosen doubles, if that is its type
+   * @param missingNumbers those that stand for no value, however they are spelled
    */
   record Source(
-      int position, NumberStyle style, @Nullable String unit, boolean fractions, boolean mayRound) {
-    /** Among numbers with a unit, only a zero may go without. */
+      TableColumn column,
+      int position,
+      NumberStyle style,
+      @Nullable String unit,
+      boolean fractions,
+      boolean mayRound,
+      List<String> missingNumbers) {
+    /** Among numbers with a unit, only a zero or a mark for no value may go without. */
     @Nullable String number(String text) {
-      if (unit == null || text.equals("0")) {
-        return style.read(text);
+      String bare = style.read(text, column.type() == ValueType.NUMERIC);
+      if (unit == null || text.equals("0") || (bare != null && isMissing(bare))) {
+        return bare;
       }
       Quantity quantity = Quantity.of(text);
       return quantity != null && unit.equals(quantity.unit())
           ? style.read(quantity.number())
           : null;
+    }
+
+    boolean isMissing(String number) {
+      return !missingNumbers.isEmpty() && missingNumbers.contains(NumberStyle.shortest(number));
     }
   }
 
@@ -69,7 +82,7 @@ record CsvRows(
 
   @Override
   public boolean hasFractions(int field) {
-    return sources.get(field).fractions();
+    return sources.get(shape.tags().size() + field).fractions();
   }
 
   @Override
@@ -115,10 +128,8 @@ record CsvRows(
     return moment;
   }
 
-  List<@Nullable String> tags(Line line) {
-    var tags = new ArrayList<@Nullable String>(tagPositions.size());
-    tagPositions.forEach(position -> tags.add(text(line.cells().get(position))));
-    return tags;
+  List<@Nullable String> tags(Line line) throws TransferException {
+    return values(line, sources.subList(0, shape.tags().size()));
   }
 
   private Row row(Line line, Moment moment) throws TransferException {
@@ -127,37 +138,68 @@ record CsvRows(
         moment.isRepeated()
             ? repeatedHours.resolve(moment, tags, line, header.time())
             : moment.earlier();
-    var values = new ArrayList<@Nullable String>(sources.size());
-    for (Field field : shape.fields()) {
-      Source source = sources.get(values.size());
-      String cell = line.cells().get(source.position());
-      if (field.type() == ValueType.TEXT) {
-        values.add(text(cell));
-      } else if (cell.isBlank() || missing.contains(cell.strip())) {
-        values.add(null);
-      } else {
-        String value = value(cell.strip(), field.type(), source);
-        if (value == null) {
-          throw new TransferException(
-              "line %d: %s does not fit column %s, which is %s"
-                  .formatted(
-                      line.number(), quote(cell), quote(field.name()), field.type().sqlName()));
-        }
-        if (field.type() == ValueType.DOUBLE && !source.mayRound() && losesDigits(value)) {
-          throw new TransferException(
-              ("line %d: %s loses digits in column %s, which is %s; --types %s rounds it, and"
-                      + " a new column can be text or bigint")
-                  .formatted(
-                      line.number(),
-                      quote(cell),
-                      quote(field.name()),
-                      field.type().sqlName(),
-                      quote(field.name() + "=double")));
-        }
-        values.add(value);
+    List<@Nullable String> fields = values(line, sources.subList(tags.size(), sources.size()));
+    return new Row(periods == null ? time : periods.start(time, line), tags, fields);
+  }
+
+  private List<@Nullable String> values(Line line, List<Source> some) throws TransferException {
+    var values = new ArrayList<@Nullable String>(some.size());
+    for (Source source : some) {
+      try {
+        String value = value(line, source);
+        values.add(value == null ? null : source.column.fit(value));
+      } catch (TallowException | ArithmeticException | NumberFormatException _) {
+        throw misfit(line, source);
       }
     }
-    return new Row(periods == null ? time : periods.start(time, line), tags, values);
+    return values;
+  }
+
+  private @Nullable String value(Line line, Source source) throws TransferException {
+    ValueType type = source.column.type();
+    String cell = line.cell(source.position);
+    if (cell.isEmpty() || (type == ValueType.TEXT ? missingText : missing).contains(cell)) {
+      return null;
+    }
+    // What was exported as text may go into a column of another type.
+    String text =
+        type == ValueType.TEXT || cell.charAt(0) == Formulas.GUARD
+            ? requireNonNull(TextCell.read(line.cells().get(source.position)))
+            : cell;
+    if (type == ValueType.BOOLEAN && !TextCell.isTruthValue(text)) {
+      throw misfit(line, source);
+    }
+    return type.isNumber() ? number(text, line, source) : text;
+  }
+
+  private static @Nullable String number(String text, Line line, Source source)
+      throws TransferException {
+    TableColumn column = source.column;
+    String number = source.number(text);
+    if (number == null) {
+      throw misfit(line, source);
+    }
+    if (source.isMissing(number)) {
+      return null;
+    }
+    if (column.type() == ValueType.DOUBLE && !source.mayRound && losesDigits(number)) {
+      throw new TransferException(
+          ("line %d: %s loses digits in column %s, which is %s; --types %s rounds it, and"
+                  + " a new column can be text or bigint")
+              .formatted(
+                  line.number(),
+                  quote(text),
+                  quote(column.name()),
+                  column.sqlType(),
+                  quote(column.name() + "=double")));
+    }
+    return column.type().isInteger() && !NumberStyle.isWhole(number)
+        ? NumberStyle.whole(new BigDecimal(number))
+        : number;
+  }
+
+  private static TransferException misfit(Line line, Source source) {
+    return source.column.misfit("line " + line.number(), line.cells().get(source.position));
   }
 
   private static boolean losesDigits(String number) {
@@ -167,28 +209,5 @@ record CsvRows(
     double rounded = Double.parseDouble(number);
     return Double.isInfinite(rounded)
         || new BigDecimal(rounded).compareTo(new BigDecimal(number)) != 0;
-  }
-
-  private @Nullable String text(String cell) {
-    return missingText.contains(cell.strip()) ? null : TextCell.read(cell);
-  }
-
-  private static @Nullable String value(String text, ValueType type, Source source) {
-    if (type == ValueType.BOOLEAN) {
-      return TextCell.isTruthValue(text) ? text.toLowerCase(Locale.ROOT) : null;
-    }
-    String number = source.number(text);
-    if (number == null || type == ValueType.DOUBLE) {
-      return number;
-    }
-    if (type == ValueType.BIGINT && number.length() <= 18 && NumberStyle.isWhole(number)) {
-      return number;
-    }
-    try {
-      BigInteger whole = new BigDecimal(number).toBigIntegerExact();
-      return type.holds(whole) ? whole.toString() : null;
-    } catch (ArithmeticException | NumberFormatException notWhole) {
-      return null;
-    }
   }
 }

@@ -1,10 +1,12 @@
 package io.tallow.transfer;
 
 import static io.tallow.transfer.TransferException.quote;
+import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.TypeName;
 import io.tallow.transfer.CsvFile.Line;
 import io.tallow.transfer.CsvRows.Source;
-import io.tallow.transfer.TableShape.Field;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,8 +15,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first pass over a file, which learns how to read it. It guesses nothing that is open. */
@@ -29,11 +33,11 @@ final class CsvSurvey {
   private final HiddenRows hiddenRows;
   private final SecondHeader secondHeader;
   private final List<Integer> halvesOfDay;
-  private final Map<Integer, ValueType> declared = new HashMap<>();
+  private final Map<Integer, TypeName> declared = new HashMap<>();
   private final List<ColumnSurvey> columns = new ArrayList<>();
 
-  /** By position, the type that the table or the user gives. */
-  private final List<@Nullable ValueType> known = new ArrayList<>();
+  /** By position, the column whose type the table or the user gives. */
+  private final List<@Nullable TableColumn> known = new ArrayList<>();
 
   private final BitSet skipped = new BitSet();
   private final BitSet likeHeader = new BitSet();
@@ -53,7 +57,8 @@ final class CsvSurvey {
       declared.put(CsvHeader.position(header.names(), type.getKey(), "--types"), type.getValue());
     }
     for (String name : header.names()) {
-      boolean numeric = declared.getOrDefault(columns.size(), ValueType.TEXT).isNumeric();
+      TypeName type = declared.get(columns.size());
+      boolean numeric = type != null && type.type().isNumber();
       columns.add(new ColumnSurvey(name, missing, options.decimal, numeric));
     }
   }
@@ -66,15 +71,11 @@ final class CsvSurvey {
             header.names(),
             names,
             header.time().positions(),
-            existing.map(TableShape::tags).orElse(List.of()),
+            existing.map(TableShape::tagNames).orElse(List.of()),
             options);
     for (int position = 0; position < names.size(); position++) {
-      ValueType ofTable =
-          existing.isEmpty() ? null : existing.get().typeOf(names.get(position)).orElse(null);
-      known.add(
-          tags.contains(position)
-              ? ValueType.TEXT
-              : ofTable != null ? ofTable : declared.get(position));
+      String name = names.get(position);
+      known.add(existing.flatMap(shape -> shape.column(name)).orElse(chosenColumn(name, position)));
     }
     for (Line units : header.units()) {
       progress.note("passed over line %d, which describes the columns".formatted(units.number()));
@@ -96,16 +97,18 @@ final class CsvSurvey {
     if (!likeHeader.isEmpty()) {
       settleLinesLikeHeader(holdsOnlyText(fileStyle));
     }
-    var fields = new ArrayList<Field>();
     var sources = new ArrayList<Source>();
+    for (int position : tags) {
+      sources.add(source(requireNonNull(known.get(position)), position, fileStyle));
+    }
     for (int position = 0; position < columns.size(); position++) {
       String name = names.get(position);
       ColumnSurvey column = columns.get(position);
       if (header.time().contains(position) || tags.contains(position)) {
         continue;
       }
-      // In a column of text, None and NA are values.
-      boolean kept = declared.containsKey(position) || known.get(position) == ValueType.TEXT;
+      // In a column of text, None and NA are values. In others, a NULL keeps a default away.
+      boolean kept = known.get(position) != null;
       if (name.isEmpty() || (column.isEmpty() && !kept)) {
         if (!name.isEmpty() || !column.isEmpty()) {
           progress.note(
@@ -115,23 +118,25 @@ final class CsvSurvey {
         continue;
       }
       ValueType type = typeOf(position, fileStyle);
-      fields.add(new Field(name, type));
+      sources.add(
+          source(
+              Objects.requireNonNullElse(known.get(position), TableColumn.of(name, type)),
+              position,
+              fileStyle));
       if (known.get(position) == null && type == ValueType.TEXT && holdsTimes(position)) {
         progress.note(
             "kept the times in column %s as text, since a table has one time column"
                 .formatted(quote(name)));
       }
-      NumberStyle style = type == ValueType.TEXT ? NumberStyle.POINT : column.style(fileStyle);
-      boolean mayRound = declared.containsKey(position);
-      sources.add(new Source(position, style, column.unit(), column.hasFractions(), mayRound));
     }
+    List<TableColumn> all = sources.stream().map(Source::column).toList();
     var shape =
         new TableShape(
             table,
             options.noTime ? null : existing.map(TableShape::time).orElse(options.newTimeName),
-            tags.stream().map(names::get).toList(),
+            all.subList(0, tags.size()),
             options.firstTag,
-            fields);
+            all.subList(tags.size(), all.size()));
     var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
     var surveyed =
         new CsvRows(
@@ -141,7 +146,6 @@ final class CsvSurvey {
             repeatedHours,
             Periods.of(header, options),
             statedZone.assumedUtc(),
-            tags,
             sources,
             missing,
             Set.copyOf(options.missing),
@@ -151,6 +155,33 @@ final class CsvSurvey {
       repeatedHours.survey(surveyed);
     }
     return surveyed;
+  }
+
+  /** Null for a new field whose values decide its type. */
+  private @Nullable TableColumn chosenColumn(String name, int position) {
+    TypeName type = declared.get(position);
+    if (tags.contains(position)) {
+      return TableColumn.of(name, type == null ? TypeName.of(ValueType.TEXT) : type).asNewTag();
+    }
+    return type == null ? null : TableColumn.of(name, type);
+  }
+
+  private Source source(TableColumn column, int position, Optional<NumberStyle> fileStyle)
+      throws TransferException {
+    ColumnSurvey cells = columns.get(position);
+    NumberStyle style = column.type().isNumber() ? cells.style(fileStyle) : NumberStyle.POINT;
+    TypeName chosen = declared.get(position);
+    List<String> missingNumbers =
+        options.missing.stream()
+            .flatMap(mark ->
+                Stream.of(style, NumberStyle.POINT)
+                    .flatMap(each -> Stream.ofNullable(each.read(mark)))
+                    .limit(1))
+            .map(NumberStyle::shortest)
+            .toList();
+    boolean mayRound = chosen != null && chosen.stored() == ValueType.DOUBLE;
+    return new Source(
+        column, position, style, cells.unit(), cells.hasFractions(), mayRound, missingNumbers);
   }
 
   private boolean holdsTimes(int position) {
@@ -164,9 +195,11 @@ final class CsvSurvey {
   }
 
   private ValueType typeOf(int position, Optional<NumberStyle> fileStyle) throws TransferException {
-    ValueType type = known.get(position);
+    TableColumn given = known.get(position);
     ColumnSurvey column = columns.get(position);
-    return type != null ? type : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
+    return given != null
+        ? given.type()
+        : column.isEmpty() ? ValueType.TEXT : column.type(fileStyle);
   }
 
   private boolean holdsOnlyText(Optional<NumberStyle> fileStyle) throws TransferException {
@@ -300,10 +333,10 @@ final class CsvSurvey {
       proven.add(NumberStyle.POINT);
     }
     for (int position = 0; position < columns.size(); position++) {
-      ValueType type = known.get(position);
+      TableColumn given = known.get(position);
       ColumnSurvey column = columns.get(position);
       if (!header.names().get(position).isEmpty()
-          && (type == null ? column.holdsOnlyNumbers() : type.isNumeric())) {
+          && (given == null ? column.holdsOnlyNumbers() : given.type().isNumber())) {
         column.provenStyle().ifPresent(proven::add);
       }
     }

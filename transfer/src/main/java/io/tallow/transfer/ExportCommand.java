@@ -2,22 +2,13 @@ package io.tallow.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tallow.client.GatewayOptions;
 import io.tallow.client.Sql;
-import io.tallow.gateway.results.Formulas;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.StringWriter;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -42,13 +33,6 @@ import picocli.CommandLine.Spec;
       "  tallow export --db north --table turbines --format lines --where \"farm = 'marge'\""
     })
 public final class ExportCommand implements Callable<Integer> {
-  private static final QuoteStrategy QUOTE_BREAKS =
-      new QuoteStrategy() {
-        @Override
-        public boolean quoteValue(int line, int position, String value) {
-          return Formulas.hasBreak(value);
-        }
-      };
 
   @Parameters(
       arity = "0..1",
@@ -110,17 +94,24 @@ public final class ExportCommand implements Callable<Integer> {
     OneTable source = OneTable.open(gateway.client(), database, table, filter);
     TableShape shape = source.shape();
     if (chosen == Format.PARQUET) {
-      return copy(new QueryExport(source, progress), progress);
+      return copy(QueryExport.parquet(source, progress), progress);
     }
     if (chosen == Format.LINES && shape.time() == null) {
       throw new TransferException(
           table + " has no time column, which line protocol needs; export as CSV");
     }
+    String firstLine = withTypes ? TypeLine.of(source.stored()) : "";
+    if (!shape.hasKey()) {
+      return copy(QueryExport.csv(source, firstLine, progress), progress);
+    }
+    String head = chosen == Format.LINES ? "" : firstLine + CsvExport.header(shape.columnNames());
+    TableReader.Speller speller =
+        rows -> chosen == Format.LINES ? lines(rows, shape) : CsvExport.rows(rows, shape);
     var reader = new TableReader(source, progress);
     long rows =
         isPiped()
-            ? write(stdout(), chosen, reader, shape)
-            : ExportFile.write(file, force, draft -> write(draft.open(), chosen, reader, shape));
+            ? write(stdout(), head, reader, speller)
+            : ExportFile.write(file, force, draft -> write(draft.open(), head, reader, speller));
     return report(rows, progress);
   }
 
@@ -146,57 +137,13 @@ public final class ExportCommand implements Callable<Integer> {
     return new FileOutputStream(FileDescriptor.out);
   }
 
-  private long write(OutputStream bytes, Format format, TableReader reader, TableShape shape)
+  private static long write(
+      OutputStream bytes, String head, TableReader reader, TableReader.Speller speller)
       throws IOException {
     try (bytes) {
-      if (format == Format.LINES) {
-        return reader.copyTo(bytes, rows -> lines(rows, shape));
-      }
-      List<String> names = shape.columnNames().stream().map(TextCell::guard).toList();
-      bytes.write(((withTypes ? TypeLine.of(shape) : "") + csv(List.of(names))).getBytes(UTF_8));
-      return reader.copyTo(bytes, rows -> csv(cells(rows, shape)));
+      bytes.write(head.getBytes(UTF_8));
+      return reader.copyTo(bytes, speller);
     }
-  }
-
-  private static String csv(List<List<String>> records) throws IOException {
-    var text = new StringWriter();
-    try (CsvWriter csv =
-        CsvWriter.builder()
-            .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(QUOTE_BREAKS)
-            .build(text)) {
-      records.forEach(csv::writeRecord);
-    }
-    return text.toString();
-  }
-
-  private static List<List<String>> cells(List<Row> rows, TableShape shape) {
-    var types = new ArrayList<>(Collections.nCopies(shape.tags().size(), ValueType.TEXT));
-    shape.fields().forEach(field -> types.add(field.type()));
-    // Rows of one moment come together.
-    var times = new HashMap<Instant, String>();
-    var records = new ArrayList<List<String>>(rows.size());
-    for (Row row : rows) {
-      var cells = new ArrayList<String>(1 + types.size());
-      for (String value : row.values()) {
-        cells.add(value == null ? "" : cell(value, types.get(cells.size())));
-      }
-      if (shape.time() != null) {
-        cells.addFirst(times.computeIfAbsent(row.time(), Instant::toString));
-      }
-      records.add(cells);
-    }
-    return records;
-  }
-
-  private static String cell(String value, ValueType type) {
-    if (type == ValueType.TEXT) {
-      return TextCell.guard(value);
-    }
-    if (type == ValueType.DOUBLE && NumberStyle.isWhole(value)) {
-      return value + ".0";
-    }
-    return value.equals("NaN") ? NumberStyle.NOT_A_NUMBER : value;
   }
 
   private static String lines(List<Row> rows, TableShape shape) throws TransferException {
@@ -206,7 +153,7 @@ public final class ExportCommand implements Callable<Integer> {
       String line = writer.write(row);
       if (line.isEmpty()) {
         throw new TransferException(
-            "line protocol cannot carry the row at %s, which has no field, a number that is not finite, an unusual tag or too long a text; export as CSV"
+            "line protocol cannot carry the row at %s, which has no field, a NULL in place of a default, a value that is not finite, an unusual tag or too long a text; export as CSV"
                 .formatted(row.time()));
       }
       lines.append(line);

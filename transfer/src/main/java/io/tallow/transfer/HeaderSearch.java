@@ -38,6 +38,12 @@ final class HeaderSearch {
           .toList();
     }
 
+    private long linesOfItsWidth() {
+      return top.lines().stream()
+          .filter(each -> each.cells().size() == line.cells().size())
+          .count();
+    }
+
     boolean namesItsTime() {
       return timeColumns.stream().anyMatch(at -> TimeChoice.isTimeName(line.cell(at)));
     }
@@ -96,6 +102,12 @@ final class HeaderSearch {
   }
 
   private static Comparator<Candidate> merit(CsvOptions options) {
+    if (options.noTime) {
+      // The line is given, and times or units among its cells say nothing of the separator.
+      return Comparator.comparing((Candidate each) -> each.line.cells().size() > 1)
+          .thenComparingLong(Candidate::linesOfItsWidth)
+          .thenComparingLong(each -> each.line.filledCells());
+    }
     return Comparator.comparing((Candidate each) -> hasChosenTime(each.line, options))
         .thenComparing(each -> !each.timeColumns.isEmpty())
         .thenComparingLong(each -> each.timeColumns.isEmpty() ? -each.line.number() : 0)

@@ -3,7 +3,8 @@ package io.tallow.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.gateway.lineprotocol.LineParser;
-import io.tallow.transfer.TableShape.Field;
+import io.tallow.model.ColumnType;
+import io.tallow.model.Declaration;
 import java.util.List;
 
 /** Writes a table's rows as line protocol. */
@@ -20,7 +21,7 @@ final class LineWriter {
   LineWriter(TableShape shape) {
     this.shape = shape;
     measurement = shape.name().replaceAll("[, ]", "\\\\$0");
-    tagKeys = shape.tags().stream().map(tag -> "," + escape(tag) + "=").toList();
+    tagKeys = shape.tagNames().stream().map(tag -> "," + escape(tag) + "=").toList();
     fieldKeys = shape.fields().stream().map(field -> escape(field.name()) + "=").toList();
     namesFit =
         shape.time() != null
@@ -31,8 +32,8 @@ final class LineWriter {
 
   /**
    * Returns the empty string if line protocol cannot say the row: it has no field, a number that is
-   * not finite, a tag that is empty, ends in a backslash or holds a control character, or something
-   * that is too long.
+   * not finite, a tag that is empty, ends in a backslash or holds a control character, something
+   * that is too long, or a NULL that would become its column's default.
    */
   String write(Row row) {
     var line = new StringBuilder(USUAL_LINE_LENGTH).append(measurement);
@@ -51,6 +52,8 @@ final class LineWriter {
           return false;
         }
         lines.append(tagKeys.get(index)).append(escape(tag));
+      } else if (shape.tags().get(index).hasDefault()) {
+        return false;
       }
     }
     return true;
@@ -60,11 +63,15 @@ final class LineWriter {
     char separator = ' ';
     for (int index = 0; index < fieldKeys.size(); index++) {
       String value = row.fields().get(index);
+      TableColumn field = shape.fields().get(index);
       if (value == null) {
+        if (field.hasDefault()) {
+          return false;
+        }
         continue;
       }
-      Field field = shape.fields().get(index);
-      if (field.type() == ValueType.DOUBLE && (value.contains("NaN") || value.endsWith("y"))) {
+      ColumnType stored = field.stored().type();
+      if (stored == ColumnType.DOUBLE && (value.contains("NaN") || value.endsWith("y"))) {
         return false;
       }
       if (!isWithin(value, LineParser.MAX_STRING_BYTES)) {
@@ -72,12 +79,19 @@ final class LineWriter {
       }
       lines.append(separator).append(fieldKeys.get(index));
       separator = ',';
-      switch (field.type()) {
-        case BIGINT -> lines.append(value).append('i');
+      switch (stored) {
+        case BIGINT, TIMESTAMP -> {
+          Declaration.Type declared = field.stored().declaration().type();
+          long count = declared == null ? Long.parseLong(value) : field.count(value);
+          if (declared != null && !declared.holds(count)) {
+            return false;
+          }
+          lines.append(count).append('i');
+        }
         case UNSIGNED -> lines.append(value).append('u');
         case TEXT ->
             lines.append('"').append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
-        case DOUBLE, BOOLEAN, TIMESTAMP -> lines.append(value);
+        case DOUBLE, BOOLEAN -> lines.append(value);
       }
     }
     return separator == ',';

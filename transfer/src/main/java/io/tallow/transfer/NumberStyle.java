@@ -1,6 +1,7 @@
 package io.tallow.transfer;
 
 import io.tallow.model.expression.NanText;
+import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ enum NumberStyle {
 
   /** The number as Java and line protocol write it, or null if the text is none in this style. */
   @Nullable String read(String text) {
+    return read(text, false);
+  }
+
+  /** A numeric may be too large for a double. */
+  @Nullable String read(String text, boolean ofAnySize) {
     if (isPlain(text)) {
       return text.replace(decimalMark, '.');
     }
@@ -37,11 +43,14 @@ enum NumberStyle {
       case NOT_A_NUMBER -> "NaN";
       case "Infinity", "inf", "Inf" -> "Infinity";
       case "-Infinity", "-inf", "-Inf" -> "-Infinity";
-      default -> text.isEmpty() || Character.isLetter(text.charAt(0)) ? null : readDecorated(text);
+      default ->
+          text.isEmpty() || Character.isLetter(text.charAt(0))
+              ? null
+              : readDecorated(text, ofAnySize);
     };
   }
 
-  private @Nullable String readDecorated(String text) {
+  private @Nullable String readDecorated(String text, boolean ofAnySize) {
     // Accounting programs write a negative number in brackets, or with the minus behind it.
     boolean bracketed = text.startsWith("(") && text.endsWith(")");
     boolean negated = bracketed || text.endsWith("-");
@@ -56,7 +65,7 @@ enum NumberStyle {
             + parts.group(2).replaceAll("\\D", "")
             + (parts.group(3) == null ? "" : "." + parts.group(3))
             + (parts.group(4) == null ? "" : parts.group(4));
-    return Double.isFinite(Double.parseDouble(number)) ? number : null;
+    return ofAnySize || Double.isFinite(Double.parseDouble(number)) ? number : null;
   }
 
   static boolean isNumber(String cell) {
@@ -72,6 +81,24 @@ enum NumberStyle {
       }
     }
     return true;
+  }
+
+  /** One spelling for all numbers of a value, such as -9999 and -9999.0. */
+  static String shortest(String number) {
+    try {
+      return new BigDecimal(number).stripTrailingZeros().toString();
+    } catch (NumberFormatException | ArithmeticException notFinite) {
+      return number;
+    }
+  }
+
+  /** Throws an ArithmeticException if the number has a fraction. */
+  static String whole(BigDecimal number) {
+    BigDecimal bare = number.stripTrailingZeros();
+    if (bare.scale() > 0) {
+      throw new ArithmeticException("not a whole number");
+    }
+    return bare.toPlainString();
   }
 
   /** The common case, which needs no pattern: digits, with a minus and a decimal mark or not. */

@@ -16,7 +16,7 @@ import java.util.Optional;
 record OneTable(
     TallowClient client,
     String database,
-    TableShape shape,
+    StoredTable stored,
     String filter,
     Optional<String> versions) {
   private static final String VERSIONS = "Tallow-Tables";
@@ -28,31 +28,39 @@ record OneTable(
         gateway.withHeader("Tallow-Trace", "tables").withHeader("Tallow-NaN", "bits");
     String filter = "(" + condition + ")";
     Reply first = client.replyTo(database, query("1", name, filter + " LIMIT 0"));
-    TableShape shape =
-        TableShape.describe(client, database, name)
+    StoredTable stored =
+        StoredTable.find(client, database, name)
             .orElseThrow(
                 () -> new TransferException("there is no table " + name + " in " + database));
-    return new OneTable(client, database, shape, filter, first.orThrow().header(VERSIONS));
+    return new OneTable(client, database, stored, filter, first.orThrow().header(VERSIONS));
+  }
+
+  TableShape shape() {
+    return stored.shape();
   }
 
   /** The query for all rows that pass the filter, in no order. */
   String allRows() {
-    return query(shape.quotedColumns(), shape.name(), filter);
+    return query(shape().quotedColumns(), shape().name(), filter);
   }
 
   Rows select(String columns, String rest) throws IOException {
-    Reply reply = client.replyTo(database, query(columns, shape.name(), rest));
+    Reply reply = client.replyTo(database, query(columns, shape().name(), rest));
+    requireSameVersion(reply);
+    return reply.exactRows();
+  }
+
+  void requireSameVersion(Reply reply) throws TransferException {
     Optional<String> read = reply.header(VERSIONS);
     if (versions.isPresent() && read.isPresent() && !read.equals(versions)) {
       throw changed();
     }
-    return reply.exactRows();
   }
 
   /** Series that differ only in a new tag would have been written as one. */
   void requireSameTags() throws IOException {
-    Optional<TableShape> now = TableShape.describe(client, database, shape.name());
-    if (now.isEmpty() || !now.get().tags().equals(shape.tags())) {
+    Optional<StoredTable> now = StoredTable.find(client, database, shape().name());
+    if (now.isEmpty() || !now.get().shape().tagNames().equals(shape().tagNames())) {
       throw changed();
     }
   }
@@ -63,7 +71,7 @@ record OneTable(
 
   private TransferException changed() {
     return new TransferException(
-        shape.name()
+        shape().name()
             + " was replaced or changed while it was read, so the export is not whole; run it again");
   }
 }

@@ -6,13 +6,25 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.tallow.model.expression.NanText;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.TypeName;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A column of a Parquet file, and the type that a new column gets for it. */
-record ParquetColumn(ColumnSchema schema, ValueType type) {
-  static ParquetColumn of(ColumnSchema schema) throws TransferException {
+/**
+ * A column of a Parquet file.
+ *
+ * @param type the kind of its values. Dates count as timestamps.
+ * @param unit what its integers count, if they are durations
+ */
+record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit unit) {
+  private static final int DIGITS_OF_A_DOUBLE = 15;
+
+  static ParquetColumn of(ColumnSchema schema, @Nullable ChronoUnit unit) throws TransferException {
     ValueType type =
         switch (schema.logicalType()) {
           case null ->
@@ -32,6 +44,7 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
           case LogicalType.Float16Type _ -> ValueType.DOUBLE;
           case LogicalType.TimestampType _, LogicalType.DateType _ -> ValueType.TIMESTAMP;
           case LogicalType.StringType _,
+              LogicalType.NullType _,
               LogicalType.EnumType _,
               LogicalType.JsonType _,
               LogicalType.UuidType _,
@@ -44,7 +57,23 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
           "column %s is of a type that a table cannot hold, such as bytes; make it text or leave it out"
               .formatted(quote(schema.name())));
     }
-    return new ParquetColumn(schema, type);
+    return new ParquetColumn(schema, type, unit);
+  }
+
+  /** The type that a new field gets. */
+  TypeName newType() {
+    if (schema.logicalType() instanceof LogicalType.DecimalType decimal
+        && decimal.scale() > 0
+        && decimal.precision() > DIGITS_OF_A_DOUBLE) {
+      return new TypeName("numeric", List.of(decimal.precision(), decimal.scale()), null, false);
+    }
+    return TypeName.of(
+        unit != null ? ValueType.INTERVAL : type == ValueType.TIMESTAMP ? ValueType.TEXT : type);
+  }
+
+  /** Whether it has only NULLs, and so no type of its own. */
+  boolean isUntyped() {
+    return schema.logicalType() instanceof LogicalType.NullType;
   }
 
   String name() {
@@ -60,7 +89,7 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
 
   @Nullable Object read(RowReader row) {
     int index = schema.columnIndex();
-    if (row.isNull(index)) {
+    if (isUntyped() || row.isNull(index)) {
       return null;
     }
     if (schema.logicalType() instanceof LogicalType.IntType whole && !whole.isSigned()) {
@@ -73,28 +102,45 @@ record ParquetColumn(ColumnSchema schema, ValueType type) {
         : row.getValue(index);
   }
 
-  /** Spells a value for a column of some type, or gives null if that would change it. */
-  @Nullable String spell(Object value, ValueType target, boolean mayRound) {
+  /**
+   * Spells a value for a column of some type.
+   *
+   * @throws ArithmeticException if that would change it
+   */
+  String spell(Object value, ValueType target, boolean mayRound) {
+    if (!(value instanceof Number number)) {
+      return value.toString();
+    }
+    if (unit != null && target == ValueType.INTERVAL) {
+      return Duration.of(number.longValue(), unit).toString();
+    }
     boolean isFloat = value instanceof Double || value instanceof Float;
-    if (isFloat && target == ValueType.DOUBLE) {
-      double number = ((Number) value).doubleValue();
-      return Double.isNaN(number) ? NanText.exactly(number) : Double.toString(number);
+    if (target == ValueType.DOUBLE && isFloat) {
+      return NanText.exactly(number.doubleValue());
     }
-    if (target == ValueType.TEXT || (target == type && !(value instanceof BigDecimal))) {
-      return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
-    }
-    if (!target.isNumeric()
-        || !(value instanceof Number number)
-        || !Double.isFinite(number.doubleValue())) {
-      return null;
-    }
-    BigDecimal exact =
-        isFloat ? new BigDecimal(number.doubleValue()) : new BigDecimal(value.toString());
-    boolean isWhole = exact.stripTrailingZeros().scale() <= 0;
     if (target == ValueType.DOUBLE) {
-      boolean losesDigits = isWhole && new BigDecimal(exact.doubleValue()).compareTo(exact) != 0;
-      return losesDigits && !mayRound ? null : Double.toString(exact.doubleValue());
+      var exact = new BigDecimal(value.toString());
+      if (!mayRound
+          && exact.stripTrailingZeros().scale() <= 0
+          && new BigDecimal(exact.doubleValue()).compareTo(exact) != 0) {
+        throw new ArithmeticException("a whole number would lose digits");
+      }
+      return Double.toString(exact.doubleValue());
     }
-    return isWhole && target.holds(exact.toBigInteger()) ? exact.toBigInteger().toString() : null;
+    if (target.isInteger()
+        && (value instanceof BigDecimal || (isFloat && Double.isFinite(number.doubleValue())))) {
+      return NumberStyle.whole(isFloat ? new BigDecimal(number.doubleValue()) : (BigDecimal) value);
+    }
+    return value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString();
+  }
+
+  /** Text goes only where Parquet has no type of its own, and a bare number is no time. */
+  boolean suits(ValueType target) {
+    return switch (target) {
+      case TEXT, NUMERIC -> true;
+      case BOOLEAN -> type == target;
+      case INTERVAL -> unit != null || !type.isNumber();
+      default -> type.isNumber() == target.isNumber();
+    };
   }
 }

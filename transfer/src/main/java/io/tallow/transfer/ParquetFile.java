@@ -1,7 +1,6 @@
 package io.tallow.transfer;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -9,9 +8,11 @@ import io.tallow.client.Parallel;
 import io.tallow.gateway.results.ParquetResult;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +42,11 @@ record ParquetFile(Path path, List<ParquetColumn> columns, long count, String no
             "the file has lists or nested columns, which a table cannot hold");
       }
       var columns = new ArrayList<ParquetColumn>();
-      for (ColumnSchema column : reader.getFileSchema().getColumns()) {
-        if (!(column.logicalType() instanceof LogicalType.NullType)) {
-          columns.add(ParquetColumn.of(column));
-        }
-      }
       var footer = reader.getFileMetaData();
+      Map<String, ChronoUnit> durations = ArrowDurations.in(footer.keyValueMetadata());
+      for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+        columns.add(ParquetColumn.of(column, durations.get(column.name())));
+      }
       // Another program may have kept the note, and changed the columns.
       String note =
           ParquetResult.CREATOR.equals(footer.createdBy())

@@ -2,11 +2,14 @@ package io.tallow.transfer;
 
 import static io.tallow.transfer.TransferException.quote;
 
-import io.tallow.transfer.TableShape.Field;
+import io.tallow.model.expression.ValueType;
+import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Decides which columns of a Parquet file are the time, the tags and the fields. */
 final class ParquetLayout {
@@ -31,31 +34,39 @@ final class ParquetLayout {
             headings,
             names,
             List.of(time),
-            existing.map(TableShape::tags).orElse(List.of()),
+            existing.map(TableShape::tagNames).orElse(List.of()),
             options);
-    var declared = new ValueType[names.size()];
+    var declared = new TypeName[names.size()];
     for (var type : options.types.entrySet()) {
       declared[CsvHeader.position(headings, type.getKey(), "--types")] = type.getValue();
     }
+    var positions = new LinkedHashSet<>(tags);
+    IntStream.range(0, names.size()).filter(at -> at != time).forEach(positions::add);
     var sources = new ArrayList<ParquetRows.Source>();
-    tags.forEach(at -> sources.add(new ParquetRows.Source(at, ValueType.TEXT, false)));
-    var fields = new ArrayList<Field>();
-    for (int at = 0; at < names.size(); at++) {
+    for (int at : positions) {
       String name = names.get(at);
-      if (at == time || tags.contains(at)) {
-        continue;
+      ParquetColumn own = file.columns().get(at);
+      TypeName chosen = declared[at];
+      boolean isTag = tags.contains(at);
+      Optional<TableColumn> stored = existing.flatMap(shape -> shape.column(name));
+      if (stored.isPresent() || isTag || chosen != null || !own.isUntyped()) {
+        TableColumn fresh =
+            TableColumn.of(
+                name,
+                chosen != null ? chosen : isTag ? TypeName.of(ValueType.TEXT) : own.newType());
+        boolean mayRound = chosen != null && fresh.type() == ValueType.DOUBLE;
+        sources.add(
+            new ParquetRows.Source(at, stored.orElse(isTag ? fresh.asNewTag() : fresh), mayRound));
       }
-      ValueType own = declared[at] != null ? declared[at] : file.columns().get(at).type();
-      ValueType type =
-          existing
-              .flatMap(shape -> shape.typeOf(name))
-              .orElse(own == ValueType.TIMESTAMP ? ValueType.TEXT : own);
-      fields.add(new Field(name, type));
-      sources.add(new ParquetRows.Source(at, type, declared[at] != null));
     }
-    List<String> tagNames = tags.stream().map(names::get).toList();
+    List<TableColumn> all = sources.stream().map(ParquetRows.Source::column).toList();
     var shape =
-        new TableShape(table, options.noTime ? null : timeName, tagNames, options.firstTag, fields);
+        new TableShape(
+            table,
+            options.noTime ? null : timeName,
+            all.subList(0, tags.size()),
+            options.firstTag,
+            all.subList(tags.size(), all.size()));
     return new ParquetRows(file, shape, time, sources, options);
   }
 

@@ -1,8 +1,8 @@
 package io.tallow.transfer;
 
-import static io.tallow.transfer.TransferException.quote;
-
 import io.tallow.client.Parallel;
+import io.tallow.model.TallowException;
+import io.tallow.model.expression.ValueType;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,8 +25,8 @@ record ParquetRows(
   private static final Instant TOO_EARLY = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
   private static final Instant TOO_LATE = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
 
-  /** A column's position in the file, and its type in the table. */
-  record Source(int position, ValueType type, boolean mayRound) {}
+  /** A column's position in the file, and where it goes in the table. */
+  record Source(int position, TableColumn column, boolean mayRound) {}
 
   @Override
   public long count() {
@@ -71,26 +71,29 @@ record ParquetRows(
     var cells = new ArrayList<@Nullable String>(sources.size());
     for (Source source : sources) {
       Object value = values.get(source.position);
-      ParquetColumn column = file.columns().get(source.position);
-      String cell = value == null ? null : column.spell(value, source.type, source.mayRound);
-      if (value != null && cell == null) {
-        throw new TransferException(
-            "row %d: %s does not fit column %s, which is %s"
-                .formatted(
-                    number, quote(value.toString()), quote(column.name()), source.type.sqlName()));
-      }
-      cells.add(cell);
+      cells.add(value == null ? null : cell(value, source, number));
     }
     List<@Nullable String> tags = cells.subList(0, shape.tags().size());
-    if (time < 0 && tags.contains(null)) {
-      throw new TransferException("row %d: a column of its key has no value".formatted(number));
-    }
+
     Instant instant = time < 0 ? Instant.EPOCH : instant(values.get(time), number);
     if (!instant.isAfter(TOO_EARLY) || !instant.isBefore(TOO_LATE)) {
       throw new TransferException(
           "row %d: %s is outside the years 1678 to 2261".formatted(number, instant));
     }
     return new Row(instant, tags, cells.subList(tags.size(), cells.size()));
+  }
+
+  private String cell(Object value, Source source, long number) throws TransferException {
+    ParquetColumn own = file.columns().get(source.position);
+    TableColumn column = source.column;
+    if (!own.suits(column.type())) {
+      throw column.misfit("row " + number, value.toString());
+    }
+    try {
+      return column.fit(own.spell(value, column.type(), source.mayRound));
+    } catch (TallowException | ArithmeticException _) {
+      throw column.misfit("row " + number, value.toString());
+    }
   }
 
   private Instant instant(@Nullable Object value, long number) throws TransferException {

@@ -3,6 +3,7 @@ package io.tallow.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.client.Reply;
+import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import io.tallow.gateway.results.ResultFormat;
 import io.tallow.model.ErrorCode;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the result of one query, which the gateway encodes. */
+/** Copies the result of one query, as it arrives. */
 final class QueryExport {
   private final TallowClient client;
   private final String asJson;
@@ -26,18 +27,26 @@ final class QueryExport {
   private final Format format;
   private final Progress progress;
   private final @Nullable OneTable table;
+  private final String firstLine;
   private long bytes;
-  private long lines;
-  private boolean inQuotes;
+  private long csvRows;
 
   QueryExport(
       TallowClient client, String database, String query, Format format, Progress progress) {
-    this(client, database, query, format, null, progress);
+    this(client, database, query, format, null, "", progress);
   }
 
-  /** Exports a table as Parquet. */
-  QueryExport(OneTable table, Progress progress) {
-    this(table.client(), table.database(), table.allRows(), Format.PARQUET, table, progress);
+  static QueryExport parquet(OneTable table, Progress progress) {
+    return new QueryExport(
+        table.client(), table.database(), table.allRows(), Format.PARQUET, table, "", progress);
+  }
+
+  /** For a view or a table without a key, which cannot be read in pages. */
+  static QueryExport csv(OneTable table, String firstLine, Progress progress) {
+    String time = table.stored().timeOfView();
+    String query = table.allRows() + (time == null ? "" : " ORDER BY " + Sql.name(time));
+    return new QueryExport(
+        table.client(), table.database(), query, Format.CSV, table, firstLine, progress);
   }
 
   private QueryExport(
@@ -46,15 +55,20 @@ final class QueryExport {
       String query,
       Format format,
       @Nullable OneTable table,
+      String firstLine,
       Progress progress) {
     this.table = table;
-    this.client = client;
+    this.firstLine = firstLine;
+    this.client = client.withHeader("Tallow-NaN", "bits");
     this.query = query;
     this.format = format;
     this.progress = progress;
-    String note = table == null ? "" : KeyNote.of(table.shape());
+    String note = table == null ? "" : KeyNote.of(table.stored());
     asJson = "/sql?db=" + URLEncoder.encode(database, UTF_8);
-    target = asJson + "&format=" + format + "&note=" + URLEncoder.encode(note, UTF_8);
+    target =
+        format == Format.CSV
+            ? asJson
+            : asJson + "&format=" + format + "&note=" + URLEncoder.encode(note, UTF_8);
   }
 
   /** Returns the number of rows. A result that breaks off is fetched again from its start. */
@@ -69,7 +83,7 @@ final class QueryExport {
             throw new TransferException(
                 "cannot write " + file + ": " + ofFile.getMessage(), ofFile);
           }
-          return format == Format.PARQUET ? ParquetFile.open(draft.path()).count() : lines - 1;
+          return format == Format.PARQUET ? ParquetFile.open(draft.path()).count() : csvRows;
         });
   }
 
@@ -83,23 +97,39 @@ final class QueryExport {
   }
 
   private void requireWhole(Reply reply) throws IOException {
-    if (reply.orThrow().header("Content-Type").equals(Optional.of(ResultFormat.JSON.mediaType()))) {
+    reply.orThrow();
+    if (csvRows < 0) {
+      throw new TransferException("the result broke off, so the export is not whole; run it again");
+    }
+    if (format == Format.PARQUET
+        && reply.header("Content-Type").equals(Optional.of(ResultFormat.JSON.mediaType()))) {
       throw new TransferException("the gateway is too old for this export; upgrade it to 0.5.0");
     }
     if (table != null) {
+      table.requireSameVersion(reply);
       table.requireSameTags();
     }
   }
 
   private Reply fetch(OutputStream out) throws IOException {
+    if (format == Format.PARQUET) {
+      return download(out);
+    }
+    copy(firstLine.getBytes(UTF_8), out);
+    var csv = new JsonToCsv(out);
+    Reply reply = download(csv);
+    csvRows = csv.rows();
+    return reply;
+  }
+
+  private Reply download(OutputStream out) throws IOException {
     bytes = 0;
-    lines = 0;
-    inQuotes = false;
     try (out) {
       return client.post(target, query.getBytes(UTF_8), piece -> copy(piece, out));
     } catch (IOException failure) {
       // A broken reply does not say whether trying again can help.
-      Optional<Reply> refusal = bytes > 0 && table == null ? lateError() : Optional.empty();
+      Optional<Reply> refusal =
+          bytes > 0 && (table == null || !table.shape().hasKey()) ? lateError() : Optional.empty();
       return refusal.orElseThrow(() -> failure);
     }
   }
@@ -138,10 +168,7 @@ final class QueryExport {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure.getMessage(), failure);
     }
-    for (int at = 0; format == Format.CSV && at < piece.length; at++) {
-      inQuotes ^= piece[at] == '"';
-      lines += piece[at] == '\n' && !inQuotes ? 1 : 0;
-    }
+
     bytes += piece.length;
     progress.showBytes("exporting", bytes);
   }

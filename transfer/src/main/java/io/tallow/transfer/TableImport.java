@@ -2,12 +2,11 @@ package io.tallow.transfer;
 
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
-import io.tallow.transfer.TableShape.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Imports a file into one table. Nothing is written until the whole file is known to be readable.
@@ -15,71 +14,84 @@ import java.util.Optional;
 record TableImport(TallowClient client, String database, String table, Progress progress) {
   /** Returns the number of rows. */
   long csv(SourceFile file, CsvOptions options) throws IOException {
-    TypeLine.apply(file, options);
-    Optional<TableShape> described = describe(options);
-    DeclaredFields declared = declaredIn(described);
-    Optional<TableShape> existing = described.map(declared::asText);
+    Optional<StoredTable> stored = find(options);
+    Optional<TableShape> existing = stored.map(StoredTable::shape);
+    TypeLine.apply(file, existing, options);
+    requireKey(existing, options);
     CsvHeader header = CsvHeader.find(file, options, existing);
-    return load(
-        new CsvSurvey(header, options, progress).run(table, existing), existing, declared, options);
+    return load(new CsvSurvey(header, options, progress).run(table, existing), stored, options);
   }
 
   /** Returns the number of rows. */
   long parquet(Path path, CsvOptions options) throws IOException {
     ParquetFile file = ParquetFile.open(path);
-    KeyNote.apply(file, options);
-    Optional<TableShape> described = describe(options);
-    DeclaredFields declared = declaredIn(described);
-    Optional<TableShape> existing = described.map(declared::asText);
-    return load(ParquetLayout.of(file, table, existing, options), existing, declared, options);
+    Optional<StoredTable> stored = find(options);
+    Optional<TableShape> existing = stored.map(StoredTable::shape);
+    KeyNote.apply(file, existing, options);
+    requireKey(existing, options);
+    return load(ParquetLayout.of(file, table, existing, options), stored, options);
   }
 
-  private Optional<TableShape> describe(CsvOptions options) throws IOException {
-    Optional<TableShape> existing = TableShape.describe(client, database, table);
-    if (existing.isPresent() && existing.get().time() == null) {
+  private Optional<StoredTable> find(CsvOptions options) throws IOException {
+    Optional<StoredTable> existing = StoredTable.find(client, database, table);
+    if (existing.isPresent() && existing.get().shape().time() == null) {
       options.noTime = true;
     } else if (existing.isPresent() && options.noTime) {
       throw new TransferException("--no-time: table " + table + " has a time column");
     }
-    if (options.noTime
-        && (options.time != null || (existing.isEmpty() && options.tags.isEmpty()))) {
-      throw new TransferException(
-          "a table without a time column takes no --time, and a new one needs --tags for its key");
-    }
     return existing;
   }
 
-  private DeclaredFields declaredIn(Optional<TableShape> existing) throws IOException {
-    return existing.isEmpty()
-        ? new DeclaredFields(Map.of())
-        : DeclaredFields.of(client, database, table);
+  /** Only an export makes a table without a key. */
+  private static void requireKey(Optional<TableShape> existing, CsvOptions options)
+      throws TransferException {
+    if (options.noTime
+        && (options.time != null
+            || (existing.isEmpty() && options.tags.isEmpty() && !options.hasTypeLine))) {
+      throw new TransferException(
+          "a table without a time column takes no --time, and a new one needs --tags for its key");
+    }
   }
 
-  private long load(
-      FileRows rows, Optional<TableShape> existing, DeclaredFields declared, CsvOptions options)
+  private long load(FileRows file, Optional<StoredTable> existing, CsvOptions options)
       throws IOException {
     boolean definesTable = options.hasTypeLine && existing.isEmpty();
-    if (rows.count() == 0 && !definesTable) {
+    if (file.count() == 0 && !definesTable) {
       return 0;
     }
-    declared.check(rows);
-    if (options.merge || !existing.orElse(rows.shape()).hasKey()) {
+    var inserts = new InsertSender(client, database, file.shape());
+    var writer = new LineWriter(file.shape());
+    inserts.requireAbleGateway();
+    var rows = new AdmittedRows(file, row -> inserts.isTooLong(row) && writer.write(row).isEmpty());
+    if (existing.isPresent() && !existing.get().ttl().isZero()) {
+      rows.expire(
+          existing.get().ttl(),
+          client.execute(database, "SELECT now()").time(0, 0),
+          options.skipBadRows);
+    }
+    if (options.merge || !rows.shape().hasKey()) {
       rows.forEach(row -> row, _ -> {}); // Reading a row checks its values.
     } else {
-      new MergeCheck(rows, progress).run();
+      new MergeCheck(rows, progress).run(options.hasTypeLine);
     }
     if (existing.isEmpty()) {
       createDatabaseIfMissing(client, database);
       progress.note(rows.shape().createStatement());
       client.execute(database, rows.shape().createStatement());
     } else {
-      addMissingColumns(existing.get(), rows.shape());
+      requireKnownTags(existing.get().shape(), rows.shape());
+      new ConstraintCheck(client, database, existing.get(), rows, progress).run();
+      addMissingColumns(existing.get().shape(), rows.shape());
     }
-    send(rows, declared.types().isEmpty());
+    long sent = send(rows, writer, inserts);
+    if (sent < rows.count()) {
+      progress.note(
+          "left out %,d rows that are past the TTL, or about to be".formatted(rows.count() - sent));
+    }
     if (rows.assumedUtc()) {
       progress.note("times without an offset were taken as UTC, since no --zone was given");
     }
-    return rows.count();
+    return sent;
   }
 
   /** Asks first, because a token that may write to a database may not create it. */
@@ -89,18 +101,22 @@ record TableImport(TallowClient client, String database, String table, Progress 
     }
   }
 
-  private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
-    for (String tag : wanted.tags()) {
-      if (!existing.tags().contains(tag)) {
+  private static void requireKnownTags(TableShape existing, TableShape wanted)
+      throws TransferException {
+    for (String tag : wanted.tagNames()) {
+      if (!existing.tagNames().contains(tag)) {
         throw new TransferException(
             "--tags: %s is not a tag of the table, whose tags are %s"
-                .formatted(tag, existing.tags()));
+                .formatted(tag, existing.tagNames()));
       }
     }
+  }
+
+  private void addMissingColumns(TableShape existing, TableShape wanted) throws IOException {
     var actions = new ArrayList<String>();
-    for (Field field : wanted.fields()) {
-      if (existing.typeOf(field.name()).isEmpty()) {
-        actions.add("ADD COLUMN " + Sql.name(field.name()) + " " + field.type().sqlName());
+    for (TableColumn field : wanted.fields()) {
+      if (existing.column(field.name()).isEmpty()) {
+        actions.add("ADD COLUMN " + field.definition());
       }
     }
     if (!actions.isEmpty()) {
@@ -108,30 +124,32 @@ record TableImport(TallowClient client, String database, String table, Progress 
     }
   }
 
-  private void send(FileRows rows, boolean asLines) throws IOException {
+  /** Returns the number of rows. */
+  private long send(FileRows rows, LineWriter writer, InsertSender inserts) throws IOException {
     var sender = new LineSender(client, database, "ns", progress);
-    var inserts = new InsertSender(client, database, rows.shape());
-    var writer = new LineWriter(rows.shape());
+    var sent = new AtomicLong();
     rows.forEach(
-        row -> asLines ? writer.write(row) : "",
+        writer::write,
         batch -> {
           for (FileRows.Prepared<String> entry : batch) {
+            boolean isLine = !entry.value().isEmpty();
             // Lines go before inserts, so a row must wait for an earlier insert that it corrects.
-            if (inserts.holdsKeyOf(entry.row())) {
+            if (inserts.holdsKeyOf(entry.row()) || !(isLine || inserts.hasRoomFor(entry.row()))) {
               sender.flush();
               inserts.flush();
             }
-            if (!entry.value().isEmpty()) {
+            if (isLine) {
               sender.add(entry.value(), entry.line());
-            } else if (inserts.addAndIsFull(entry.row())) {
-              sender.flush();
-              inserts.flush();
+            } else {
+              inserts.add(entry.row());
             }
           }
+          sent.addAndGet(batch.size());
           progress.advance("importing", batch.size(), rows.count());
         });
     sender.flush();
     inserts.flush();
     sender.finish();
+    return sent.get();
   }
 }

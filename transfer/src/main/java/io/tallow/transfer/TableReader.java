@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a whole table in order of time, in pages that each cover a stretch of it. */
+/** Reads a table with a key in order of time, in pages that each cover a stretch of it. */
 final class TableReader {
   private static final int CELLS_A_PAGE = 200_000;
   private static final int TEXT_BYTES_A_PAGE = 4 << 20;
@@ -58,8 +58,7 @@ final class TableReader {
     Parallel.Action<String> start = condition -> pages.start(() -> fetch(condition, speller));
     if (shape.time() != null) {
       cut(filter, start);
-    } else if (shape.tags().isEmpty()) {
-      start.apply(filter);
+
     } else {
       total = table.select("count(*)", filter).integer(0, 0);
       cutBySeries(filter, pagesFor(filter, total), start);
@@ -131,7 +130,7 @@ final class TableReader {
       pages.apply(condition);
       return;
     }
-    String tags = shape.tags().stream().map(Sql::name).collect(joining(", "));
+    String tags = shape.tagNames().stream().map(Sql::name).collect(joining(", "));
     for (long part = 0; part < parts; part++) {
       pages.apply(
           "%s AND left(md5(concat_ws(',', %s)), 8) BETWEEN '%08x' AND '%08x'"
@@ -141,8 +140,8 @@ final class TableReader {
 
   private Spelled fetch(String condition, Speller speller) throws IOException {
     int firstTag = shape.time() == null ? 0 : 1;
-    int order = 1 + shape.timeOfView().map(shape.fields()::indexOf).orElse(0);
-    Rows page = table.select(shape.quotedColumns(), condition + " ORDER BY " + order);
+
+    Rows page = table.select(shape.quotedColumns(), condition + " ORDER BY 1");
     var rows = new ArrayList<Row>(page.size());
     int firstField = firstTag + shape.tags().size();
     Instant time = Instant.EPOCH;

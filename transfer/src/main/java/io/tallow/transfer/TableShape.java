@@ -2,13 +2,9 @@ package io.tallow.transfer;
 
 import static java.util.stream.Collectors.joining;
 
-import io.tallow.client.Reply;
-import io.tallow.client.Rows;
 import io.tallow.client.Sql;
-import io.tallow.client.TallowClient;
-import java.io.IOException;
+import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,60 +17,42 @@ import org.jspecify.annotations.Nullable;
 record TableShape(
     String name,
     @Nullable String time,
-    List<String> tags,
+    List<TableColumn> tags,
     @Nullable String firstTag,
-    List<Field> fields) {
-  record Field(String name, ValueType type) {}
-
-  /** Empty if the table or its database does not exist. */
-  static Optional<TableShape> describe(TallowClient client, String database, String table)
-      throws IOException {
-    Reply reply = TallowClient.retrying(() -> client.sql(database, "DESCRIBE " + Sql.name(table)));
-    if (reply.status() == 404) {
-      return Optional.empty();
-    }
-    Rows columns = reply.rows();
-    String time = null;
-    String firstTag = null;
-    var tags = new ArrayList<String>();
-    var fields = new ArrayList<Field>();
-    for (int row = 0; row < columns.size(); row++) {
-      String column = columns.text(row, 0);
-      firstTag = Boolean.TRUE.equals(columns.rows().get(row).get(3)) ? column : firstTag;
-      switch (columns.text(row, 2)) {
-        case "time" -> time = column;
-        case "tag" -> tags.add(column);
-        default -> fields.add(new Field(column, ValueType.ofSqlName(columns.text(row, 1))));
-      }
-    }
-    return Optional.of(new TableShape(table, time, tags, firstTag, fields));
-  }
-
+    List<TableColumn> fields) {
   boolean hasKey() {
     return time != null || !tags.isEmpty();
   }
 
-  Optional<ValueType> typeOf(String field) {
-    return fields.stream().filter(each -> each.name().equals(field)).map(Field::type).findFirst();
+  /** The tags and then the fields. */
+  List<TableColumn> columns() {
+    return Stream.concat(tags.stream(), fields.stream()).toList();
+  }
+
+  /** The tag or the field of that name. */
+  Optional<TableColumn> column(String wanted) {
+    return Stream.concat(tags.stream(), fields.stream())
+        .filter(each -> each.name().equals(wanted))
+        .findFirst();
+  }
+
+  List<String> tagNames() {
+    return tags.stream().map(TableColumn::name).toList();
+  }
+
+  List<String> keyNames() {
+    return Stream.concat(Stream.ofNullable(time), tagNames().stream()).toList();
   }
 
   List<String> columnNames() {
-    var names = new ArrayList<>(Stream.ofNullable(time).toList());
-    names.addAll(tags);
-    fields.forEach(field -> names.add(field.name()));
-    return names;
-  }
-
-  /** A view's columns have no roles, so its time is the one of that name or else the first. */
-  Optional<Field> timeOfView() {
-    return fields.stream()
-        .filter(field -> time == null && tags.isEmpty() && field.type() == ValueType.TIMESTAMP)
-        .min(Comparator.comparing(field -> !field.name().equalsIgnoreCase("time")));
+    return Stream.concat(keyNames().stream(), fields.stream().map(TableColumn::name)).toList();
   }
 
   List<String> textColumns() {
-    Stream<Field> texts = fields.stream().filter(field -> field.type() == ValueType.TEXT);
-    return Stream.concat(tags.stream(), texts.map(Field::name)).toList();
+    return columns().stream()
+        .filter(column -> column.type() == ValueType.TEXT)
+        .map(TableColumn::name)
+        .toList();
   }
 
   /** The tag or field that a heading stands for: the one of its name, or else of another case. */
@@ -101,10 +79,12 @@ record TableShape(
   String createStatement() {
     var parts = new ArrayList<String>();
     Stream.ofNullable(time).forEach(column -> parts.add(Sql.name(column) + " TIMESTAMP"));
-    tags.forEach(tag -> parts.add(Sql.name(tag) + " TEXT"));
-    fields.forEach(field -> parts.add(Sql.name(field.name()) + " " + field.type().sqlName()));
+    columns().forEach(column -> parts.add(column.definition()));
+    if (!hasKey()) {
+      return "CREATE TABLE %s (%s)".formatted(Sql.name(name), String.join(", ", parts));
+    }
     String key =
-        Stream.of(Stream.ofNullable(firstTag), tags.stream(), Stream.ofNullable(time))
+        Stream.of(Stream.ofNullable(firstTag), tagNames().stream(), Stream.ofNullable(time))
             .flatMap(names -> names)
             .distinct()
             .map(Sql::name)

@@ -5,6 +5,7 @@ import static io.tallow.gateway.results.Formulas.GUARD;
 import io.tallow.gateway.results.Formulas;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,21 @@ final class TextCell {
   static String guard(String text) {
     String inner = Formulas.guardInner(text);
     return needsGuard(inner) ? GUARD + inner : inner;
+  }
+
+  /** A line that holds a time would not be taken for the header. */
+  static String guardName(String name) {
+    return isTimeAsName(name) ? GUARD + name : guard(name);
+  }
+
+  static String readName(String cell) {
+    return cell.indexOf(GUARD) == 0 && isTimeAsName(cell)
+        ? cell.substring(1)
+        : Objects.requireNonNullElse(read(cell), "");
+  }
+
+  private static boolean isTimeAsName(String name) {
+    return TimeSpelling.anyReads(TIMES, withoutGuards(name));
   }
 
   /** Other apostrophes, as in 's-Hertogenbosch, are part of the text. */
@@ -36,12 +52,16 @@ final class TextCell {
     return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
   }
 
-  private static boolean needsGuard(String cell) {
+  private static String withoutGuards(String cell) {
     int start = 0;
     while (start < cell.length() && cell.charAt(start) == GUARD) {
       start++;
     }
-    String text = cell.substring(start);
+    return cell.substring(start);
+  }
+
+  private static boolean needsGuard(String cell) {
+    String text = withoutGuards(cell);
     return text.isEmpty()
         || Formulas.startsWithOne(text)
         || text.strip().length() != text.length()
@@ -49,10 +69,10 @@ final class TextCell {
         || CsvOptions.USUAL_MISSING.contains(text)
         || NumberStyle.isNumber(text)
         || Quantity.of(text) != null
-        || (CsvFile.hasLineBreak(text) && text.lines().skip(1).anyMatch(TextCell::startsWithTime));
-  }
-
-  private static boolean startsWithTime(String line) {
-    return TimeSpelling.anyReads(TIMES, line.split(",", 2)[0].strip());
+        || (CsvFile.hasLineBreak(text)
+            && (text.contains(",")
+                || text.lines()
+                    .skip(1)
+                    .anyMatch(line -> TimeSpelling.anyReads(TIMES, line.strip()))));
   }
 }

@@ -4,7 +4,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** A line above the column names that gives each column's role or type. */
@@ -13,27 +12,19 @@ final class TypeLine {
 
   private TypeLine() {}
 
-  static String of(TableShape shape) {
-    var cells = new ArrayList<String>();
-    if (shape.time() != null) {
-      cells.add("time");
-    }
-    shape.tags().forEach(tag -> cells.add(tag.equals(shape.firstTag()) ? "first-tag" : "tag"));
-    for (TableShape.Field field : shape.fields()) {
-      if (field.type() != ValueType.TIMESTAMP) {
-        cells.add(field.type().name().toLowerCase(Locale.ROOT));
-      } else {
-        cells.add(shape.timeOfView().equals(Optional.of(field)) ? "time" : "text");
-      }
-    }
-    return MARK + String.join(",", cells) + "\n";
+  static String of(StoredTable table) throws IOException {
+    var cells = new ArrayList<>(ColumnKinds.of(table));
+    cells.set(0, MARK + cells.getFirst());
+    return CsvExport.text(List.of(cells));
   }
 
   /** If the file starts with such a line, it settles whatever the user's options leave open. */
-  static void apply(SourceFile source, CsvOptions options) throws IOException {
+  static void apply(SourceFile source, Optional<TableShape> existing, CsvOptions options)
+      throws IOException {
     try (var text = new BufferedReader(source.open())) {
-      char[] start = new char[MARK.length()];
-      if (text.read(start) < 0 || !MARK.equals(new String(start))) {
+      // The first cell has quotes if its type has a comma.
+      char[] start = new char[MARK.length() + 1];
+      if (text.read(start) < 0 || !new String(start).startsWith(MARK, start[0] == '"' ? 1 : 0)) {
         return;
       }
     }
@@ -45,29 +36,7 @@ final class TypeLine {
     options.header = 2;
     options.separator = ',';
     options.hasTypeLine = true;
-    List<String> names = CsvHeader.names(lines.getLast(), options);
-    var tags = new ArrayList<String>();
-    for (int position = 0; position < lines.getFirst().size(); position++) {
-      String name = names.get(position);
-      String kind = lines.getFirst().get(position).replace(MARK, "");
-      switch (kind) {
-        case "time" -> {
-          options.time = name;
-          options.newTimeName = name;
-        }
-        case "first-tag", "tag" -> {
-          tags.add(name);
-          options.firstTag =
-              kind.equals("tag") || !options.tags.isEmpty() ? options.firstTag : name;
-        }
-        case "double", "bigint", "unsigned", "boolean", "text" ->
-            options.types.putIfAbsent(name, ValueType.valueOf(kind.toUpperCase(Locale.ROOT)));
-        default ->
-            throw new TransferException(
-                "line 1: " + TransferException.quote(kind) + " is not a type");
-      }
-    }
-    options.noTime |= options.time == null;
-    options.tags = options.tags.isEmpty() ? tags : options.tags;
+    List<String> kinds = lines.getFirst().stream().map(cell -> cell.replace(MARK, "")).toList();
+    ColumnKinds.apply(kinds, CsvHeader.names(lines.getLast(), options), existing, options);
   }
 }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.transfer.TableShape.Field;
+import io.tallow.model.expression.ValueType;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -110,7 +110,14 @@ class CsvHalfOfDayTest {
 
   @Test
   void aTagOfTheTableStaysATag() throws IOException {
-    var table = new TableShape("t", "time", List.of("shift", "hour"), null, List.of());
+    var table =
+        new TableShape(
+            "t",
+            "time",
+            List.of(
+                TableColumn.of("shift", ValueType.TEXT), TableColumn.of("hour", ValueType.TEXT)),
+            null,
+            List.of());
     assertThat(CsvText.linesFor(table, "time,Shift,hour,x\n2023-07-01 01:00,PM,a,1\n"))
         .isEqualTo("t,shift=PM,hour=a x=1 1688173200000000000\n");
     assertThat(CsvText.linesFor(table, "date,shift,hour,x\n2023-07-01,PM,01:00,1\n"))
@@ -119,8 +126,8 @@ class CsvHalfOfDayTest {
 
   @Test
   void aFieldOfTheTableJoinsTheTimeOnlyOnRequest() throws IOException {
-    List<Field> fields =
-        List.of(new Field("ampm", ValueType.TEXT), new Field("hour", ValueType.TEXT));
+    List<TableColumn> fields =
+        List.of(TableColumn.of("ampm", ValueType.TEXT), TableColumn.of("hour", ValueType.TEXT));
     var table = new TableShape("t", "time", List.of(), null, fields);
     assertThat(CsvText.linesFor(table, "time,ampm\n2023-07-01 01:00,AM\n")).contains("ampm=\"AM\"");
     assertThatThrownBy(() -> CsvText.linesFor(table, "time,ampm,x\n2023-07-01 01:00,PM,1\n"))

@@ -48,7 +48,7 @@ final class CsvText {
           new CsvSurvey(
                   CsvHeader.find(file, options, Optional.ofNullable(table)), options, progress)
               .run("t", Optional.ofNullable(table));
-      new MergeCheck(rows, progress).run();
+      new MergeCheck(rows, progress).run(false);
       var read = new ArrayList<FileRows.Prepared<String>>();
       rows.forEach(new LineWriter(rows.shape())::write, read::addAll);
       assertThat(read).noneMatch(entry -> entry.value().isEmpty());

@@ -275,7 +275,7 @@ class CsvUnclearTest {
 
   @Test
   void anArrayOfTimestampsIsNoTime() {
-    assertThat(ValueType.ofSqlName("timestamp with time zone[]")).isEqualTo(ValueType.TEXT);
+    assertThat(ColumnTypes.named("timestamp with time zone[]")).isEmpty();
   }
 
   @Test

@@ -3,7 +3,7 @@ package io.tallow.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallow.transfer.TableShape.Field;
+import io.tallow.model.expression.ValueType;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -20,7 +20,7 @@ class CsvValuesTest {
           "time",
           List.of(),
           null,
-          List.of(new Field("note", ValueType.TEXT), new Field("x", ValueType.DOUBLE)));
+          List.of(TableColumn.of("note", ValueType.TEXT), TableColumn.of("x", ValueType.DOUBLE)));
 
   @Test
   void aColumnOfTextKeepsWordsThatElsewhereMeanNoValue() throws IOException {
@@ -65,7 +65,7 @@ class CsvValuesTest {
   })
   void anExportFindsItsTimeBesideFieldsThatLookLikeOne(String field, ValueType type, String cell)
       throws IOException {
-    var table = new TableShape("t", "at", List.of(), null, List.of(new Field(field, type)));
+    var table = new TableShape("t", "at", List.of(), null, List.of(TableColumn.of(field, type)));
     String text = "at,%s\n2025-01-13T00:00:00Z,%s\n".formatted(field, cell);
     assertThat(CsvText.linesFor(table, text)).contains(cell).endsWith(" 1736726400000000000\n");
     assertThat(CsvText.lines(text, "--types=" + field + "=text"))

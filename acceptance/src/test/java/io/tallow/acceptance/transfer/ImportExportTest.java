@@ -29,7 +29,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The import and export commands against a real server. */
 class ImportExportTest {
@@ -184,9 +183,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a time, the second line looks like a row",
-      withExceptions = AssertionError.class)
   void aTextOfTwoLinesInATableWithoutATimeImportsAgain() throws IOException {
     client.execute("d", "CREATE TABLE places (turbine TEXT PRIMARY KEY, address TEXT)");
     client.execute("d", "INSERT INTO places VALUES ('t01', '12 Mill Road\nMarge, Norfolk')");
@@ -197,9 +193,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a line with a time is never taken for the names",
-      withExceptions = AssertionError.class)
   void aFieldWithADateForANameImportsAgain() throws IOException {
     String columns = " (time TIMESTAMP PRIMARY KEY, \"2024-01-01\" FLOAT8)";
     client.execute("d", "CREATE TABLE plans" + columns);

@@ -174,6 +174,18 @@ class ResultFilesTest {
   }
 
   @Test
+  void durationsDecimalsAndNullsKeepTheirValues() throws IOException {
+    Path file = folder.resolve("stops.parquet");
+    python("write_exact", file.toString());
+    client.execute(
+        "d",
+        "CREATE TABLE stops (time TIMESTAMP PRIMARY KEY, stop INTERVAL, quality BIGINT DEFAULT 192)");
+    tallow("import", file, "--table=stops");
+    assertThat(fetch("csv", "SELECT stop, lag, wh, quality FROM stops").text())
+        .endsWith("\n00:10:00,-00:00:01.5,1234567890123.456789,\n");
+  }
+
+  @Test
   void parametersStayValues() throws IOException {
     String body =
         """

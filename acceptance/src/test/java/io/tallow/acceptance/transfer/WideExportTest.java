@@ -51,6 +51,16 @@ class WideExportTest {
   }
 
   @Test
+  void aTableWithoutAKeyIsExportedOnASmallHeap() throws IOException {
+    execute("CREATE TABLE keyless (n BIGINT, note TEXT)");
+    for (int part = 0; part < 30; part++) {
+      execute("INSERT INTO keyless SELECT i, repeat('x', 40000) FROM generate_series(1, 100) i");
+    }
+
+    assertThat(exportedLines("keyless")).isEqualTo(3001);
+  }
+
+  @Test
   void aRowOfManyTextsIsExported() throws IOException {
     String columns =
         IntStream.range(0, 4000).mapToObj(i -> "c" + i + " TEXT").collect(joining(", "));

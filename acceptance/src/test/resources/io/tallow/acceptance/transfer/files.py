@@ -34,4 +34,14 @@ def write(path, compression):
     pq.write_table(table, path, compression=compression)
 
 
-{"read": read, "write": write}[sys.argv[1]](*sys.argv[2:])
+def write_exact(path):
+    pq.write_table(pa.table({
+        "time": pa.array([0], pa.timestamp("s", "UTC")),
+        "stop": pa.array([600_000_000], pa.duration("us")),
+        "lag": pa.array([-1_500], pa.duration("ms")),
+        "wh": pa.array([decimal.Decimal("1234567890123.456789")]),
+        "quality": pa.nulls(1),
+    }), path)
+
+
+{"read": read, "write": write, "write_exact": write_exact}[sys.argv[1]](*sys.argv[2:])

@@ -11,12 +11,16 @@ import io.tallow.gateway.http.HttpRefusal;
 import io.tallow.gateway.http.Response;
 import io.tallow.gateway.query.Backends;
 import io.tallow.gateway.results.ResultFormat;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
+import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.NewIds;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.StatementKind;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +33,14 @@ import java.util.stream.LongStream;
 public final class SqlEndpoint {
   private static final int MAX_BODY_BYTES = 4 << 20;
 
+  /** What a path runs. */
+  private enum Takes {
+    ANY_STATEMENT,
+    QUERIES,
+    /** A path of its own, since an earlier gateway would ignore a header and store rows twice. */
+    NUMBERED_ROWS
+  }
+
   private final SqlEngine engine;
   private final Backends backends;
   private final IdempotencyKeys keys;
@@ -40,21 +52,17 @@ public final class SqlEndpoint {
   }
 
   public void addTo(Endpoints endpoints) {
-    endpoints.add(endpoint("/sql", false));
-    endpoints.add(endpoint("/sql/query", true));
+    endpoints.add(endpoint("/sql", Takes.ANY_STATEMENT));
+    endpoints.add(endpoint("/sql/query", Takes.QUERIES));
+    endpoints.add(endpoint("/sql/load", Takes.NUMBERED_ROWS));
   }
 
-  private Endpoint endpoint(String path, boolean onlyQueries) {
+  private Endpoint endpoint(String path, Takes takes) {
     return new Endpoint(
-        "POST",
-        path,
-        Endpoint.Kind.DATA,
-        MAX_BODY_BYTES,
-        _ -> {},
-        call -> execute(call, onlyQueries));
+        "POST", path, Endpoint.Kind.DATA, MAX_BODY_BYTES, _ -> {}, call -> execute(call, takes));
   }
 
-  private CompletableFuture<Response> execute(HttpCall call, boolean onlyQueries) {
+  private CompletableFuture<Response> execute(HttpCall call, Takes takes) {
     if (call.header("Content-Encoding") != null) {
       throw HttpRefusal.unsupportedMedia("a statement cannot be compressed");
     }
@@ -75,8 +83,13 @@ public final class SqlEndpoint {
     Supplier<CompletableFuture<Result>> run =
         () -> engine.execute(session, statement, request.arguments(), key);
     return backend
-        .step(
-            onlyQueries ? () -> requireQuery(session, statement).thenCompose(_ -> run.get()) : run)
+        .step(() ->
+            switch (takes) {
+              case ANY_STATEMENT -> run.get();
+              case QUERIES -> requireQuery(session, statement).thenCompose(_ -> run.get());
+              case NUMBERED_ROWS ->
+                  numberRows(call, session, statement).thenCompose(_ -> run.get());
+            })
         .thenCompose(result -> SqlReply.to(call, backend, result, format))
         .thenCompose(reply ->
             "times".equals(call.header("Tallow-Trace"))
@@ -95,6 +108,27 @@ public final class SqlEndpoint {
         .exceptionallyCompose(failure ->
             failedFuture(
                 session.isSafeToRepeat() ? HttpRefusal.safeToRepeat(failure, false) : failure));
+  }
+
+  /** Only a list of values has the same rows in the same order at every try. */
+  private CompletableFuture<?> numberRows(HttpCall call, Session session, String statement) {
+    String load = call.parameter("load");
+    String row = call.parameter("row");
+    return engine
+        .parse(session, statement)
+        .thenAccept(statements -> {
+          if (load == null
+              || !load.matches(".{1,256}")
+              || row == null
+              || !row.matches("\\d{1,18}")
+              || statements.size() > 1
+              || !(statements.getFirst() instanceof Statement.Insert)) {
+            throw new TallowException(
+                ErrorCode.INVALID_VALUE,
+                "this path takes one plain INSERT ... VALUES, a name of 1 to 256 characters in 'load', and a whole number in 'row'");
+          }
+          session.setNumbering(new NewIds.Numbering(load, Long.parseLong(row)));
+        });
   }
 
   /** The refusal tells a client that has no parser how it may send the statement. */

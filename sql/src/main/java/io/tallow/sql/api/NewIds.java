@@ -1,5 +1,7 @@
 package io.tallow.sql.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -13,6 +15,19 @@ public final class NewIds {
 
   /** The hidden tag and the hidden time of a row. */
   public record RowId(String series, long number) {}
+
+  /**
+   * A client's own numbers for the rows of a statement. A repeat gives each row the same id, and so
+   * overwrites it. These UUIDs are of version 3, so none is the series of other rows.
+   */
+  public record Numbering(String load, long firstRow) {
+    public RowId row(int index) {
+      long number = firstRow + index;
+      String name = number / ROWS_OF_A_SERIES + ":" + load;
+      return new RowId(
+          UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString(), number % ROWS_OF_A_SERIES);
+    }
+  }
 
   private final RandomGenerator random;
   private String series = "";

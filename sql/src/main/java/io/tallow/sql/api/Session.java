@@ -34,6 +34,7 @@ public final class Session {
   private boolean seesCarriedRows = true;
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
+  private NewIds.@Nullable Numbering numbering;
   private List<TableSchema> tablesRead = List.of();
   private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
   private @Nullable WaitingRows waitingRows;
@@ -105,6 +106,15 @@ public final class Session {
 
   public void setKeysLiterals(boolean keys) {
     keysLiterals = keys;
+  }
+
+  /** How the client numbers the rows of its INSERT, if it does. */
+  public NewIds.@Nullable Numbering numbering() {
+    return numbering;
+  }
+
+  public void setNumbering(NewIds.Numbering given) {
+    numbering = given;
   }
 
   /** The tables and views of the latest query, at the versions that it reads. */

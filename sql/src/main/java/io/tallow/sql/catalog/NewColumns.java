@@ -15,7 +15,7 @@ import java.util.List;
  *
  * @param bindsWidths false while the cluster cannot store declarations
  */
-record NewColumns(DefaultBinder defaults, boolean bindsWidths) {
+public record NewColumns(DefaultBinder defaults, boolean bindsWidths) {
   /** A double holds any decimal of this many digits exactly enough to give it back. */
   private static final int DIGITS_OF_A_DOUBLE = 15;
 
@@ -37,7 +37,7 @@ record NewColumns(DefaultBinder defaults, boolean bindsWidths) {
         field.declaration().withNotNull(column.notNull()).withDefault(byDefault));
   }
 
-  static ColumnDefinition ofType(String name, TypeName written) {
+  public static ColumnDefinition ofType(String name, TypeName written) {
     ValueType type = written.stored();
     List<Integer> modifiers = written.modifiers();
     int length = modifiers.isEmpty() ? 0 : modifiers.getFirst();

@@ -37,6 +37,7 @@ final class NewRows {
   private final Map<List<Column>, List<Column>> completedColumns = new HashMap<>();
   private final @Nullable Column serial;
   private long lastSerial;
+  private int numbered;
   private boolean areAllNew = true;
 
   NewRows(Session session, TableSchema table) {
@@ -113,7 +114,9 @@ final class NewRows {
   /** Says whether the key is one that no other row has. */
   private boolean completeKey(GivenRow given, BiConsumer<Column, Constant> set) {
     if (table.isKeyless()) {
-      NewIds.RowId id = session.backend().newIds().row();
+      NewIds.Numbering numbering = session.numbering();
+      NewIds.RowId id =
+          numbering != null ? numbering.row(numbered++) : session.backend().newIds().row();
       set.accept(generatedKey.getFirst(), Constant.of(ValueType.TIMESTAMP, id.number()));
       set.accept(generatedKey.getLast(), Constant.of(id.series()));
       return true;

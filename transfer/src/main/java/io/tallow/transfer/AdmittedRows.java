@@ -1,0 +1,120 @@
+package io.tallow.transfer;
+
+import static io.tallow.transfer.TransferException.quote;
+
+import io.tallow.client.Parallel;
+import io.tallow.sql.api.SqlLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A file's rows, held to the rules by which the server would refuse a single row. */
+final class AdmittedRows implements FileRows {
+  /** About the longest that a row can be on its way. */
+  private static final Duration DELAY = Duration.ofMinutes(1);
+
+  private final FileRows rows;
+  private final List<TableColumn> columns;
+  private final int[] required;
+  private final Predicate<Row> isTooLong;
+  private final long start = System.nanoTime();
+  private Instant oldest = Instant.MIN;
+  private boolean skipsExpired;
+
+  AdmittedRows(FileRows rows, Predicate<Row> isTooLong) {
+    this.rows = rows;
+    this.isTooLong = isTooLong;
+    columns = rows.shape().columns();
+    int neverNull = rows.shape().time() == null ? rows.shape().tags().size() : 0;
+    required =
+        IntStream.range(0, columns.size())
+            .filter(at -> at < neverNull || columns.get(at).refusesNull())
+            .toArray();
+  }
+
+  /** Refuses the rows that are past a TTL at the server's time, or leaves them out. */
+  void expire(Duration ttl, Instant now, boolean skip) {
+    skipsExpired = skip;
+    oldest =
+        now.minus(ttl)
+            .plus(skip ? Collections.min(List.of(DELAY, ttl.dividedBy(10))) : Duration.ZERO);
+  }
+
+  @Override
+  public <T> void forEach(Function<Row, T> preparation, Parallel.Action<List<Prepared<T>>> taker)
+      throws IOException {
+    rows.forEach(
+        preparation,
+        batch -> {
+          Instant cut = skipsExpired ? oldest.plusNanos(System.nanoTime() - start) : oldest;
+          var admitted = new ArrayList<Prepared<T>>(batch.size());
+          for (Prepared<T> entry : batch) {
+            if (!entry.row().time().isBefore(cut)) {
+              check(entry);
+              admitted.add(entry);
+            } else if (!skipsExpired) {
+              throw refusal(
+                  entry,
+                  entry.row().time()
+                      + " is past the table's TTL. --skip-bad-rows leaves such rows out");
+            }
+          }
+          taker.apply(admitted);
+        });
+  }
+
+  private void check(Prepared<?> entry) throws TransferException {
+    List<@Nullable String> values = entry.row().values();
+    for (int at : required) {
+      if (values.get(at) == null) {
+        throw refusal(
+            entry,
+            columns.get(at).refusesNull()
+                ? "column " + quote(columns.get(at).name()) + " has no value, but is NOT NULL"
+                : "a column of its key has no value");
+      }
+    }
+    if (isTooLong.test(entry.row())) {
+      throw refusal(
+          entry,
+          "it is longer than a statement may be (%,d characters); load it with COPY"
+              .formatted(SqlLimits.DEFAULT.statementLength()));
+    }
+  }
+
+  private TransferException refusal(Prepared<?> entry, String reason) {
+    return new TransferException(place() + " " + entry.line() + ": " + reason);
+  }
+
+  @Override
+  public TableShape shape() {
+    return rows.shape();
+  }
+
+  @Override
+  public long count() {
+    return rows.count();
+  }
+
+  @Override
+  public String place() {
+    return rows.place();
+  }
+
+  @Override
+  public boolean hasFractions(int field) {
+    return rows.hasFractions(field);
+  }
+
+  @Override
+  public boolean assumedUtc() {
+    return rows.assumedUtc();
+  }
+}

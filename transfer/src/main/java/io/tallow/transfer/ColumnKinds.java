@@ -1,0 +1,80 @@
+package io.tallow.transfer;
+
+import static io.tallow.transfer.TransferException.quote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What an export says of each column, so that an import can make the same table. A kind is {@code
+ * time}, a field's type, or {@code tag} or {@code first-tag} with a type unless that is text.
+ */
+final class ColumnKinds {
+  static final String TIME = "time";
+  static final String TAG = "tag";
+  static final String FIRST_TAG = "first-tag";
+
+  private ColumnKinds() {}
+
+  static List<String> of(StoredTable table) {
+    TableShape shape = table.shape();
+    var kinds = new ArrayList<String>();
+    if (shape.time() != null) {
+      kinds.add(TIME);
+    }
+    for (TableColumn tag : shape.tags()) {
+      String type = ColumnTypes.nameOf(tag);
+      kinds.add(
+          (tag.name().equals(shape.firstTag()) ? FIRST_TAG : TAG)
+              + (type.equals("text") ? "" : " " + type));
+    }
+    for (TableColumn field : shape.fields()) {
+      kinds.add(field.name().equals(table.timeOfView()) ? TIME : ColumnTypes.nameOf(field));
+    }
+    return kinds;
+  }
+
+  /** The kinds of a file's first columns settle what the user and an existing table leave open. */
+  static void apply(
+      List<String> kinds, List<String> names, Optional<TableShape> existing, CsvOptions options)
+      throws TransferException {
+    options.hasTypeLine = true;
+    boolean userChoseTags = !options.tags.isEmpty();
+    boolean hasKey = false;
+    for (int position = 0; position < kinds.size(); position++) {
+      String name = names.get(position);
+      String kind = kinds.get(position);
+      String[] words = kind.split(" ", 2);
+      String type = kind;
+      if (kind.equals(TIME)) {
+        type = "timestamptz";
+        if (!options.noTime && (options.time == null || options.time.equals(name))) {
+          options.time = name;
+          options.newTimeName = name;
+          continue;
+        }
+      } else if (words[0].equals(TAG) || words[0].equals(FIRST_TAG)) {
+        hasKey = true;
+        type = words.length == 1 ? "text" : words[1];
+        if (!userChoseTags && existing.flatMap(table -> table.column(name)).isEmpty()) {
+          options.tags.add(name);
+          options.firstTag = words[0].equals(FIRST_TAG) ? name : options.firstTag;
+        }
+      }
+      options.types.putIfAbsent(
+          name,
+          ColumnTypes.named(type)
+              .orElseThrow(() ->
+                  new TransferException(
+                      "the file calls column %s %s, which is not a type"
+                          .formatted(quote(name), quote(kind)))));
+    }
+    // Whoever gives tags to rows that had no key means them to go with the rows' time.
+    boolean seeksTime =
+        userChoseTags
+            && !hasKey
+            && options.types.values().stream().anyMatch(type -> type.type().isTimestamp());
+    options.noTime |= options.time == null && existing.isEmpty() && !seeksTime;
+  }
+}

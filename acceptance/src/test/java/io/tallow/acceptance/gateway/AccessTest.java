@@ -54,6 +54,7 @@ class AccessTest {
       String body =
           switch (path) {
             case "/sql", "/sql/query" -> "SELECT * FROM secrets";
+            case "/sql/load" -> "INSERT INTO secrets VALUES (now(), 2)";
             case "/query" -> "q=CREATE+DATABASE+victim";
             default -> "secrets v=2 1";
           };
@@ -77,7 +78,7 @@ class AccessTest {
     intruderToken = cluster.createToken("intruder", "intruder", "admin");
     intruder = cluster.client(intruderToken);
     arguments =
-        "?q=CREATE+DATABASE+victim&db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&folder=/nonexistent&lease=1&region=%d&id=%d"
+        "?q=CREATE+DATABASE+victim&db=victim&table=secrets&node=storage-1&name=intruder&right=admin&step=commit&folder=/nonexistent&lease=1&load=a&row=0&region=%d&id=%d"
             .formatted(
                 root.execute(null, "SELECT region_id FROM system.regions WHERE database = 'victim'")
                     .integer(0, 0),

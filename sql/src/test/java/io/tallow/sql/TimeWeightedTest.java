@@ -89,6 +89,15 @@ class TimeWeightedTest {
           (SELECT f.* FROM fleet f JOIN (VALUES (0), (200)) v (kw) ON kw = coalesce(power, 7)) s WHERE time >= START AND time < END @ 01:50:00
           (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < END @ 02:00:00
           (SELECT time + INTERVAL '1 hour' AS time, power FROM fleet WHERE time >= START AND time < END) s @ 01:50:00
+          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time >= START AND h.time < END) s @ 01:50:00
+          (SELECT f.* FROM fleet f FULL JOIN fleet h ON h.time = f.time WHERE f.power >= 0 AND h.time >= START AND h.time < END) s @ 01:50:00
+          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time >= START AND time < END) h ON h.time = f.time WHERE h.power >= 0) s @ 01:50:00
+          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n <= 2 @ 02:05:00
+          (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) s WHERE before IS NULL OR time - before < INTERVAL '1 day' @ 03:00:00
+          (SELECT time, power, power::text AS status FROM fleet UNION ALL SELECT time, power, 'unknown' FROM fleet WHERE farm = 'b') u WHERE time < END @ 02:00:00
+          (SELECT time, power, 'x' FROM fleet WHERE farm = 'b' UNION ALL SELECT time, power, 'y' FROM fleet WHERE farm = 'c' UNION ALL SELECT time, power, power::text FROM fleet) u WHERE time < END @ 02:00:00
+          (SELECT time, power, 'unknown' FROM fleet WHERE time < START UNION ALL SELECT time, power, power::text FROM fleet WHERE time >= START) u WHERE time < END @ 02:00:00
+          (SELECT time, farm, turbine, power, 'x' FROM fleet UNION SELECT time, farm, turbine, power, 'y' FROM fleet) u WHERE time < END @ 04:00:00
           v @ 02:00:00
           v WHERE time >= START @ 01:50:00
           """)
@@ -109,6 +118,50 @@ class TimeWeightedTest {
           .as("%s at version %d", source, version)
           .containsExactly(expected);
     }
+  }
+
+  @Test
+  void aShiftedTimeHasTheShiftedRange() {
+    String query =
+        "SELECT duration_where(power > 0, time + INTERVAL '1 hour') FROM fleet WHERE time < '2024-07-01 10:00Z'";
+    assertThat(client.run(query)).containsExactly("01:00:00");
+    assertThat(client.run(query.replace("time +", "time -"))).containsExactly("01:00:00");
+  }
+
+  /** Each source hides a stretch of time, through which the last value before it would hold. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (SELECT time, power, time::date AS day FROM fleet UNION ALL SELECT time, power, time::date FROM fleet WHERE farm = 'b') u WHERE day = '2024-07-01' @ time >= start
+          (SELECT DISTINCT time, power, time < END AS early FROM fleet) s WHERE early @ time >= start
+          (SELECT time_bucket('1 hour', time) AS time, time::date AS day, avg(power) AS power FROM fleet GROUP BY 1, 2) s WHERE day = '2024-07-01' @ time >= start
+          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s WHERE day IN (SELECT min(time)::date FROM fleet) @ time >= start
+          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s JOIN (VALUES (current_date), (NULL)) days (day) USING (day) @ time >= start
+          (TOTALS GROUP BY 1 HAVING max(time) < END) s @ time >= start
+          (SELECT *, lead(time) OVER (ORDER BY time) AS next FROM fleet) s WHERE next < END @ time >= start
+          fleet, LATERAL (VALUES (time::date)) v (day) WHERE day = '2024-07-01' @ time >= start
+          fleet WHERE (SELECT works FROM (VALUES (current_date, true)) days (day, works) WHERE day = time::date) @ time >= start
+          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time IS NULL OR h.time < END) s @ time >= start
+          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h ON h.time = f.time WHERE coalesce(h.power, -1) >= 0) s @ no plain end
+          (SELECT f.* FROM fleet f ASOF JOIN fleet p ON p.time <= f.time WHERE p.time < END) s @ no plain end
+          (SELECT *, row_number() OVER (ORDER BY time) AS n FROM fleet) s WHERE n <= 2 @ no plain end
+          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n > 2 @ no plain end
+          (SELECT * FROM fleet ORDER BY time LIMIT 2) s @ no plain end
+          fleet WHERE case WHEN power >= 0 THEN time end < END @ no plain end
+          (SELECT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
+          (SELECT DISTINCT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
+          (SELECT case WHEN time < END THEN time end AS time, power FROM fleet) s @ FILTER or CASE
+          (SELECT * FROM fleet WHERE farm = 'marge' AND time < END UNION ALL SELECT * FROM fleet WHERE farm = 'b' AND time >= END) u @ each branch
+          (SELECT * FROM fleet WHERE time < START AND time < END UNION ALL SELECT * FROM fleet WHERE time >= END) u @ each branch
+          (SELECT *, 'old' FROM fleet WHERE time < START UNION ALL SELECT *, 'new' FROM fleet WHERE time >= START) u @ each branch
+          """)
+  void aStretchOfTimeIsNeverJustHidden(String source, String message) {
+    assertThat(client.failure(spelled("SELECT duration_where(power > 100, time) FROM " + source)))
+        .as(source)
+        .hasMessageContaining(message);
   }
 
   @Test
@@ -165,6 +218,7 @@ class TimeWeightedTest {
           SELECT integral(power, time) FROM fleet GROUP BY to_char(time, 'HH24') @ time_bucket
           SELECT integral(power, time) FROM fleet, (VALUES (1), (2)) twice @ two rows of one series
           SELECT duration_where(power > 0, time) FROM fleet WHERE time::date = '2024-06-30' @ time >= start
+          SELECT integral(power, time) FILTER (WHERE extract(hour FROM time) <> 9) FROM fleet @ FILTER or CASE
           SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start
           SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE time < '2024-07-01 10:00Z' UNION ALL SELECT * FROM fleet WHERE time < '2024-07-01 11:00Z') u @ each branch

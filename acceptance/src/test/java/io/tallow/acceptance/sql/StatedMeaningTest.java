@@ -153,6 +153,43 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @Test
+  void anAsOfRangeIsMeasuredFromTheLeftRowsTime() throws SQLException {
+    String query =
+        "SELECT p.power FROM (SELECT *, time - INTERVAL '5 hours' AS lo FROM fleet WHERE turbine = 't3') x ASOF JOIN fleet p ON ";
+    expect(
+        query + "p.time > x.time - INTERVAL '5 hours' AND p.time <= x.time - INTERVAL '1 hour'",
+        "[[5.0]]");
+    expect(query + "p.time BETWEEN lo AND x.time - INTERVAL '1 hour'", "[[5.0]]");
+    expect(query + "p.time >= lo AND p.time < lo + INTERVAL '5 hours'", "[[70.0]]");
+    refuse(query + "p.time BETWEEN lo AND lo + INTERVAL '5 hours'", "42601", "which end");
+  }
+
+  @Test
+  void aRangeInOnIsFilledWhateverASubqueryHides() throws SQLException {
+    String asked = HOUR.replace("'2026-01-01 11:00Z'", "(SELECT TIMESTAMPTZ '2026-01-01 11:00Z')");
+    for (String kind : new String[] {"LEFT", "INNER"}) {
+      for (String range : new String[] {HOUR, asked}) {
+        expect(
+            """
+            SELECT count(*) FROM (SELECT time_bucket_gapfill('10 minutes', time) FROM (VALUES ('t1')) d (id) %s JOIN
+              (SELECT * FROM fleet WHERE time < '2026-01-01 10:40Z') x ON turbine = id AND %s GROUP BY 1) filled\
+            """
+                .formatted(kind, range),
+            "[[6]]");
+      }
+    }
+  }
+
+  @Test
+  void aBoundKeepsItsNanoseconds() throws SQLException {
+    String query =
+        "SELECT round(1000 * integral(1, time, INTERVAL '1 microsecond', 'locf'))::int FROM fleet WHERE turbine = 't2'"
+            + " AND time >= '2026-01-01 10:00:00.%sZ' AND time < '2026-01-01 10:00:00.%sZ'";
+    expect(query.formatted("0", "000000999"), "[[999]]");
+    expect(query.formatted("000000999", "000002"), "[[1001]]");
+  }
+
+  @Test
   void aChangeResolvesNamesAsAQueryDoes() throws SQLException {
     run("CREATE TABLE retired (\"Turbine\" TEXT PRIMARY KEY, note TEXT)");
     run("INSERT INTO retired VALUES ('t1', 'sold')");

@@ -77,10 +77,7 @@ final class GapFilling {
       range = buckets.stated();
       return within(unshared(rows), time);
     }
-    List<Expression> written =
-        Conditions.unmarked(conditions).stream()
-            .filter(each -> each.children().contains(time))
-            .toList();
+    List<Expression> written = comparisonsOf(time, conditions);
     List<Expression> known = new ArrayList<>(new EarlySubqueries(scope).putInto(written, rows));
     range = rangeOf(known, time);
     if (isBounded(range) && known.equals(written)) {
@@ -90,16 +87,8 @@ final class GapFilling {
     if (open != null) {
       open.forbidReuse();
     }
-    TimeRange stated = rangeOf(known, time);
     Node all = unshared(rows);
-    List<Expression> below = new ArrayList<>();
-    addConditions(all, time, below);
-    TimeRange inherited = rangeOf(Conditions.unmarked(below), time);
-    range =
-        bounded(
-            new TimeRange(
-                stated.first() == Long.MIN_VALUE ? inherited.first() : stated.first(),
-                stated.last() == Long.MAX_VALUE ? inherited.last() : stated.last()));
+    range = isBounded(range) ? range : bounded(orElse(range, rangeIn(all, time).whole()));
     return within(all, time);
   }
 
@@ -108,26 +97,59 @@ final class GapFilling {
     return Copies.unshared(rows, ids, scope.sharedQueries());
   }
 
-  /** Adds what ON, and the filters of subqueries, demand of every row that has a time. */
-  private static void addConditions(Node from, Expression time, List<Expression> conditions) {
-    if (from instanceof Node.Join join) {
-      boolean isRight = Expressions.reads(time, Nodes.of(join.right()));
-      if (join.kind() == Node.Kind.INNER
-          || (join.kind() == Node.Kind.LEFT && isRight && time instanceof Column)) {
-        conditions.addAll(join.conditions());
-      }
-      addConditions(isRight ? join.right() : join.left(), time, conditions);
-    } else if (from instanceof Node.Compute compute
-        && compute.values().get(time) instanceof Column source) {
-      List<Expression> inner = new ArrayList<>();
-      addConditions(compute.input(), source, inner);
-      inner.forEach(each -> conditions.add(Expressions.replace(each, Map.of(source, time))));
-    } else if (from instanceof Node.Filter
-        || from instanceof Node.Compute
-        || from instanceof Node.Let) {
-      conditions.addAll(Nodes.conditionsOf(from));
-      addConditions(Nodes.inputs(from).getLast(), time, conditions);
+  /** What the joins of one FROM demand in ON, and what its views and subqueries demand. */
+  private record Demanded(TimeRange byJoins, TimeRange bySources) {
+    TimeRange whole() {
+      return orElse(byJoins, bySources);
     }
+  }
+
+  /** What is demanded of every row that has a time. */
+  private Demanded rangeIn(Node from, Expression time) {
+    return switch (from) {
+      case Node.Join join -> {
+        boolean isRight = Expressions.reads(time, Nodes.of(join.right()));
+        Demanded inner = rangeIn(isRight ? join.right() : join.left(), time);
+        boolean binds =
+            join.kind() == Node.Kind.INNER
+                || (join.kind() == Node.Kind.LEFT && isRight && time instanceof Column);
+        TimeRange on = binds ? statedBy(join, join.conditions(), time) : TimeRange.ALL;
+        yield new Demanded(inner.byJoins.intersect(on), inner.bySources);
+      }
+      case Node.Filter filter -> {
+        Demanded inner = rangeIn(filter.input(), time);
+        TimeRange own = statedBy(filter, filter.conditions(), time);
+        yield own.equals(TimeRange.ALL)
+            ? inner
+            : new Demanded(TimeRange.ALL, own.intersect(inner.whole()));
+      }
+      case Node.Compute compute ->
+          rangeIn(compute.input(), Expressions.replace(time, compute.values()));
+      case Node.Let let -> rangeIn(let.body(), time);
+      case Node.Top top when top.keepsAll() -> rangeIn(top.input(), time);
+      default -> new Demanded(TimeRange.ALL, TimeRange.ALL);
+    };
+  }
+
+  private TimeRange statedBy(Node step, List<Expression> conditions, Expression time) {
+    List<Expression> known = comparisonsOf(time, conditions);
+    for (Node input : Nodes.inputs(step)) {
+      known = new EarlySubqueries(scope).putInto(known, input);
+    }
+    return rangeOf(known, time);
+  }
+
+  private static List<Expression> comparisonsOf(Expression time, List<Expression> conditions) {
+    return Conditions.unmarked(conditions).stream()
+        .filter(each -> each.children().contains(time))
+        .toList();
+  }
+
+  /** Takes each end that the first range lacks from the second. */
+  private static TimeRange orElse(TimeRange stated, TimeRange inherited) {
+    return new TimeRange(
+        stated.first() == Long.MIN_VALUE ? inherited.first() : stated.first(),
+        stated.last() == Long.MAX_VALUE ? inherited.last() : stated.last());
   }
 
   private static TimeRange rangeOf(List<Expression> conditions, Expression time) {

@@ -19,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Binds one join of FROM. */
 final class JoinBinder {
@@ -78,12 +80,39 @@ final class JoinBinder {
     }
     return joined.over(
         switch (written.kind()) {
-          case INNER ->
-              Nodes.where(clause.subqueries().attach(joined.node(), conditions), conditions);
+          case INNER -> inner((Node.Join) joined.node());
           case LEFT -> outer(Node.Kind.LEFT, left.node(), right.node());
           case RIGHT -> outer(Node.Kind.LEFT, right.node(), left.node());
           case FULL -> outer(Node.Kind.FULL, left.node(), right.node());
         });
+  }
+
+  /** A range of time stays in the join, where gap filling can tell it from a view's filter. */
+  private Node inner(Node.Join pairs) {
+    Subqueries subqueries = clause.subqueries();
+    List<Expression> rest = new ArrayList<>(conditions);
+    Node.Join join = pairs;
+    for (Node.Side side : Node.Side.values()) {
+      List<Expression> range = rest.stream().filter(each -> isBound(each, pairs, side)).toList();
+      rest.removeAll(range);
+      join = join.with(side, subqueries.attach(join.side(side), range));
+      join = join.with(join.left(), join.right(), Expressions.concat(join.conditions(), range));
+    }
+    return Nodes.where(subqueries.attach(join, rest), rest);
+  }
+
+  /** Whether a condition compares a time of one side with a value that is the same for all rows. */
+  private boolean isBound(Expression condition, Node.Join pairs, Node.Side side) {
+    Comparison written = Comparison.of(condition);
+    Predicate<Column> isOfSide = Nodes.of(pairs.side(side));
+    return written != null
+        && written.left().type().isTimestamp()
+        && Stream.of(written, written.flipped())
+            .anyMatch(each ->
+                Expressions.reads(each.left(), isOfSide)
+                    && !Expressions.reads(each.left(), isOfSide.negate())
+                    && clause.subqueries().readBy(List.of(each.right())).stream()
+                        .noneMatch(Nodes.of(pairs).or(scope::isOuter)));
   }
 
   /** A subquery of ON goes to the first side if it reads only that, and else to the second. */

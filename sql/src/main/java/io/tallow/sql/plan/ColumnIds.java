@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import java.util.HashSet;
@@ -74,9 +75,11 @@ public final class ColumnIds {
   }
 
   /** A bound as the client wrote it. A range lasts up to there, whichever rows it takes in. */
-  long asWritten(long bound) {
+  long asWritten(Operation comparison, long bound) {
+    boolean isWidened =
+        widensTimes && (comparison == Operation.LESS_OR_EQUAL || comparison == Operation.GREATER);
     long rest = Math.floorMod(bound, Timestamps.MICROSECOND);
-    return widensTimes && rest == Timestamps.MICROSECOND - 1 ? bound - rest : bound;
+    return isWidened && rest == Timestamps.MICROSECOND - 1 ? bound - rest : bound;
   }
 
   /** Notes that the statement lets a sent time equal all stored times within its microsecond. */

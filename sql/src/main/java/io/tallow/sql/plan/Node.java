@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,7 @@ public sealed interface Node {
       Node input,
       List<Expression> series,
       List<Edge> range,
-      List<Expression> ends,
+      List<Edge> ends,
       Column bucket,
       Map<Column, Expression> keys,
       Map<Column, Reduction> reductions)
@@ -175,6 +176,10 @@ public sealed interface Node {
       return Expressions.test(operation, time, Evaluator.fold(value));
     }
 
+    Edge map(UnaryOperator<Expression> change) {
+      return new Edge(operation, change.apply(value));
+    }
+
     boolean isEnd() {
       return operation != Operation.GREATER && operation != Operation.GREATER_OR_EQUAL;
     }
@@ -201,6 +206,11 @@ public sealed interface Node {
 
     public List<Expression> partition() {
       return Expressions.keys(order.subList(0, partitionKeys));
+    }
+
+    /** Whether it only sorts. */
+    public boolean keepsAll() {
+      return offset == 0 && count == NO_LIMIT;
     }
 
     /** How many rows come up to the last one kept. */

@@ -229,10 +229,8 @@ public final class Nodes {
           new Node.Weigh(
               inputs.apply(weigh.input()),
               Expressions.map(weigh.series(), change),
-              weigh.range().stream()
-                  .map(edge -> new Node.Edge(edge.operation(), change.apply(edge.value())))
-                  .toList(),
-              Expressions.map(weigh.ends(), change),
+              weigh.range().stream().map(edge -> edge.map(change)).toList(),
+              weigh.ends().stream().map(edge -> edge.map(change)).toList(),
               weigh.bucket(),
               mapValues(weigh.keys(), change),
               mapValues(weigh.reductions(), each -> Expressions.map(each, change)));

@@ -12,6 +12,8 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds what tells apart the series that a time-weighted aggregate follows, by tracing its time to
  * where it comes from. Rows whose series cannot be known are refused.
+ *
+ * @param ofUnionsInParts see {@link WeighedRange#ofUnionsInParts}
  */
-record SeriesOfRows(ColumnIds ids) {
+record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
   private static final String GROUP_FIRST =
       " (aggregate its rows by the series and the time in a subquery)";
 
@@ -58,7 +62,9 @@ record SeriesOfRows(ColumnIds ids) {
     /** A column of DISTINCT, which may as well be a value. */
     OPTIONAL,
     /** A key of GROUP BY. Without it, the groups of several series would be taken for one. */
-    NEEDED
+    NEEDED,
+    /** A constant that changes at a union's seam. A series with it would outlast its branch. */
+    BARRED
   }
 
   /**
@@ -79,6 +85,9 @@ record SeriesOfRows(ColumnIds ids) {
     Set<Column> grouped = Expressions.columns(keys);
     traced.open.forEach((column, kind) -> {
       if (grouped.contains(column)) {
+        if (kind == Open.BARRED) {
+          throw UnionRange.unevenBranches();
+        }
         series.add(column);
       } else if (kind == Open.NEEDED && !measured.contains(column)) {
         throw refusal(
@@ -244,28 +253,60 @@ record SeriesOfRows(ColumnIds ids) {
     int position = union.columns().indexOf(time);
     Map<String, Expression> tags = new LinkedHashMap<>();
     Map<Column, Open> open = new LinkedHashMap<>();
-    List<Traced> branches = new ArrayList<>();
+    List<Traced> traced = new ArrayList<>();
+    Set<Column> fields = new HashSet<>();
+    Map<Column, Set<Expression>> outputsOf = new HashMap<>();
     for (Projection branch : union.branches()) {
-      Traced inner = trace(branch.input(), branch.outputs().get(position));
+      Expression ownTime = branch.outputs().get(position);
+      Traced inner = trace(branch.input(), ownTime);
       if (inner.doubt != null) {
         return inner.over(union);
       }
+      traced.add(inner);
+      var steady =
+          new SteadyValues(
+              inner.rows, ownTime, Expressions.concat(inner.tags.values(), inner.open.keySet()));
+      branch
+          .named(union.columns())
+          .forEach((column, value) -> {
+            if (!inner.isListed()) {
+              Expression output = SteadyValues.constantOr(value, inner.rows);
+              outputsOf.computeIfAbsent(column, _ -> new HashSet<>()).add(output);
+              if (!steady.contains(output)) {
+                fields.add(column);
+              }
+            }
+          });
+    }
+    List<Traced> branches = new ArrayList<>();
+    for (Projection branch : union.branches()) {
+      Traced inner = traced.get(branches.size());
       Map<String, Expression> hidden = new LinkedHashMap<>(inner.tags);
       branch
           .named(union.columns())
           .forEach((column, value) -> {
             String name = nameOf(value, inner.tags, "column " + column.id());
-            boolean isLabel =
-                value instanceof Constant label
-                    && label.hasValue()
-                    && label.type() == ValueType.TEXT
-                    && !inner.isListed();
-            if ((hidden.remove(name) != null || isLabel) && !tags.containsValue(column)) {
+            // Beside another branch's field, a constant only stands in for that field.
+            Constant label =
+                !inner.isListed()
+                        && !fields.contains(column)
+                        && SteadyValues.constantOr(value, inner.rows) instanceof Constant constant
+                    ? constant
+                    : null;
+            boolean isText = label != null && label.hasValue() && label.type() == ValueType.TEXT;
+            boolean changesAtSeam =
+                ofUnionsInParts.contains(column)
+                    && outputsOf.getOrDefault(column, Set.of()).size() > 1;
+            if (isText && changesAtSeam) {
+              throw UnionRange.unevenBranches();
+            }
+            if (((!fields.contains(column) && hidden.remove(name) != null) || isText)
+                && !tags.containsValue(column)) {
               tags.put(tags.containsKey(name) ? "column " + column.id() : name, column);
             } else if (value instanceof Column key && inner.open.containsKey(key)) {
               open.put(column, inner.open.get(key));
-            } else if (value instanceof Constant && !inner.isListed()) {
-              open.putIfAbsent(column, Open.OPTIONAL);
+            } else if (label != null) {
+              open.putIfAbsent(column, changesAtSeam ? Open.BARRED : Open.OPTIONAL);
             }
           });
       branches.add(new Traced(inner.rows, hidden, inner.open, null));

@@ -52,10 +52,9 @@ final class TimeWeightedPlanner {
   }
 
   static Layout plan(Planner planner, Node.Weigh step) {
-    Predicate<Expression> isKnown = value -> !Expressions.reads(value, _ -> true);
-    List<Node.Edge> range =
-        step.range().stream().filter(edge -> isKnown.test(edge.value())).toList();
-    List<Expression> ends = step.ends().stream().filter(isKnown).toList();
+    Predicate<Node.Edge> isKnown = edge -> !Expressions.reads(edge.value(), _ -> true);
+    List<Node.Edge> range = step.range().stream().filter(isKnown).toList();
+    List<Node.Edge> ends = step.ends().stream().filter(isKnown).toList();
     if (!range.equals(step.range()) || !ends.equals(step.ends())) {
       return onlyAsOutline(
           plan(
@@ -104,7 +103,7 @@ final class TimeWeightedPlanner {
       TimeRange stated = requireNonNull(TimeRange.statedBy(edge.on(time), time));
       Constant bound = Evaluator.fold(edge.value());
       if (bound.hasValue()) {
-        long at = ids.asWritten(bound.asLong());
+        long at = ids.asWritten(edge.operation(), bound.asLong());
         // Gap filling repeats "time > a" as "time >= a + 1 ns", and the range still starts at a.
         if (stated.first() != Long.MIN_VALUE && stated.first() >= times.first()) {
           from = stated.first() > times.first() ? at : Math.min(from, at);
@@ -113,12 +112,13 @@ final class TimeWeightedPlanner {
       }
       times = times.intersect(stated);
     }
-    long now =
-        group.ends().stream()
-            .map(Evaluator::fold)
-            .filter(Constant::hasValue)
-            .mapToLong(end -> ids.asWritten(end.asLong()))
-            .reduce(group.first().now(), Math::min);
+    long now = group.first().now();
+    for (Node.Edge edge : group.ends()) {
+      Constant end = Evaluator.fold(edge.value());
+      if (end.hasValue()) {
+        now = Math.min(now, ids.asWritten(edge.operation(), end.asLong()));
+      }
+    }
     return new Weighing(
         from,
         to,

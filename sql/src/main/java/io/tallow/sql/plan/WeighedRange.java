@@ -1,8 +1,5 @@
 package io.tallow.sql.plan;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -19,8 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +68,16 @@ final class WeighedRange {
   /** What is joined to the rows, each with whether it is a scalar subquery. */
   private final IdentityHashMap<Node, Boolean> partners = new IdentityHashMap<>();
 
+  /** Joins that add columns to the rows with the time, and hide none by themselves. */
+  private final List<Map.Entry<Node.Join, Depth>> lookups = new ArrayList<>();
+
+  private final List<Node.Top> limits = new ArrayList<>();
+
+  /** Columns that go with the time but give no bounds, such as those inside a union. */
+  private final Set<Column> otherTimes = new HashSet<>();
+
+  private final Set<Object> choiceOfUnions = new HashSet<>();
+  private final Set<Column> ofUnionsInParts = new HashSet<>();
   private final List<Bound> bounds = new ArrayList<>();
   private boolean hasOuterJoin;
   private boolean hidesRows;
@@ -83,20 +88,27 @@ final class WeighedRange {
     this.used = used;
   }
 
-  /** {@code used} has the columns that the aggregates and their keys read. */
-  static WeighedRange of(Node rows, Expression time, Set<Column> used) {
+  /**
+   * Reads the range of aggregates over some rows.
+   *
+   * @param inputs the aggregates' values and their time
+   * @param used the columns that the aggregates and their keys read
+   */
+  static WeighedRange of(Node rows, Expression time, List<Expression> inputs, Set<Column> used) {
     WeighedRange range = new WeighedRange(rows, used);
     range.addReading(time, edge -> edge);
-    range.read(Depth.OPEN);
+    if (inputs.stream().anyMatch(range.read(Depth.OPEN)::blanks)) {
+      throw Errors.unsupported(
+          "a time-weighted aggregate whose FILTER or CASE leaves out samples by their time (write the range in WHERE, or group by the time)");
+    }
     return range;
   }
 
   /** The columns from which a value has its time. */
   static Set<Column> timesIn(Expression value) {
     Set<Column> columns = Expressions.columns(List.of(value));
-    Predicate<Column> isTime = each -> each.type().isTimestamp() || each.type() == ValueType.DATE;
-    if (columns.stream().anyMatch(isTime)) {
-      columns.removeIf(isTime.negate());
+    if (columns.stream().anyMatch(TimeTests::isMoment)) {
+      columns.removeIf(each -> !TimeTests.isMoment(each));
     }
     return columns;
   }
@@ -127,6 +139,11 @@ final class WeighedRange {
   /** Whether the branches of a union end at different times. */
   boolean endsUnevenly() {
     return endsUnevenly;
+  }
+
+  /** The columns of the unions in which a branch covers only a part of the range. */
+  Set<Column> ofUnionsInParts() {
+    return ofUnionsInParts;
   }
 
   /** The joined step that gives a column one value for all rows, if there is one. */
@@ -196,7 +213,7 @@ final class WeighedRange {
     }
   }
 
-  private void read(Depth depth) {
+  private TimeTests read(Depth depth) {
     // An equality may lie below the step that needs it.
     int known;
     do {
@@ -204,8 +221,11 @@ final class WeighedRange {
       conditions.clear();
       partners.clear();
       bounds.clear();
+      lookups.clear();
       walk(rows, depth);
     } while (links.size() > known);
+    TimeTests tests = checkLookups();
+    hidesRows |= limits.stream().anyMatch(tests::mayEndSeries);
     conditions.forEach((condition, at) -> {
       // Gap filling writes its range so where it must spare the rows without a time.
       if (condition instanceof Expression.Call(Operation operation, var arguments, _)
@@ -213,11 +233,12 @@ final class WeighedRange {
           && arguments.equals(List.of(arguments.getFirst(), Constant.TRUE))) {
         hasOuterJoin |= readsTime(condition);
         Expressions.conjuncts(arguments.getFirst())
-            .forEach(part -> classify(part, condition, at.atLeast(Depth.INSIDE)));
+            .forEach(part -> classify(part, condition, at.atLeast(Depth.INSIDE), tests));
       } else {
-        classify(condition, condition, at);
+        classify(condition, condition, at, tests);
       }
     });
+    return tests;
   }
 
   private boolean hasTime(Node node) {
@@ -242,12 +263,11 @@ final class WeighedRange {
       }
       case Node.Expand expand -> walk(expand.input(), depth);
       case Node.Let let -> walk(let.body(), depth);
-      case Node.Top top ->
-          walk(
-              top.input(),
-              top.offset() == 0 && top.count() == Node.NO_LIMIT
-                  ? depth
-                  : depth.atLeast(Depth.LIMITED));
+      case Node.Top top when top.keepsAll() -> walk(top.input(), depth);
+      case Node.Top top -> {
+        limits.add(top);
+        walk(top.input(), depth.atLeast(Depth.LIMITED));
+      }
       case Node.Window window -> {
         hidesRows |= window.calls().keySet().stream().anyMatch(times::contains);
         walk(window.input(), depth.atLeast(Depth.LIMITED));
@@ -294,34 +314,54 @@ final class WeighedRange {
               ? depth
               : depth.atLeast(kind.keepsLeftAsItIs() ? Depth.GROUPED : Depth.INSIDE);
       note(kind == Node.Kind.FULL ? List.of() : join.conditions(), inner);
-      hidesRows |= !isOnRight && !isOneRow(join.right()) && !testsIn(join.right()).isEmpty();
+      hidesRows |=
+          !isOnRight
+              && !isOneRow(join.right())
+              && !TimeTests.innermost(join.right(), times::contains).isEmpty();
       walk(join.left(), inner);
       walk(join.right(), inner);
       return;
     }
     partners.put(join.right(), kind == Node.Kind.SINGLE);
-    Predicate<Column> isAdded = Nodes.of(join).and(Nodes.of(join.left()).negate());
-    // Such a join hides no row until a condition asks what it has found.
-    if (conditions.keySet().stream().anyMatch(each -> Expressions.reads(each, isAdded))) {
-      if (kind == Node.Kind.LEFT) {
-        note(join.conditions().stream().filter(each -> partnerIn(each) == null).toList(), depth);
-      } else if (!kind.showsRight()) {
-        checkSubquery(join, depth);
-      }
-    }
+    lookups.add(Map.entry(join, depth));
     walk(join.left(), depth);
   }
 
-  /** IN and EXISTS may match samples one by one, but may not pick stretches of time. */
-  private void checkSubquery(Node.Join join, Depth depth) {
-    boolean excludes =
-        conditions.containsKey(Expressions.test(Operation.NOT, requireNonNull(join.mark())));
-    for (Expression test : testsIn(join.with(Node.Side.LEFT, Node.ONE_ROW))) {
-      Column other = partnerIn(test);
-      if (other == null || !(excludes || isStored(join.right(), other))) {
-        refuseUnlessGrouped(depth);
+  private TimeTests timeTests() {
+    return new TimeTests(rows, Set.copyOf(Expressions.concat(times, otherTimes)), this::isOfSample);
+  }
+
+  /** A lookup hides no row until a condition asks what it has found. */
+  private TimeTests checkLookups() {
+    TimeTests tests = timeTests();
+    for (var each : lookups) {
+      Node.Join join = each.getKey();
+      Set<Column> asked = Expressions.columns(conditions.keySet());
+      asked.removeIf(Nodes.of(join).negate().or(Nodes.of(join.left())));
+      if (!asked.isEmpty()) {
+        TimeTests.innermost(join.with(Node.Side.LEFT, Node.ONE_ROW), tests::readsTime)
+            .forEach(test -> checkLookup(join, test, asked, each.getValue()));
       }
+    }
+    return lookups.isEmpty() ? tests : timeTests();
+  }
+
+  /** A lookup may match samples one by one, but may not pick stretches of time. */
+  private void checkLookup(Node.Join join, Expression test, Set<Column> asked, Depth depth) {
+    Operation absence = join.kind().showsRight() ? Operation.IS_NULL : Operation.NOT;
+    boolean excludes =
+        asked.stream().anyMatch(each -> conditions.containsKey(Expressions.test(absence, each)));
+    Column other = partnerIn(test);
+    Comparison written = Comparison.of(test);
+    if (other != null && (excludes || join.kind().showsRight() || isStored(join.right(), other))) {
       hidesRows |= !excludes;
+      otherTimes.add(other);
+    } else if (!join.kind().showsRight()) {
+      refuseUnlessGrouped(depth);
+    } else if (join.kind() == Node.Kind.LEFT && join.conditions().contains(test)) {
+      conditions.putIfAbsent(test, depth);
+    } else if (written != null && written.isEquality()) {
+      otherTimes.addAll(asked);
     }
   }
 
@@ -390,14 +430,17 @@ final class WeighedRange {
     return value != null && timesIn(value).stream().anyMatch(column -> isStored(node, column));
   }
 
-  private void classify(Expression test, Expression condition, Depth depth) {
+  private void classify(Expression test, Expression condition, Depth depth, TimeTests tests) {
     Expression present =
         Expressions.operandOf(Operation.IS_NULL, Expressions.operandOf(Operation.NOT, test));
-    if (!readsTime(test) || links.contains(test) || readings.containsKey(present)) {
+    if (links.contains(test) || readings.containsKey(present)) {
       return;
     }
     Comparison written = Comparison.of(test);
-    Comparison turned = written != null && readsTime(written.right()) ? written.flipped() : written;
+    Comparison turned =
+        written != null && !readsTime(written.left()) && tests.readsTime(written.right())
+            ? written.flipped()
+            : written;
     Edge edge =
         turned == null || readsTime(turned.right())
             ? null
@@ -406,12 +449,24 @@ final class WeighedRange {
                 .ofTime(new Edge(turned.operation(), turned.right()));
     if (edge != null) {
       bounds.add(new Bound(edge, condition, depth));
-    } else if (turned != null && turned.isEquality() && looksUp(turned.right())) {
+    } else if (turned != null
+        && turned.isEquality()
+        && tests.readsTime(test)
+        && looksUp(turned.right())) {
       hidesRows = true;
-    } else if (!testsIn(test).stream()
-        .allMatch(each -> Expressions.reads(each, this::isOfSample))) {
+    } else if (tests.picksTimes(test)) {
       refuseUnlessGrouped(depth);
+    } else {
+      hidesRows |= tests.mayEndSeries(test, each -> isOfSample(each) || isLookedUpByTime(each));
     }
+  }
+
+  private boolean isLookedUpByTime(Column column) {
+    return lookups.stream()
+        .map(each -> each.getKey().with(Node.Side.LEFT, Node.ONE_ROW))
+        .anyMatch(join ->
+            Nodes.provides(join, column)
+                && Nodes.referenced(join).stream().anyMatch(times::contains));
   }
 
   /**
@@ -443,72 +498,49 @@ final class WeighedRange {
     hidesRows = true;
   }
 
-  private List<Expression> testsIn(Node tree) {
-    List<Expression> tests = new ArrayList<>();
-    Nodes.expressions(tree).forEach(each -> tests.addAll(testsIn(each)));
-    Nodes.inputs(tree).forEach(each -> tests.addAll(testsIn(each)));
-    return tests;
-  }
-
-  /** The innermost conditions that read the time. */
-  private List<Expression> testsIn(Expression value) {
-    List<Expression> tests = new ArrayList<>();
-    value.children().forEach(each -> tests.addAll(testsIn(each)));
-    return tests.isEmpty() && value.type() == ValueType.BOOLEAN && readsTime(value)
-        ? List.of(value)
-        : tests;
-  }
-
   private void walkBranches(Node.Union union, Depth depth) {
-    List<List<Bound>> branches = new ArrayList<>();
+    List<UnionRange.Branch> branches = new ArrayList<>();
     for (Projection branch : union.branches()) {
       WeighedRange inner = new WeighedRange(branch.input(), Expressions.columns(branch.outputs()));
       follow(branch.named(union.columns()), inner);
-      inner.read(depth);
+      TimeTests tests = inner.read(depth);
       partners.putAll(inner.partners);
+      otherTimes.addAll(Expressions.concat(inner.times, inner.otherTimes));
+      ofUnionsInParts.addAll(inner.ofUnionsInParts);
       hasOuterJoin |= inner.hasOuterJoin;
       hidesRows |= inner.hidesRows;
       endsUnevenly |= inner.endsUnevenly;
       // Rows that the statement lists beside a table's have no range of their own.
       if (!inner.bounds.isEmpty()
           || inner.times.stream().anyMatch(each -> isStored(inner.rows, each))) {
-        branches.add(inner.bounds);
+        branches.add(new UnionRange.Branch(inner.bounds, inner.choiceOfSeries(tests)));
       }
     }
-    addCommonBounds(branches, false);
-    addCommonBounds(branches, true);
-  }
-
-  /** A union has the bounds that its branches share, but none where one continues another. */
-  private void addCommonBounds(List<List<Bound>> branches, boolean ofEnd) {
-    List<Bound> all = branches.stream().flatMap(List::stream).toList();
-    Predicate<Edge> isSeam =
-        edge ->
-            all.stream()
-                .anyMatch(other ->
-                    other.edge.isEnd() != ofEnd && other.edge.value().equals(edge.value()));
-    List<Set<Edge>> outer =
-        branches.stream()
-            .map(each ->
-                each.stream()
-                    .map(Bound::edge)
-                    .filter(edge -> edge.isEnd() == ofEnd)
-                    .collect(Collectors.toSet()))
-            .filter(edges -> edges.stream().noneMatch(isSeam))
-            .distinct()
-            .toList();
-    all.stream()
-        .filter(bound ->
-            !outer.isEmpty() && outer.stream().allMatch(edges -> edges.contains(bound.edge)))
-        .forEach(bounds::add);
-    endsUnevenly |= ofEnd && outer.size() > 1;
-    if (outer.size() > 1 && outer.stream().noneMatch(Set::isEmpty)) {
-      throw unevenBranches();
+    UnionRange range = new UnionRange(branches);
+    bounds.addAll(range.bounds());
+    choiceOfUnions.addAll(range.choice());
+    endsUnevenly |= range.endsUnevenly();
+    if (range.hasParts()) {
+      ofUnionsInParts.addAll(union.columns());
     }
   }
 
-  static TallowException unevenBranches() {
-    return Errors.unsupported(
-        "a time-weighted aggregate over a UNION whose branches have different ranges (compute it in each branch, or let one start where another ends)");
+  /** The conditions and joins that are neither of the range nor only of the samples' values. */
+  private Set<Object> choiceOfSeries(TimeTests tests) {
+    Set<Column> ofRange =
+        Expressions.columns(bounds.stream().map(each -> each.edge().value()).toList());
+    Set<Object> choice =
+        UnionRange.choiceBy(
+            rows,
+            conditions.keySet().stream()
+                .filter(each ->
+                    !tests.readsTime(each)
+                        && Expressions.reads(each, column -> !isOfSample(column)))
+                .toList(),
+            partners.keySet().stream()
+                .filter(each -> ofRange.stream().noneMatch(Nodes.of(each)))
+                .toList());
+    choice.addAll(choiceOfUnions);
+    return choice;
   }
 }

@@ -8,6 +8,7 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.plan.WeighedRange.Bound;
 import io.tallow.sql.plan.WeighedRange.Depth;
 import io.tallow.sql.syntax.Errors;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +42,12 @@ public final class Weighings {
     if (aggregates.stream().anyMatch(each -> !each.time().equals(time))) {
       throw Errors.unsupported("time-weighted aggregates over different times in one SELECT");
     }
-    range = WeighedRange.of(group.input(), time, Nodes.readBy(group));
+    range =
+        WeighedRange.of(
+            group.input(),
+            time,
+            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(),
+            Nodes.readBy(group));
     bucket = ids.next(time.type());
     samples = group.input();
   }
@@ -88,10 +94,33 @@ public final class Weighings {
     if (isNeededAt(node)) {
       step =
           node instanceof Node.Group group
-              ? new Weighings(ids, group).weighed()
-              : withSeries((Node.Window) node, ids);
+              ? new Weighings(ids, (Node.Group) inPlainForm(group)).weighed()
+              : withSeries((Node.Window) inPlainForm(node), ids);
     }
     return Nodes.mapInputs(step, input -> resolve(input, ids));
+  }
+
+  /** Leaves fewer spellings of the same rows: no needless outer join, and no union of unions. */
+  private static Node inPlainForm(Node node) {
+    return Nodes.upwards(OuterJoins.simplified(node, List.of()), Weighings::flattened);
+  }
+
+  private static Node flattened(Node step) {
+    if (!(step instanceof Node.Union union)) {
+      return step;
+    }
+    List<Projection> branches = new ArrayList<>();
+    for (Projection branch : union.branches()) {
+      if (branch.input() instanceof Node.Union(var columns, var inner)) {
+        for (Projection part : inner) {
+          Map<Column, Expression> values = part.named(columns);
+          branches.add(branch.map(_ -> part.input(), each -> Expressions.replace(each, values)));
+        }
+      } else {
+        branches.add(branch);
+      }
+    }
+    return new Node.Union(union.columns(), branches);
   }
 
   private static Node withSeries(Node.Window window, ColumnIds ids) {
@@ -101,7 +130,7 @@ public final class Weighings {
       WindowCall call = each.getValue();
       if (call.reduction() instanceof Reduction.TimeWeighted weighted) {
         Projection series =
-            new SeriesOfRows(ids)
+            new SeriesOfRows(ids, Set.of())
                 .find(
                     rows,
                     weighted.time(),
@@ -127,7 +156,7 @@ public final class Weighings {
     List<Bound> bounds =
         range.bounds().stream().filter(each -> each.depth() != Depth.GROUPED).toList();
     Projection series =
-        new SeriesOfRows(ids)
+        new SeriesOfRows(ids, range.ofUnionsInParts())
             .find(
                 without(
                     group.input(),
@@ -143,10 +172,8 @@ public final class Weighings {
       samples = Nodes.where(samples, List.of(Expressions.isPresent(time)));
     }
     List<Node.Edge> edges =
-        bounds.stream()
-            .map(each -> new Node.Edge(each.edge().operation(), aboveSamples(each.edge().value())))
-            .toList();
-    List<Expression> ends = ends();
+        bounds.stream().map(each -> each.edge().map(this::aboveSamples)).toList();
+    List<Node.Edge> ends = ends();
     Map<Column, Reduction> reductions = group.reductions();
     var whole = new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, reductions);
     if (bounds.stream()
@@ -183,7 +210,7 @@ public final class Weighings {
   private static Node without(Node node, Set<Expression> dropped) {
     if (node instanceof Node.Group
         || node instanceof Node.Window
-        || (node instanceof Node.Top top && (top.offset() > 0 || top.count() != Node.NO_LIMIT))) {
+        || (node instanceof Node.Top top && !top.keepsAll())) {
       return node;
     }
     if (node instanceof Node.Join join && join.kind().keepsLeftAsItIs()) {
@@ -201,12 +228,12 @@ public final class Weighings {
   }
 
   /** A last value must not hold past a time from which on a subquery hides the rows. */
-  private List<Expression> ends() {
+  private List<Node.Edge> ends() {
     if (aggregates.stream().noneMatch(each -> each.span() == Aggregate.Function.HELD_SPAN)) {
       return List.of();
     }
     if (range.endsUnevenly()) {
-      throw WeighedRange.unevenBranches();
+      throw UnionRange.unevenBranches();
     }
     List<Bound> all = range.bounds().stream().filter(each -> each.edge().isEnd()).toList();
     List<Bound> known =
@@ -221,7 +248,7 @@ public final class Weighings {
     }
     return known.stream()
         .filter(each -> each.depth() == Depth.GROUPED)
-        .map(each -> aboveSamples(each.edge().value()))
+        .map(each -> each.edge().map(this::aboveSamples))
         .toList();
   }
 

@@ -9,31 +9,15 @@ import io.tallow.model.expression.Operation;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.OuterJoins;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Moves conditions into and below a join, and makes the join simpler where they allow it. */
 final class JoinFilters {
-
-  /** Null when any operand is. */
-  private static final Set<Operation> STRICT =
-      EnumSet.of(
-          Operation.EQUAL,
-          Operation.NOT_EQUAL,
-          Operation.LESS,
-          Operation.LESS_OR_EQUAL,
-          Operation.GREATER,
-          Operation.GREATER_OR_EQUAL,
-          Operation.IN,
-          Operation.NOT,
-          Operation.CAST,
-          Operation.LIKE);
-
   private JoinFilters() {}
 
   static Node push(Node.Join join, List<Expression> above) {
@@ -71,9 +55,9 @@ final class JoinFilters {
 
   /** A simpler step that gives the same rows under these conditions, or null. */
   private static @Nullable Node simpler(Node.Join join, List<Expression> above) {
-    Column mark = join.mark();
     return switch (join.kind()) {
       case MARK -> {
+        Column mark = requireNonNull(join.mark());
         if (above.contains(mark)) {
           Expression test = join.test();
           Node.Join tested =
@@ -83,51 +67,17 @@ final class JoinFilters {
                       join.left(), join.right(), Filters.both(join.conditions(), List.of(test)));
           yield marked(tested.as(Node.Kind.SEMI, null, null), mark, Constant.TRUE);
         }
-        boolean absent = above.contains(Expressions.test(Operation.NOT, requireNonNull(mark)));
+        boolean absent = above.contains(Expressions.test(Operation.NOT, mark));
         yield absent && join.test() == null
             ? marked(join.as(Node.Kind.ANTI, null, null), mark, Constant.FALSE)
             : null;
       }
-      case LEFT ->
-          refuseNulls(above, join.right())
-              ? marked(join.as(Node.Kind.INNER, null, null), mark, Constant.TRUE)
-              : null;
-      case FULL -> {
-        if (refuseNulls(above, join.left())) {
-          yield join.as(Node.Kind.LEFT, null, null);
-        }
-        yield refuseNulls(above, join.right())
-            ? Node.Join.of(
-                Node.Kind.LEFT,
-                /* left= */ join.right(),
-                /* right= */ join.left(),
-                join.conditions())
-            : null;
-      }
+      case LEFT, FULL -> OuterJoins.simpler(join, above);
       default -> null;
     };
   }
 
-  private static Node marked(Node join, @Nullable Column mark, Constant value) {
-    return mark == null ? join : new Node.Compute(join, Map.of(mark, value));
-  }
-
-  /** Whether the conditions fail where all columns of a side are null. */
-  private static boolean refuseNulls(List<Expression> conditions, Node side) {
-    for (Expression condition : conditions) {
-      Expression present =
-          Expressions.operandOf(Operation.IS_NULL, Expressions.operandOf(Operation.NOT, condition));
-      if (becomesNull(present == null ? condition : present, side)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean becomesNull(Expression expression, Node side) {
-    return expression instanceof Expression.Call call
-        ? STRICT.contains(call.operation())
-            && call.arguments().stream().anyMatch(operand -> becomesNull(operand, side))
-        : expression instanceof Column column && Nodes.provides(side, column);
+  private static Node marked(Node join, Column mark, Constant value) {
+    return new Node.Compute(join, Map.of(mark, value));
   }
 }

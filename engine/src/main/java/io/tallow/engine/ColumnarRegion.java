@@ -619,7 +619,7 @@ final class ColumnarRegion implements RegionStore {
 
     private CompletableFuture<ObjectName> writeManifest(Manifest contents) {
       return folder
-          .write(contents.encode())
+          .writeManifest(contents.encode())
           .thenApply(name -> {
             written = new Written(name, contents);
             return name;

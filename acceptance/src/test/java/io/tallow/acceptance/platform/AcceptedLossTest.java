@@ -1,5 +1,7 @@
 package io.tallow.acceptance.platform;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.check.cluster.LocalCluster;
@@ -148,6 +150,51 @@ class AcceptedLossTest {
     goOnFromTheCopy();
 
     assertThat(client.execute("north", "SELECT sum(v) FROM t").real(0, 0)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOldLogDoesNotUndoALaterCorrection(boolean underAnotherOwner) throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north WITH (regions = 1)");
+    // This table keeps the log from being trimmed.
+    client.store("north", "unflushed v=1 1");
+    client.store("north", "t,k=first v=1 1");
+    copyTheFolder();
+    client.store("north", "t,k=deleted v=2 1\nt,k=updated v=4 1");
+    if (underAnotherOwner) {
+      cluster.kill("storage-1");
+      cluster.restart("storage-1");
+    }
+    client.execute("north", "DELETE FROM t WHERE k = 'deleted'");
+    client.execute("north", "UPDATE t SET v = 8 WHERE k = 'updated'");
+    client.store("north", "t,k=logged v=16 1");
+    if (underAnotherOwner) {
+      order("/admin/flush?db=north&table=t");
+    }
+    goOnFromTheCopy();
+
+    assertThat(countAndSum()).isEqualTo("[[3, 25.0]]");
+    client.store("north", "t,k=later v=32 1");
+    cluster.kill("storage-1");
+    cluster.restart("storage-1");
+    assertThat(countAndSum()).isEqualTo("[[4, 57.0]]");
+  }
+
+  @Test
+  void norDoesItIfAFailoverEndsBeforeTheDisksAreSurveyed() throws Exception {
+    foundWithOneRegion();
+    cluster.run("up", "--storage=2");
+    copyTheFolder();
+    client.store("north", "t,k=deleted v=2 1");
+    client.execute("north", "DELETE FROM t WHERE k = 'deleted'");
+    client.store("north", "t,k=logged v=4 1");
+    String owner = client.execute(null, "SELECT node FROM system.regions").text(0, 0);
+    cluster.pause("coordinator-1");
+    cluster.kill(owner);
+    goOnFromTheCopy();
+
+    assertThat(countAndSum()).isEqualTo("[[41, 44.0]]");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.model.FlushMark;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
@@ -36,6 +37,7 @@ final class HeldFolder {
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
   private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
+  private @Nullable FlushMark mark;
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -56,6 +58,11 @@ final class HeldFolder {
   /** The newest that was found, or else the known one. */
   @Nullable ObjectName manifest() {
     return manifest;
+  }
+
+  /** The mark of the manifest that was found, if it has one. */
+  @Nullable FlushMark mark() {
+    return mark;
   }
 
   @Nullable SplitNote note() {
@@ -121,15 +128,14 @@ final class HeldFolder {
     return read(next)
         .handle((bytes, failure) -> {
           isUnread |= failure != null;
-          return failure == null && FrameChecksum.isOneFrame(bytes);
-        })
-        .thenCompose(isManifest -> {
-          if (!isManifest) {
+          if (failure != null || !FrameChecksum.isOneFrame(bytes)) {
             return findManifestBefore(next);
           }
           manifest = next;
+          mark = FlushMark.of(bytes);
           return completedFuture(Done.DONE);
-        });
+        })
+        .thenCompose(found -> found);
   }
 
   private CompletableFuture<byte[]> read(ObjectName name) {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.model.FlushMark;
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -131,9 +132,13 @@ final class LostSplits {
               parent.contents().disks(),
               child.note.origin()));
       // If it had the parent's owner, that one's log is then replayed for it.
-      changes.add(
-          new Change.RegionFilled(
-              id, child.folder.manifest(), parent.lease(), child.lastSignOfLife().epoch()));
+      ObjectName manifest = child.folder.manifest();
+      FlushMark mark = child.folder.mark();
+      long epoch = child.lastSignOfLife().epoch();
+      changes.add(new Change.RegionFilled(id, manifest, parent.lease(), epoch));
+      if (manifest != null && mark != null) {
+        changes.add(LostFlushes.commit(id, parent.lease(), epoch, manifest, mark));
+      }
       if (!parent.hidden()) {
         changes.add(new Change.RegionShown(id));
       }

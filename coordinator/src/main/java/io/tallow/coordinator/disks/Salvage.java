@@ -1,5 +1,6 @@
 package io.tallow.coordinator.disks;
 
+import io.tallow.model.FlushMark;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
@@ -88,8 +89,11 @@ public final class Salvage {
           region.hidden() && !isKept(region) ? List.of() : splits.replace(region, folder);
       Contents contents = region.contents();
       ObjectName manifest = folder.manifest();
+      FlushMark mark = folder.mark();
       if (!split.isEmpty()) {
         changes.addAll(split);
+      } else if (manifest != null && mark != null) {
+        changes.addAll(LostFlushes.repeat(state, region, manifest, mark));
       } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
         boolean flushed = isReplayTrimmed(region, firstEntries);

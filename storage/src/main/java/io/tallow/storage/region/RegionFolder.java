@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import io.tallow.model.FlushMark;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -26,6 +27,7 @@ public final class RegionFolder implements RegionObjects {
   private final long epoch;
   private Placement placement;
   private Placement rewritePlacement;
+  private @Nullable FlushMark rewriteMark;
   private @Nullable ObjectName manifest;
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
@@ -62,7 +64,8 @@ public final class RegionFolder implements RegionObjects {
   }
 
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
-  public long beginRewrite() {
+  public long beginRewrite(@Nullable FlushMark mark) {
+    rewriteMark = mark;
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
     return placement.version();
@@ -121,16 +124,23 @@ public final class RegionFolder implements RegionObjects {
 
   @Override
   public CompletableFuture<ObjectName> write(byte[] bytes) {
-    return onLoop(() -> {
-      ObjectName name = new ObjectName(epoch, nextSequence++);
-      writtenBytes += bytes.length;
-      CompletableFuture<ObjectName> put =
-          services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
-      puts.put(name, put);
-      put.whenComplete((_, _) -> puts.remove(name));
-      abortOutdatedPuts();
-      return put;
-    });
+    return onLoop(() -> put(bytes));
+  }
+
+  @Override
+  public CompletableFuture<ObjectName> writeManifest(byte[] bytes) {
+    return onLoop(() -> put(rewriteMark == null ? bytes : rewriteMark.addTo(bytes)));
+  }
+
+  private CompletableFuture<ObjectName> put(byte[] bytes) {
+    ObjectName name = new ObjectName(epoch, nextSequence++);
+    writtenBytes += bytes.length;
+    CompletableFuture<ObjectName> put =
+        services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
+    puts.put(name, put);
+    put.whenComplete((_, _) -> puts.remove(name));
+    abortOutdatedPuts();
+    return put;
   }
 
   /** Their rewrite can no longer commit, and must not hold others up by waiting for dead disks. */

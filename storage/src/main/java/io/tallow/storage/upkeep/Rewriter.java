@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.model.FlushMark;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
@@ -278,7 +279,7 @@ public final class Rewriter {
       RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
-    long placementVersion = folder.beginRewrite();
+    long placementVersion = folder.beginRewrite(markFor(flushedBefore));
     return services
         .loop()
         .adopt(rewrite.write())
@@ -311,6 +312,13 @@ public final class Rewriter {
             folder.refused();
           }
         });
+  }
+
+  private @Nullable FlushMark markFor(@Nullable Long flushedBefore) {
+    if (flushedBefore != null) {
+      return new FlushMark(lease, flushedBefore);
+    }
+    return region.tail().isInherited() ? null : new FlushMark(lease, region.tail().flushedBefore());
   }
 
   /** Asks until it knows, because no other rewrite can start while this one's fate is open. */

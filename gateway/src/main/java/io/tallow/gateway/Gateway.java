@@ -191,9 +191,9 @@ public final class Gateway {
     return isReady() && !http.isStopping() && router.isFit();
   }
 
-  /** Whether the catalog is loaded. Any thread may ask. */
+  /** Whether the catalog is loaded, and its tokens can be trusted. Any thread may ask. */
   public boolean isReady() {
-    return router.mirror().isLoaded();
+    return router.mirror().isLoaded() && authenticator.isReady();
   }
 
   /** Call it on the loop. */

@@ -46,6 +46,7 @@ abstract class GatewayOnPorts {
   Database north;
   Gateway gateway;
   Network leader;
+  boolean startsWithoutLeader;
   @TempDir private Path folder;
 
   void start(String rootToken, long memoryBytes) throws IOException {
@@ -60,6 +61,7 @@ abstract class GatewayOnPorts {
       storage = new StandInStorage(transport.network(loop, owner.address()));
       leader = transport.network(loop, coordinatorAddress);
       coordinator = new StandInCoordinator(loop, leader, List.of(owner));
+      coordinator.isFollower = startsWithoutLeader;
       north = coordinator.addDatabase("north", Database.Options.DEFAULT);
       coordinator.addDatabase("south", Database.Options.DEFAULT);
     });

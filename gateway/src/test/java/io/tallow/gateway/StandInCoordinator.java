@@ -47,6 +47,9 @@ public final class StandInCoordinator {
   /** Listings of procedures are answered once this is complete. */
   public CompletableFuture<Void> listingGate = completedFuture(null);
 
+  /** Whether it only follows, and so can confirm no catalog. */
+  boolean isFollower;
+
   private final Loop loop;
   private final List<NodeIdentity> owners;
   private final TreeMap<Long, Object> entries = new TreeMap<>();
@@ -158,7 +161,9 @@ public final class StandInCoordinator {
 
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof FetchCatalog fetch) {
-      return fetch(fetch);
+      return isFollower && fetch.linearizable()
+          ? CompletableFuture.failedFuture(new TallowException(ErrorCode.NOT_LEADER, "no leader"))
+          : fetch(fetch);
     }
     if (request instanceof CoordinatorRequest.TakeTicket) {
       return CompletableFuture.completedFuture(new CoordinatorRequest.Ticket(1, 1));

@@ -21,7 +21,7 @@ public final class Authenticator {
   private final Principal root;
 
   /** A gateway's first catalog may come from a follower that has missed the drop of a token. */
-  private boolean confirmedOnce;
+  private volatile boolean confirmedOnce;
 
   /** Without a root token, everyone has every right. */
   public Authenticator(CatalogMirror mirror, @Nullable String rootToken) {
@@ -48,6 +48,11 @@ public final class Authenticator {
 
   public boolean needsToken() {
     return rootHash != null;
+  }
+
+  /** Whether it can admit a tenant without asking a leader. Any thread may ask. */
+  public boolean isReady() {
+    return confirmedOnce || !needsToken();
   }
 
   /** Only hashes are compared, so the time that it takes reveals nothing of a secret. */

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a manifest holds all that its region logged before an entry of its writer's log, and
- * all that earlier owners logged. The coordinator normally knows that, and reads the mark only after
- * an accepted loss. It follows the manifest's contents, where earlier releases do not look.
+ * all that earlier owners logged. The coordinator normally knows that, and reads the mark only
+ * after an accepted loss. It follows the manifest's contents, where earlier releases do not look.
  */
 public record FlushMark(long lease, long beforeEntry) {
   private static final long SIGNATURE = 0x9e3d_466c_7573_68b7L;
@@ -30,6 +30,7 @@ public record FlushMark(long lease, long beforeEntry) {
       return null;
     }
     return new FlushMark(
-        Bytes.getLong(manifest, start + Long.BYTES), Bytes.getLong(manifest, start + 2 * Long.BYTES));
+        Bytes.getLong(manifest, start + Long.BYTES),
+        Bytes.getLong(manifest, start + 2 * Long.BYTES));
   }
 }

@@ -17,6 +17,8 @@ import java.security.KeyStore;
 import java.security.SecureRandom;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
@@ -48,6 +50,15 @@ public final class CredentialsCommand implements Callable<Integer> {
   /** The key store insists on a password. The file's permissions are what protects it. */
   private static final String PASSWORD = "tallow";
 
+  private static final Duration NODE_LIFE = Duration.ofDays(3650);
+
+  /** Hosts and clients trust these certificates themselves, so each renewal must reach them all. */
+  private static final Duration TRUSTED_LIFE = NODE_LIFE.multipliedBy(10);
+
+  private static final List<String> AUTHORITY_USES =
+      List.of("-ext", "bc:critical=ca:true", "-ext", "ku:critical=keyCertSign");
+  private static final List<String> MONITOR_USES = List.of("-ext", "eku=clientAuth");
+
   @Option(
       names = "--dir",
       required = true,
@@ -78,21 +89,18 @@ public final class CredentialsCommand implements Callable<Integer> {
             .map(host -> (isAddress(host) ? "ip:" : "dns:") + host)
             .collect(Collectors.joining(","));
     prepareFolder();
+    prolong("authority", Credentials.AUTHORITY, AUTHORITY_USES);
 
     // Keytool refuses to replace an alias, so each certificate gets a new one.
     String alias = "node-" + UUID.randomUUID();
     generate(
         alias,
         "CN=Tallow node",
-        "-signer",
-        "authority",
-        "-ext",
-        "san=" + names,
-        "-ext",
-        "eku=serverAuth,clientAuth");
+        NODE_LIFE,
+        List.of(
+            "-signer", "authority", "-ext", "san=" + names, "-ext", "eku=serverAuth,clientAuth"));
 
-    KeyStore keys =
-        KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+    KeyStore keys = keys();
     write(Credentials.AUTHORITY, pem("CERTIFICATE", keys.getCertificate("authority").getEncoded()));
     write(Credentials.CERTIFICATE, pem("CERTIFICATE", keys.getCertificate(alias).getEncoded()));
     write(
@@ -100,6 +108,11 @@ public final class CredentialsCommand implements Callable<Integer> {
         pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
     if (!Files.exists(folder.resolve(Credentials.MONITOR))) {
       makeMonitor();
+    } else {
+      String monitor = keys.getCertificateAlias(read(Credentials.MONITOR));
+      if (monitor != null) {
+        prolong(monitor, Credentials.MONITOR, MONITOR_USES);
+      }
     }
     if (!Files.exists(folder.resolve(ROOT_TOKEN))) {
       byte[] secret = new byte[32];
@@ -137,16 +150,36 @@ public final class CredentialsCommand implements Callable<Integer> {
 
   private Set<String> presentNames() throws IOException, GeneralSecurityException {
     Set<String> names = new LinkedHashSet<>();
-    Path file = folder.resolve(Credentials.CERTIFICATE);
-    if (Files.exists(file)) {
-      try (InputStream in = Files.newInputStream(file)) {
-        var present =
-            (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-        Objects.requireNonNullElse(present.getSubjectAlternativeNames(), List.<List<?>>of())
-            .forEach(typeAndName -> names.add(spelling(typeAndName.get(1).toString())));
-      }
+    if (Files.exists(folder.resolve(Credentials.CERTIFICATE))) {
+      X509Certificate present = read(Credentials.CERTIFICATE);
+      Objects.requireNonNullElse(present.getSubjectAlternativeNames(), List.<List<?>>of())
+          .forEach(typeAndName -> names.add(spelling(typeAndName.get(1).toString())));
     }
     return names;
+  }
+
+  private X509Certificate read(String file) throws IOException, GeneralSecurityException {
+    try (InputStream in = Files.newInputStream(folder.resolve(file))) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+
+  private KeyStore keys() throws IOException, GeneralSecurityException {
+    return KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+  }
+
+  /**
+   * Signs a trusted certificate anew if it would end before a new node certificate. It keeps its
+   * name and key, so the copies that are in use work until their own end.
+   */
+  private void prolong(String alias, String file, List<String> uses)
+      throws IOException, GeneralSecurityException {
+    Instant end = ((X509Certificate) keys().getCertificate(alias)).getNotAfter().toInstant();
+    if (end.isBefore(Instant.now().plus(NODE_LIFE))) {
+      sign(List.of("-selfcert"), alias, TRUSTED_LIFE, uses);
+      write(file, pem("CERTIFICATE", keys().getCertificate(alias).getEncoded()));
+      System.out.printf("Renewed %s too. Replace every copy of it before %s.%n", file, end);
+    }
   }
 
   private static String spelling(String host) {
@@ -162,9 +195,8 @@ public final class CredentialsCommand implements Callable<Integer> {
   /** The authority does not sign it, since an older release takes all that it signed for nodes. */
   private void makeMonitor() throws IOException, GeneralSecurityException {
     String alias = "monitor-" + UUID.randomUUID();
-    generate(alias, "CN=Tallow monitor", "-ext", "eku=clientAuth");
-    KeyStore keys =
-        KeyStore.getInstance(folder.resolve(KEY_STORE).toFile(), PASSWORD.toCharArray());
+    generate(alias, "CN=Tallow monitor", TRUSTED_LIFE, MONITOR_USES);
+    KeyStore keys = keys();
     write(
         "monitor.key", pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
     write(Credentials.MONITOR, pem("CERTIFICATE", keys.getCertificate(alias).getEncoded()));
@@ -181,38 +213,29 @@ public final class CredentialsCommand implements Callable<Integer> {
     }
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     generate(
-        "authority",
-        "CN=Tallow authority " + ClusterIds.random(),
-        "-ext",
-        "bc:critical=ca:true",
-        "-ext",
-        "ku:critical=keyCertSign");
+        "authority", "CN=Tallow authority " + ClusterIds.random(), TRUSTED_LIFE, AUTHORITY_USES);
     keepPrivate(folder.resolve(KEY_STORE));
   }
 
-  private void generate(String alias, String subject, String... extra) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-groupname",
-                "secp256r1",
-                "-startdate",
-                "-1d",
-                "-validity",
-                "3650",
-                "-keystore",
-                folder.resolve(KEY_STORE).toString(),
-                "-storepass",
-                PASSWORD,
-                "-alias",
-                alias,
-                "-dname",
-                subject));
-    command.addAll(List.of(extra));
+  private void generate(String alias, String subject, Duration life, List<String> uses)
+      throws IOException {
+    sign(
+        List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1", "-dname", subject),
+        alias,
+        life,
+        uses);
+  }
+
+  private void sign(List<String> action, String alias, Duration life, List<String> uses)
+      throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(action);
+    command.addAll(List.of("-alias", alias, "-startdate", "-1d"));
+    command.addAll(List.of("-validity", Long.toString(life.toDays())));
+    command.addAll(
+        List.of("-keystore", folder.resolve(KEY_STORE).toString(), "-storepass", PASSWORD));
+    command.addAll(uses);
     Programs.run(command);
   }
 

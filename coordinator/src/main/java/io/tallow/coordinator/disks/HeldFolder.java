@@ -1,10 +1,10 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.model.FlushMark;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;

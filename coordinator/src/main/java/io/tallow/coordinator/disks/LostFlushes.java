@@ -20,7 +20,8 @@ final class LostFlushes {
 
   private LostFlushes() {}
 
-  static List<Change> repeat(ClusterState state, Region region, ObjectName manifest, FlushMark mark) {
+  static List<Change> repeat(
+      ClusterState state, Region region, ObjectName manifest, FlushMark mark) {
     if (region.lease() == Tenure.NO_OWNER || manifest.epoch() >= region.epoch()) {
       return List.of(commit(region.id(), region.lease(), region.epoch(), manifest, mark));
     }

@@ -1,11 +1,11 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.model.FlushMark;
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
+import io.tallow.model.FlushMark;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.disks;
 
-import io.tallow.model.FlushMark;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.state.Change;
@@ -11,6 +10,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest.HeldEntries;

@@ -1,8 +1,8 @@
 package io.tallow.storage.region;
 
-import io.tallow.model.FlushMark;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TallowException;

@@ -1,8 +1,8 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.model.FlushMark;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.FlushMark;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;

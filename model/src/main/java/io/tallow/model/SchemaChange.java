@@ -172,16 +172,28 @@ public sealed interface SchemaChange {
    *
    * @param seen what the client found under each name that the changes use
    * @param databaseId the database in which it found those, or 0 for whichever has the name
+   * @param rowsPlusOne if the block is one statement, the count for its repeats, which its
+   *     procedure's result keeps. It is one more than the rows, since 0 means unknown.
    */
   @Since(5)
   record Block(
       String database,
       List<SchemaChange> changes,
       List<SeenTable> seen,
-      @Since(value = 5, hint = true) long databaseId)
+      @Since(value = 5, hint = true) long databaseId,
+      @Since(value = 5, hint = true) long rowsPlusOne)
       implements SchemaChange {
+    public Block(
+        String database, List<SchemaChange> changes, List<SeenTable> seen, long databaseId) {
+      this(database, changes, seen, databaseId, 0);
+    }
+
     public Block(String database, List<SchemaChange> changes, List<SeenTable> seen) {
       this(database, changes, seen, 0);
+    }
+
+    public Block reporting(long rows) {
+      return new Block(database, changes, seen, databaseId, rows + 1);
     }
 
     /** A single statement, which acts on whatever has its names when its turn comes. */

@@ -1,5 +1,8 @@
 package io.tallow.model;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * One run of a statement that writes rows under an idempotency key.
  *
@@ -8,6 +11,7 @@ package io.tallow.model;
  */
 public record StatementTry(long id, Phase phase, String outcome) {
   private static final int LONGEST_OUTCOME = 200;
+  private static final Pattern INSERTED = Pattern.compile("INSERT 0 (\\d+)");
 
   public enum Phase {
     BEGUN,
@@ -39,5 +43,29 @@ public record StatementTry(long id, Phase phase, String outcome) {
       case FAILED -> phase == Phase.SUCCEEDED;
       case HARMLESS -> id != known.id;
     };
+  }
+
+  /** How many rows it reported. Throws what a repeat must be told if that is not known. */
+  public long insertedRows() {
+    Matcher tag = INSERTED.matcher(outcome);
+    if (phase != Phase.SUCCEEDED || !tag.matches()) {
+      throw refusalOfRepeat();
+    }
+    return Long.parseLong(tag.group(1));
+  }
+
+  /** The error for a later try that can neither run nor share this one's outcome. */
+  public TallowException refusalOfRepeat() {
+    String first =
+        "this statement was not run again, since its first try under this Idempotency-Key ";
+    return new TallowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        switch (phase) {
+          case SUCCEEDED ->
+              "this statement was not run, since its text has succeeded under this Idempotency-Key, perhaps with another db";
+          case FAILED -> first + "failed and may have stored rows: " + outcome;
+          case BEGUN, HARMLESS ->
+              first + "may have stored rows, and is still running or has lost its gateway";
+        });
   }
 }

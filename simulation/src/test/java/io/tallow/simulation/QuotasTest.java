@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota counts only what was taken under it. */
 final class QuotasTest {
@@ -41,11 +40,22 @@ final class QuotasTest {
   }
 
   @Test
-  @ExpectedToFail("an upsert only rehearses its write")
   void theSeriesOfUpsertsCount() {
     run("ALTER DATABASE south SET (max_series = 1)");
     run("INSERT INTO t VALUES ('2020-01-01', 'a', 1) ON CONFLICT DO NOTHING");
     assertThat(write("t,k=b v=1i 1")).isEqualTo(400);
+  }
+
+  @Test
+  void anUpsertPaysOnceForItsSamples() {
+    run("CREATE TABLE assets (id BIGINT PRIMARY KEY, n BIGINT)");
+    String upsert =
+        "INSERT INTO assets SELECT n, n FROM generate_series(1, 100) n ON CONFLICT (id) DO UPDATE SET n = assets.n + 1";
+    run(upsert);
+    run("ALTER DATABASE south SET (max_samples_per_second = 1)");
+
+    assertThat(stage.await(client.sql(DATABASE, upsert)).error()).isEmpty();
+    assertThat(stage.await(client.sql(DATABASE, upsert)).error()).contains("quota");
   }
 
   @Test

@@ -292,6 +292,19 @@ final class RepeatedInsertTest {
     assertThat(decide(INCREMENT).status()).isEqualTo(200);
   }
 
+  @Test
+  void anUpsertRunsOnceBeforeVersion5() {
+    stage = RebootedCoordinatorsTest.atVersion(4);
+    client = new TextClient(stage.world, stage.cluster);
+    run("CREATE DATABASE south");
+    run("CREATE TABLE visits (time TIMESTAMPTZ PRIMARY KEY)");
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(decide("INSERT INTO visits VALUES (now()) ON CONFLICT DO NOTHING").error())
+          .isEmpty();
+    }
+    assertThat(run("SELECT count(*) FROM visits")).isEqualTo("[[1]]");
+  }
+
   private boolean isNoted(String statement) {
     var key = new StatementKeys.Key(DATABASE, "key of " + statement);
     return stage.state().statementKeys().find(key) != null;

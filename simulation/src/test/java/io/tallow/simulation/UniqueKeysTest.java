@@ -2,10 +2,10 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Role;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements that concern both a row's key and its unique column. */
 final class UniqueKeysTest extends SqlStage {
@@ -17,7 +17,6 @@ final class UniqueKeysTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("the given row takes the stored row's key")
   void excludedHasTheGivenKey() {
     run("INSERT INTO parts VALUES (7, 'a', 0) ON CONFLICT (code) DO UPDATE SET n = EXCLUDED.id");
     assertThat(rows("SELECT id, n FROM parts")).hasToString("[[1, 7]]");
@@ -30,6 +29,41 @@ final class UniqueKeysTest extends SqlStage {
       stage.world.runFor(Duration.ofNanos(delay * 500_000L));
       stage.world.await(client.sql(DATABASE, "INSERT INTO parts VALUES (-1, 'a', 0)"));
       stage.world.await(update);
+      assertThat(count("parts")).isOne();
+    }
+  }
+
+  @Test
+  void anUpsertGivesTheRowItsNewKey() {
+    assertThat(
+            rows(
+                "INSERT INTO parts VALUES (7, 'a', 5), (8, 'b', 6) ON CONFLICT (code) DO UPDATE SET id = EXCLUDED.id WHERE parts.id <> EXCLUDED.id RETURNING id, n"))
+        .hasToString("[[7, 0], [8, 6]]");
+    assertThat(rows("SELECT * FROM parts ORDER BY id")).hasToString("[[7, a, 0], [8, b, 6]]");
+    assertThat(
+            errorOf(
+                "INSERT INTO parts VALUES (8, 'a', 1) ON CONFLICT (code) DO UPDATE SET id = EXCLUDED.id, n = EXCLUDED.n"))
+        .contains("duplicate key");
+  }
+
+  @Test
+  void aNamedIndexDoesNotExcuseARepeatedKey() {
+    assertThat(
+            errorOf(
+                "INSERT INTO parts VALUES (2, 'b', 0), (2, 'c', 0) ON CONFLICT (code) DO NOTHING"))
+        .contains("duplicate key");
+  }
+
+  @Test
+  void aKeyChangeThatOneRegionHearsOfLateLetsNoDuplicateIn() {
+    stage.world.links().allowRelays(false);
+    var slow = stage.cluster.machines(Role.STORAGE).getFirst();
+    stage.world.links().impair(stage.leader().address(), slow.address(), Duration.ofMillis(100), 0);
+    for (int round = 0; round < 20; round++) {
+      var update = client.sql(DATABASE, "UPDATE parts SET id = id + 1");
+      while (!update.isDone()) {
+        stage.world.await(client.sql(DATABASE, "INSERT INTO parts VALUES (-1, 'a', 0)"));
+      }
       assertThat(count("parts")).isOne();
     }
   }

@@ -78,24 +78,12 @@ final class Repeats {
       String command = first.outcome().split(FROM, 2)[0];
       return first.outcome().equals(command + source)
           ? completedFuture(Result.done(command))
-          : failedFuture(
-              new TallowException(
-                  ErrorCode.OUTCOME_UNKNOWN,
-                  "this statement was not run, since its text has succeeded under this Idempotency-Key, perhaps with another db"));
+          : failedFuture(first.refusalOfRepeat());
     }
     CompletableFuture<?> current =
         rows.isLiteral() ? session.backend().refreshCatalog() : completedFuture(this);
-    return current.thenCompose(
-        _ -> rows.isRepeatable(session) ? attempt(own, source) : failedFuture(notRunAgain(first)));
-  }
-
-  private static TallowException notRunAgain(StatementTry first) {
-    return new TallowException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "this statement was not run again, since its first try under this Idempotency-Key "
-            + (first.phase() == Phase.FAILED
-                ? "failed and may have stored rows: " + first.outcome()
-                : "may have stored rows, and is still running or has lost its gateway"));
+    return current.thenCompose(_ ->
+        rows.isRepeatable(session) ? attempt(own, source) : failedFuture(first.refusalOfRepeat()));
   }
 
   private CompletableFuture<Result> attempt(KeyedTry own, String source) {

@@ -1,5 +1,6 @@
 package io.tallow.sql;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TableSchema;
@@ -108,36 +109,39 @@ public final class SqlEngine {
           if (statement instanceof SessionCommand.Empty) {
             throw Errors.syntax("the statement is empty");
           }
-          Supplier<CompletableFuture<Result>> work =
-              () ->
-                  run(session, statement, arguments, idempotencyKey)
-                      .thenCompose(result ->
-                          commitOwnBlock(
-                                  session,
-                                  statement instanceof Modification ? idempotencyKey : null)
-                              .thenApply(_ -> result));
-          return switch (statement) {
-            case Statement.Insert insert ->
-                new Repeats(session, insert, work).run(insert.table(), idempotencyKey);
-            case Statement.InsertQuery insert ->
-                new Repeats(session, insert, work).run(insert.into().table(), idempotencyKey);
-            default -> {
-              session.setSafeToRepeat(!(statement instanceof Definition) || idempotencyKey != null);
-              yield work.get();
-            }
-          };
+          return forThisCluster(session, statement)
+              .thenCompose(runnable -> runOnce(session, runnable, arguments, idempotencyKey));
         });
   }
 
-  /** A write to a table with a serial column or a unique index has made itself a block. */
-  private static CompletableFuture<?> commitOwnBlock(
-      Session session, @Nullable String idempotencyKey) {
+  /** A plain INSERT holds its key while it runs. Any other statement gives it to its procedure. */
+  private CompletableFuture<Result> runOnce(
+      Session session, Statement statement, List<Argument> arguments, @Nullable String key) {
+    Supplier<CompletableFuture<Result>> write =
+        () -> runAndCommit(session, statement, arguments, null);
+    return switch (statement) {
+      case Statement.Insert insert -> new Repeats(session, insert, write).run(insert.table(), key);
+      case Statement.InsertQuery insert ->
+          new Repeats(session, insert, write).run(insert.into().table(), key);
+      default -> {
+        session.setSafeToRepeat(!(statement instanceof Definition) || key != null);
+        yield runAndCommit(session, statement, arguments, key);
+      }
+    };
+  }
+
+  /** A write to a table with a serial column or a unique index makes itself a block. */
+  private CompletableFuture<Result> runAndCommit(
+      Session session, Statement statement, List<Argument> arguments, @Nullable String key) {
     Transaction transaction = session.transaction();
-    if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
-      return completedFuture(session);
-    }
-    session.setSafeToRepeat(idempotencyKey != null);
-    return transaction.commitBlock(session.backend(), idempotencyKey);
+    return run(session, statement, arguments, key)
+        .thenCompose(result -> {
+          if (transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()) {
+            return completedFuture(result);
+          }
+          session.setSafeToRepeat(key != null);
+          return transaction.commitBlock(session.backend(), key).thenApply(_ -> result);
+        });
   }
 
   /** The statements of a text, at least one. They hold no state and can be run many times. */
@@ -401,19 +405,26 @@ public final class SqlEngine {
       Modification change,
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
+    return forThisCluster(session, change)
+        .thenCompose(runnable ->
+            runnable instanceof Modification
+                ? modifications.run(Context.running(session, arguments), change, idempotencyKey)
+                : run(session, runnable, arguments, null));
+  }
+
+  /** Before cluster version 5, only those upserts can run that amount to plain writes. */
+  private static CompletableFuture<Statement> forThisCluster(Session session, Statement statement) {
     Backend backend = session.backend();
+    if (!(statement instanceof Modification) || backend.isVersionOn(5)) {
+      return completedFuture(statement);
+    }
     // A gateway that has just started may not have heard of the cluster's version yet.
-    CompletableFuture<?> known =
-        backend.isVersionOn(5) ? completedFuture(change) : backend.refreshCatalog();
-    return known.thenCompose(_ -> {
-      Statement write =
-          !backend.isVersionOn(5) && change instanceof Modification.Upsert upsert
-              ? upsert.asWriteOfKeys()
-              : null;
-      return write != null
-          ? run(session, write, arguments, null)
-          : modifications.run(Context.running(session, arguments), change, idempotencyKey);
-    });
+    return backend
+        .refreshCatalog()
+        .thenApply(_ ->
+            !backend.isVersionOn(5) && statement instanceof Modification.Upsert upsert
+                ? requireNonNullElse(upsert.asWriteOfKeys(), statement)
+                : statement);
   }
 
   private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> start) {

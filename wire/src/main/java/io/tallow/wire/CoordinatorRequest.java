@@ -294,6 +294,7 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    *
    * @param databaseId as in {@link ChangeSchema}
    * @param order null to only ask what has become of the key
+   * @param isClientsKey as in {@link ChangeSchema}
    */
   @Since(5)
   record CorrectRows(
@@ -301,7 +302,8 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       long databaseId,
       String idempotencyKey,
       @Nullable CorrectionOrder order,
-      @Nullable Author author)
+      @Nullable Author author,
+      @Since(value = 5, hint = true) boolean isClientsKey)
       implements CoordinatorRequest<Corrected> {}
 
   /**

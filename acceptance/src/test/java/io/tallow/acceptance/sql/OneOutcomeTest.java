@@ -75,6 +75,20 @@ class OneOutcomeTest extends InDatabase {
     expect("SELECT count(*), sum(n) FROM t", left);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id UUID PRIMARY KEY DEFAULT gen_random_uuid(),", ""})
+  void insertsOfRandomKeysDoNotWaitForEachOther(String key) throws Exception {
+    String insert = "INSERT INTO tickets (n) VALUES (1) RETURNING *";
+    run("CREATE TABLE tickets (" + key + " n BIGINT)");
+    run("BEGIN; " + insert);
+    try (var other = cluster.connect(database);
+        var statement = other.createStatement()) {
+      statement.execute("SET lock_timeout = '5s'; BEGIN; " + insert + "; COMMIT");
+    }
+    run("COMMIT");
+    expect("SELECT count(*) FROM tickets", "[[2]]");
+  }
+
   @Test
   void describingAChangeDoesNotMakeIt() throws Exception {
     makeTable();

@@ -4,6 +4,7 @@ import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.procedures.CorrectRows;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.StatementTry;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Result;
@@ -22,23 +23,66 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
   CompletableFuture<CoordinatorRequest.Corrected> correct(CoordinatorRequest.CorrectRows request) {
     String database = request.database();
     CatalogLimits.checkName("database", database);
-    CatalogLimits.checkCount(
-        "characters in an idempotency key",
-        request.idempotencyKey().length(),
-        CatalogLimits.NAME_LENGTH);
     Tenancies.requireSame(workspace.state().catalog(), database, request.databaseId());
-    // Scoped by tenant, so that none can see or pre-empt another's outcome.
-    String key =
-        "rows %d %d:%s%s"
-            .formatted(request.databaseId(), database.length(), database, request.idempotencyKey());
-    Long known = workspace.ledger().idOf(key);
+    var key = new ProcedureKey(workspace, database, request.databaseId(), request.idempotencyKey());
+    Long known = key.correction();
     if (known != null && !isVoid(known)) {
+      if (request.isClientsKey() && key.isInherited(known)) {
+        throw Tenancies.repeatAfterDrop();
+      }
       return outcome(known, true);
     }
+    if (request.isClientsKey()) {
+      CompletableFuture<CoordinatorRequest.Corrected> earlier = byAnotherPath(key);
+      if (earlier != null) {
+        return earlier;
+      }
+      // A void try spent the key too, but its result still shows that it did nothing.
+      if (known == null) {
+        key.requireUnspent();
+      }
+    }
     CorrectionOrder order = request.order();
-    return order == null
-        ? workspace.answer(() -> new CoordinatorRequest.Corrected(false, false, 0))
-        : outcome(submit(CorrectRows.of(order, key), database, request.author()), false);
+    if (order == null) {
+      return workspace.answer(() -> new CoordinatorRequest.Corrected(false, false, 0));
+    }
+    long id = submit(CorrectRows.of(order, key.ofCorrection()), database, request.author());
+    if (request.isClientsKey()) {
+      key.spend();
+    }
+    return outcome(id, false);
+  }
+
+  /** The outcome of a try that ran as a block, in pieces or as a plain write, if there was one. */
+  private @Nullable CompletableFuture<CoordinatorRequest.Corrected> byAnotherPath(
+      ProcedureKey key) {
+    Long block = key.schemaChange();
+    if (block != null && !key.isInherited(block)) {
+      return Completion.await(workspace, block, LONGEST_WAIT)
+          .thenApply(result ->
+              result
+                  .map(CorrectionRequests::ofBlock)
+                  .orElse(new CoordinatorRequest.Corrected(true, false, 0)));
+    }
+    if (block != null && key.outlivesDrops()) {
+      throw Tenancies.repeatAfterDrop();
+    }
+    StatementTry load = StatementTries.earlier(key);
+    return load == null
+        ? null
+        : workspace
+            .answer(() -> load)
+            .thenApply(first -> new CoordinatorRequest.Corrected(true, true, first.insertedRows()));
+  }
+
+  private static CoordinatorRequest.Corrected ofBlock(Result result) {
+    SchemaRequests.requireSuccess(result);
+    if (result.count() == 0) {
+      throw new TallowException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "an earlier try under this Idempotency-Key took effect, but its count was not kept");
+    }
+    return new CoordinatorRequest.Corrected(true, true, result.count() - 1);
   }
 
   /** It left no trace, and failed for a reason that passes. */

@@ -6,7 +6,6 @@ import io.tallow.coordinator.procedures.SchemaChanges;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ErrorCode;
@@ -16,11 +15,11 @@ import io.tallow.procedure.Executor;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Lock;
 import io.tallow.procedure.Procedure;
+import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Author;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CoordinatorRequest;
-import io.tallow.wire.Token;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -55,39 +54,41 @@ final class SchemaRequests {
     if (change instanceof SchemaChange.EnsureTable ensure) {
       return ensure(ensure, request.author());
     }
-    CatalogLimits.checkCount(
-        "characters in an idempotency key",
-        request.idempotencyKey().length(),
-        CatalogLimits.NAME_LENGTH);
-    // Scoped by database, so that one tenant can neither see nor pre-empt another's outcome.
-    String database = change.database();
-    String key = database.length() + ":" + database + request.idempotencyKey();
-    Long known = workspace.ledger().idOf(key);
-    // The token of all databases outlives a drop, so its repeat must harm nothing in the new one.
-    boolean mayRunAnew = request.databaseId() != Token.ALL_DATABASES || onlyCreates(change);
-    return outcome(
-        known == null || (mayRunAnew && isInherited(known, change))
-            ? submitInTurn(request, key)
-            : known);
+    var key =
+        new ProcedureKey(
+            workspace, change.database(), request.databaseId(), request.idempotencyKey());
+    Long known = key.schemaChange();
+    if (known == null) {
+      return outcome(submitInTurn(request, key));
+    }
+    if (isWithinDatabase(change) && key.isInherited(known)) {
+      // A repeat must harm nothing in the new database, and confirm no rows that it lacks.
+      if (!key.outlivesDrops() || onlyCreates(change)) {
+        return outcome(submitInTurn(request, key));
+      }
+      if (change instanceof SchemaChange.Block) {
+        throw Tenancies.repeatAfterDrop();
+      }
+    }
+    return outcome(known);
   }
 
   /** A change that is late may harm rows that were written since its client gave up (S18). */
-  private long submitInTurn(CoordinatorRequest.ChangeSchema request, String key) {
+  private long submitInTurn(CoordinatorRequest.ChangeSchema request, ProcedureKey key) {
     SchemaChange change = request.change();
     CoordinatorRequest.Ticket ticket = request.ticket();
     if (ticket == null) {
-      return submit(change, key, request.author());
+      return submit(change, key.ofSchemaChange(), request.author());
     }
     List<Lock> locks = SchemaChanges.submission(change, workspace.state()).locks();
-    var spent = SpentKeys.Key.of(change.database(), request.databaseId() + " " + key);
     if (!change.onlyAdds()) {
-      workspace.state().spentKeys().requireUnused(spent);
+      key.requireUnspent();
       tickets.requireInTurn(ticket, locks);
     }
-    long id = submit(change, key, request.author());
+    long id = submit(change, key.ofSchemaChange(), request.author());
     tickets.note(ticket, locks);
     if (!change.onlyAdds() && request.isClientsKey()) {
-      workspace.change(new Change.KeySpent(spent));
+      key.spend();
     }
     return id;
   }
@@ -96,13 +97,6 @@ final class SchemaRequests {
     return change instanceof SchemaChange.CreateTable
         || change instanceof SchemaChange.Refusal
         || (change instanceof SchemaChange.CreateView view && !view.orReplace());
-  }
-
-  /** Whether a procedure acted within an earlier database of the present one's name. */
-  private boolean isInherited(long id, SchemaChange change) {
-    return isWithinDatabase(change)
-        && workspace.state().catalog().findDatabase(change.database()) != null
-        && id < Tenancies.lastDrop(workspace.ledger(), change.database());
   }
 
   private static boolean isWithinDatabase(SchemaChange change) {
@@ -176,15 +170,18 @@ final class SchemaRequests {
           if (result.isEmpty()) {
             throw unfinished(id);
           }
-          Failure failure = result.get().failure();
-          if (failure != null) {
-            // Every repeat under its key gets this outcome, so it must not ask to be repeated.
-            ErrorCode code = ErrorCode.valueOf(failure.code());
-            throw new TallowException(
-                code.isTemporary() ? ErrorCode.CONFLICT : code, failure.message());
-          }
+          requireSuccess(result.get());
           return changed(id);
         });
+  }
+
+  /** Every repeat under its key gets this outcome, so a failure must not ask to be repeated. */
+  static void requireSuccess(Result result) {
+    Failure failure = result.failure();
+    if (failure != null) {
+      ErrorCode code = ErrorCode.valueOf(failure.code());
+      throw new TallowException(code.isTemporary() ? ErrorCode.CONFLICT : code, failure.message());
+    }
   }
 
   private TallowException unfinished(long id) {

@@ -11,6 +11,7 @@ import io.tallow.wire.CoordinatorRequest;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each idempotency key to one try at a statement, whichever gateways the tries reach. */
 final class StatementTries {
@@ -63,23 +64,32 @@ final class StatementTries {
     return workspace.answer(request::attempt);
   }
 
-  /**
-   * A client of all databases outlives a drop, so its try may repeat one in the dropped database,
-   * or mean the new one. Running it could undo a write, and the first outcome could lose its rows.
-   */
+  /** Gives the try that may have stored rows under a key, without taking the key. */
+  static @Nullable StatementTry earlier(ProcedureKey asked) {
+    StatementKeys keys = asked.workspace().state().statementKeys();
+    var key = new StatementKeys.Key(asked.database(), asked.text());
+    if (asked.outlivesDrops() && mayHaveStored(keys.find(key.orphaned()))) {
+      throw Tenancies.repeatAfterDrop();
+    }
+    StatementTry known = keys.find(key);
+    return mayHaveStored(known) ? known : null;
+  }
+
+  private static boolean mayHaveStored(@Nullable StatementTry attempt) {
+    return attempt != null && attempt.phase() != StatementTry.Phase.HARMLESS;
+  }
+
   private StatementKeys.Key keyOf(CoordinatorRequest.NoteTry request) {
     var key = new StatementKeys.Key(request.database(), request.idempotencyKey());
     StatementTry orphan = request.databaseId() == 0 ? keys.find(key.orphaned()) : null;
-    if (orphan == null || orphan.phase() == StatementTry.Phase.HARMLESS) {
+    if (!mayHaveStored(orphan)) {
       return key;
     }
     if (request.attempt().phase() != StatementTry.Phase.BEGUN) {
       return key.orphaned();
     }
     requireDatabase(request);
-    throw new TallowException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "this statement was not run again, since its database was dropped after its first try under this Idempotency-Key; use a new key to run it in the present one");
+    throw Tenancies.repeatAfterDrop();
   }
 
   private void requireDatabase(CoordinatorRequest.NoteTry request) {

@@ -37,4 +37,14 @@ final class Tenancies {
           ErrorCode.UNAVAILABLE, "the database is being dropped by procedure " + drop);
     }
   }
+
+  /**
+   * A client of all databases outlives a drop, so its try may repeat one in the dropped database,
+   * or mean the new one. Running it could undo a write, and the first outcome could lose its rows.
+   */
+  static TallowException repeatAfterDrop() {
+    return new TallowException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "this statement was not run again, since its database was dropped after its first try under this Idempotency-Key; use a new key to run it in the present one");
+  }
 }

@@ -245,14 +245,15 @@ sealed interface ChangeTables extends Task {
     private Outcome<Task, Change> commit(Context context, BlockPlan plan) {
       List<Change> changes = new BlockCommit(context, plan, job.prepared()).changes();
       List<Long> altered = plan.alteredTables();
+      long count = job.block().rowsPlusOne();
       if (!plan.tablesWithRows().isEmpty()) {
         changes.addAll(countings(context, job.corrections()));
-        return context.next(new StoreRows(plan.rows(), job.corrections(), altered), changes);
+        return context.next(new StoreRows(plan.rows(), job.corrections(), altered, count), changes);
       }
       // A dropped table needs no news: its marked regions ask until they are closed.
       return altered.isEmpty()
-          ? context.done(changes)
-          : next(context, new Publish(altered), changes);
+          ? new Outcome.Done<>(changes, count)
+          : next(context, new Publish(altered, 0, count), changes);
     }
 
     @Override
@@ -263,7 +264,11 @@ sealed interface ChangeTables extends Task {
 
   /** Stores the block's rows in the held tables, and then lets requests in again. */
   @Since(SINCE)
-  record StoreRows(List<TableRows> rows, List<CorrectRows.Job> corrections, List<Long> altered)
+  record StoreRows(
+      List<TableRows> rows,
+      List<CorrectRows.Job> corrections,
+      List<Long> altered,
+      @Since(value = SINCE, hint = true) long count)
       implements ChangeTables, Final {
     @Override
     public boolean storesRows() {
@@ -315,7 +320,7 @@ sealed interface ChangeTables extends Task {
     private Outcome<Task, Change> release(Context context, long sealedRows) {
       List<Change> changes = new ArrayList<>(countings(context, corrections));
       changes.addAll(unmarkings(held(context)));
-      return context.next(new Publish(altered, sealedRows), changes);
+      return context.next(new Publish(altered, sealedRows, count), changes);
     }
   }
 
@@ -324,17 +329,21 @@ sealed interface ChangeTables extends Task {
    * it took under the old one.
    *
    * @param sealedRows how many of the block's rows came too late to be stored
+   * @param count what the result keeps for the client
    */
   @Since(SINCE)
-  record Publish(List<Long> tableIds, @Since(value = SINCE, hint = true) long sealedRows)
+  record Publish(
+      List<Long> tableIds,
+      @Since(value = SINCE, hint = true) long sealedRows,
+      @Since(value = SINCE, hint = true) long count)
       implements ChangeTables, Final {
     Publish(List<Long> tableIds) {
-      this(tableIds, 0);
+      this(tableIds, 0, 0);
     }
 
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return whenInformed(context, tableIds, context::done);
+      return whenInformed(context, tableIds, () -> new Outcome.Done<>(List.of(), count));
     }
 
     @Override
@@ -404,7 +413,8 @@ sealed interface ChangeTables extends Task {
     return new BlockRegions(context, plan.draft())
         .prepare((prepared, changes) -> {
           if (marks.isEmpty() && prepared.isEmpty()) {
-            return context.done(new BlockCommit(context, plan, prepared).changes());
+            return new Outcome.Done<>(
+                new BlockCommit(context, plan, prepared).changes(), block.rowsPlusOne());
           }
           changes.addAll(marks);
           long unusedId =

@@ -23,7 +23,7 @@ final class Version4Steps {
       case ChangeTables.Plan(SchemaChange.Block block) -> planOf(block.changes().getFirst());
       case ChangeTables.AwaitMarks(Job job, _) -> of(job, false);
       case ChangeTables.Commit(Job job) -> of(job, true);
-      case ChangeTables.Publish(List<Long> ids, _) -> new AlterTable.Publish(ids.getFirst());
+      case ChangeTables.Publish(List<Long> ids, _, _) -> new AlterTable.Publish(ids.getFirst());
       default -> throw new IllegalArgumentException("no step before version 5: " + step);
     };
   }

@@ -171,7 +171,12 @@ public final class Corrections {
       router
           .ask(
               new CoordinatorRequest.CorrectRows(
-                  client.database(), client.databaseId(), key, order, client.author()),
+                  client.database(),
+                  client.databaseId(),
+                  key,
+                  order,
+                  client.author(),
+                  client.key() != null),
               Router.PATIENCE)
           .whenComplete((reply, failure) -> {
             if (failure != null) {

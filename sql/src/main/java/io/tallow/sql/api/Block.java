@@ -84,6 +84,7 @@ public final class Block {
   private @Nullable SchemaChange firstAsWritten;
 
   private boolean mustBeAsDrafted;
+  private @Nullable Long reportedRows;
   private @Nullable TableSchema beforeLastAlter;
   private @Nullable Database database;
   private @Nullable CatalogDraft draft;
@@ -260,6 +261,11 @@ public final class Block {
     mustBeAsDrafted = true;
   }
 
+  /** Has the coordinators keep the count of the block's only statement, for its repeats. */
+  public void report(long rows) {
+    reportedRows = isEmpty() ? null : rows;
+  }
+
   public int size() {
     return entries.size();
   }
@@ -318,12 +324,14 @@ public final class Block {
         isLone && !mustBeAsDrafted
             ? changes.getFirst()
             : new SchemaChange.Block(database().name(), changes, seen, database().id());
+    SchemaChange sent =
+        reportedRows == null ? whole : SchemaChange.Block.of(whole).reporting(reportedRows);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
     statement.recordAs(List.copyOf(statements.keySet()));
     Runnable release = staged.handOver();
     clear();
     return checked
-        .thenCompose(_ -> statement.changeSchema(whole, key))
+        .thenCompose(_ -> statement.changeSchema(sent, key))
         .whenComplete((_, _) -> release.run());
   }
 
@@ -381,6 +389,7 @@ public final class Block {
     entries.clear();
     copied.clear();
     mustBeAsDrafted = false;
+    reportedRows = null;
     statements.clear();
     removed.clear();
     draft = null;

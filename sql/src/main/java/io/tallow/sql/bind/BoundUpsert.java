@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * What an upsert does with a row whose key is taken. Its expressions name columns by position:
  * first the table's stored columns, and then the same for the row that was to be inserted.
  *
- * @param assigned the fields that it sets, to the {@code values}
+ * @param assigned the columns that it sets, to the {@code values}
  * @param condition whether it does so. For DO NOTHING it is false.
  * @param arbiters the unique indexes by which a row counts as taken
  * @param returning over the first of those rows, as it will be
@@ -66,24 +66,29 @@ public record BoundUpsert(
     Binder binder = clause.binder("ON CONFLICT");
     List<Modification.Assignment> changes = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
+    Map<Column, Expression> givenKey = new LinkedHashMap<>();
     for (Modification.Assignment each : conflict.assignments()) {
       Column column = Targets.named(table, each.column());
       Expression value = Targets.assign(binder, each.value(), column);
-      // Generated statements often set the key to itself.
       if (column.role() == ColumnRole.FIELD
           || !value.equals(
               DeclaredValues.toStore(column, excluded.values().get(columns.indexOf(column))))) {
         changes.add(each);
         values.add(DeclaredValues.replacing(table, column, value));
+      } else if (!arbiters.isEmpty()) {
+        // Only a row that a unique index has found can differ from the given one in its key.
+        givenKey.put(column, value);
       }
     }
+    values.addAll(givenKey.values());
     Expression condition =
         conflict.where() != null
             ? binder.bind(conflict.where(), ValueType.BOOLEAN, "WHERE")
             : conflict.assignments().isEmpty() ? Constant.FALSE : Constant.TRUE;
     List<Expression> all = withSubqueries(clause, Expressions.concat(values, List.of(condition)));
     return new BoundUpsert(
-        BoundUpdate.assignedBy(table, changes, false),
+        Expressions.concat(
+            BoundUpdate.assignedBy(table, changes, false), List.copyOf(givenKey.keySet())),
         all.subList(0, values.size()),
         all.getLast(),
         returning,

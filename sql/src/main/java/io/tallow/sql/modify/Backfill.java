@@ -3,12 +3,18 @@ package io.tallow.sql.modify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.model.StatementTry.Phase;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.KeyedTry;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.run.Draining;
@@ -22,10 +28,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An INSERT ... SELECT of any size, whose ON CONFLICT keeps every stored value. Storing a row twice
- * changes nothing, so one that has too many rows to list is stored in pieces, as any large load is.
+ * An INSERT ... SELECT of any size, whose ON CONFLICT keeps every stored value. One that has too
+ * many rows to list is stored in pieces, as any large load is. No single procedure then has its
+ * outcome, so it takes its idempotency key before the first piece, as a plain INSERT does.
  */
 final class Backfill {
   /**
@@ -37,11 +45,20 @@ final class Backfill {
   private final Function<List<List<Constant>>, CompletableFuture<Effect>> effects;
   private final Deque<List<Constant>> held = new ArrayDeque<>();
   private long heldValues;
+  private final Modification.Upsert upsert;
+  private final @Nullable String key;
+  private @Nullable KeyedTry own;
   private boolean isLarge;
   private long stored;
 
-  Backfill(Session session, Function<List<List<Constant>>, CompletableFuture<Effect>> effects) {
+  Backfill(
+      Session session,
+      Modification.Upsert upsert,
+      @Nullable String key,
+      Function<List<List<Constant>>, CompletableFuture<Effect>> effects) {
     this.session = session;
+    this.upsert = upsert;
+    this.key = key;
     this.effects = effects;
   }
 
@@ -67,23 +84,56 @@ final class Backfill {
         && column.text().equals(field.text());
   }
 
-  /** Stores all but the last piece, and gives the effect of that one. */
-  CompletableFuture<Effect> run(Plan source, List<TableSchema> tables) {
+  /** Stores the rows in pieces, or gives their effect to {@code whole} if they can be listed. */
+  CompletableFuture<Result> run(
+      Plan source, List<TableSchema> tables, Function<Effect, CompletableFuture<Result>> whole) {
     List<ValueType> types = source.types();
     return Draining.forEach(Edits.pagesOf(session, source, tables), page -> take(types, page, 0))
-        .thenCompose(_ -> effects.apply(List.copyOf(held)))
-        .thenApply(last ->
-            new Effect(last.table(), last.correction(), stored, last.columns(), last.returned()))
-        .exceptionallyCompose(failure -> {
-          TallowException error =
-              Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
-          return failedFuture(
-              stored == 0
-                  ? failure
-                  : new TallowException(
-                      error.code(),
-                      error.getMessage() + "; at least " + stored + " rows were stored"));
+        .thenCompose(_ -> isLarge ? storePiece() : completedFuture(true))
+        .exceptionallyCompose(failure -> isLarge ? fail(failure) : failedFuture(failure))
+        .thenCompose(
+            _ -> isLarge ? succeed() : effects.apply(List.copyOf(held)).thenCompose(whole));
+  }
+
+  private CompletableFuture<?> takeKey() {
+    if (key == null || own != null) {
+      return completedFuture(this);
+    }
+    own =
+        session
+            .backend()
+            .newTry(new Catalog(session).authorize(upsert.table(), Backend.Access.WRITE), key);
+    return own.begin()
+        .thenAccept(earlier -> {
+          if (earlier.isPresent()) {
+            throw earlier.get().refusalOfRepeat();
+          }
         });
+  }
+
+  private CompletableFuture<Result> succeed() {
+    Result result = Result.done(upsert.command() + " " + stored);
+    return own == null
+        ? completedFuture(result)
+        : own.succeed(result.command()).thenApply(_ -> result);
+  }
+
+  /** The statement must not start again, since that could store its pieces twice. */
+  private <T> CompletableFuture<T> fail(Throwable failure) {
+    TallowException cause =
+        Replanning.isStale(failure)
+                || TallowException.of(failure).code() == ErrorCode.SERIALIZATION_FAILURE
+            ? Replanning.tableChanged()
+            : TallowException.of(failure);
+    TallowException error =
+        stored == 0
+            ? cause
+            : new TallowException(
+                cause.code(), cause.getMessage() + "; at least " + stored + " rows were stored");
+    Phase phase = session.transaction().hasChanges() ? Phase.FAILED : Phase.HARMLESS;
+    return own == null
+        ? failedFuture(error)
+        : own.fail(phase, error.getMessage()).thenCompose(_ -> failedFuture(error));
   }
 
   private CompletableFuture<Boolean> take(List<ValueType> types, Page page, int from) {
@@ -103,19 +153,26 @@ final class Backfill {
     return heldValues > (isLarge ? VALUES_IN_A_PIECE : Edits.MOST_VALUES);
   }
 
-  private CompletableFuture<?> storePiece() {
+  private CompletableFuture<Boolean> storePiece() {
     isLarge = true;
     List<List<Constant>> piece = new ArrayList<>();
-    for (long left = heldValues - VALUES_IN_A_PIECE; heldValues > left; ) {
+    for (long left = Math.max(0, heldValues - VALUES_IN_A_PIECE); heldValues > left; ) {
       piece.add(held.remove());
       heldValues -= Edits.weightOf(piece.getLast());
     }
-    return Edits.untilSerialized(
-            session,
-            () ->
-                effects
-                    .apply(piece)
-                    .thenCompose(effect -> Modifications.carryOut(session, effect, null)))
-        .thenAccept(count -> stored += count.rows());
+    var admission = new Admission();
+    return takeKey()
+        .thenCompose(_ ->
+            Edits.untilSerialized(
+                session,
+                () ->
+                    effects
+                        .apply(piece)
+                        .thenCompose(effect -> admission.of(session, effect))
+                        .thenCompose(effect -> effect.carryOut(session, null))))
+        .thenApply(count -> {
+          stored += count.rows();
+          return true;
+        });
   }
 }

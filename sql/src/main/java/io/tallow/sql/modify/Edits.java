@@ -71,10 +71,10 @@ final class Edits {
     return new Correction.Edit(tags, key.time(), before, after);
   }
 
-  static List<RowKey> keysOf(Correction.Listed listed, boolean withNewRows) {
+  static List<RowKey> keysOf(Correction.Listed listed, Predicate<Correction.Edit> wanted) {
     List<RowKey> keys = new ArrayList<>();
     for (Correction.Edit edit : listed.edits()) {
-      if (edit.before() == null && !withNewRows) {
+      if (!wanted.test(edit)) {
         continue;
       }
       Map<Integer, String> tags = new HashMap<>();

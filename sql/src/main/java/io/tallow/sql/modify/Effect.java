@@ -1,14 +1,18 @@
 package io.tallow.sql.modify;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
+import io.tallow.sql.api.RowChanges;
+import io.tallow.sql.api.Session;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param returned what RETURNING gives, under the {@code columns}
  * @param lastCheck must pass once the regions have fixed the rows to change
  * @param afterwards what the statement must do once the rows have changed
+ * @param written the given rows that it stores, which count against the quotas
  */
 record Effect(
     TableSchema table,
@@ -27,22 +32,27 @@ record Effect(
     List<ResultColumn> columns,
     Page returned,
     @Nullable Supplier<CompletableFuture<?>> lastCheck,
-    Supplier<CompletableFuture<?>> afterwards) {
+    Supplier<CompletableFuture<?>> afterwards,
+    @Nullable GivenRows written) {
   Effect(
       TableSchema table,
       @Nullable Correction correction,
       long rows,
       List<ResultColumn> columns,
       Page returned) {
-    this(table, correction, rows, columns, returned, null, () -> completedFuture(table));
+    this(table, correction, rows, columns, returned, null, () -> completedFuture(table), null);
   }
 
   Effect followedBy(Supplier<CompletableFuture<?>> step) {
-    return new Effect(table, correction, rows, columns, returned, lastCheck, step);
+    return new Effect(table, correction, rows, columns, returned, lastCheck, step, written);
   }
 
   Effect checkedBy(Supplier<CompletableFuture<?>> check) {
-    return new Effect(table, correction, rows, columns, returned, check, afterwards);
+    return new Effect(table, correction, rows, columns, returned, check, afterwards, written);
+  }
+
+  Effect writing(GivenRows given) {
+    return new Effect(table, correction, rows, columns, returned, lastCheck, afterwards, given);
   }
 
   static Effect withoutReturning(TableSchema table, @Nullable Correction correction, long rows) {
@@ -53,5 +63,42 @@ record Effect(
     return correction instanceof Correction.Listed listed
         && listed.edits().isEmpty()
         && listed.expired().isEmpty();
+  }
+
+  CompletableFuture<RowChanges.Count> carryOut(Session session, @Nullable String key) {
+    // A key must be spent even on nothing, or its repeat could find later rows.
+    if (key == null && changesNothing()) {
+      return completedFuture(new RowChanges.Count(rows, false));
+    }
+    UnaryOperator<RowChanges.Count> total =
+        count -> new RowChanges.Count(count.rows() + rows, false);
+    if (session.carries(table)) {
+      return new CarriedEdits(session, table)
+          .add((Correction.Listed) requireNonNull(correction))
+          .thenApply(total);
+    }
+    return session
+        .correctable(table)
+        .thenCompose(target ->
+            session.defers(table)
+                ? session
+                    .backend()
+                    .rowChanges()
+                    .correct(target, requireNonNull(correction), null)
+                    .thenApply(total)
+                : atOnce(session, key));
+  }
+
+  private CompletableFuture<RowChanges.Count> atOnce(Session session, @Nullable String key) {
+    RowChanges changes = session.backend().rowChanges();
+    return (correction == null
+            ? changes.empty(table, rows, key)
+            : changes.correct(table, correction, rows, key, lastCheck))
+        .whenComplete((count, failure) -> {
+          if (failure != null || count.rows() > 0) {
+            session.transaction().noteChanges(1, failure);
+          }
+          session.setSafeToRepeat(key != null || !session.transaction().hasChanges());
+        });
   }
 }

@@ -1,11 +1,13 @@
 package io.tallow.sql.modify;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
@@ -21,14 +23,17 @@ import java.util.concurrent.CompletableFuture;
 /** Lists an UPDATE of a key as the deletion of each row and its insertion under the new key. */
 record KeyChanges(Session session, TableSchema table, List<Column> assigned) {
   /**
-   * Takes edits that compare all fields, and whose new values are those of the assigned columns.
+   * Takes edits that compare all fields, and whose new values are those of the assigned columns. An
+   * edit may add a row only if all fields are assigned.
    */
   CompletableFuture<Correction.Listed> of(Map<RowKey, Correction.Edit> updates) {
     List<Column> fields = table.fields();
+    List<Constant> nulls =
+        fields.stream().map(field -> Constant.nullOf(ValueType.of(field))).toList();
     Map<RowKey, List<Constant>> moved = new LinkedHashMap<>();
     updates.forEach((key, edit) -> {
       Map<Integer, String> tags = new HashMap<>(key.tags());
-      List<Constant> values = new ArrayList<>(requireNonNull(edit.before()));
+      List<Constant> values = new ArrayList<>(requireNonNullElse(edit.before(), nulls));
       for (Column column : assigned) {
         Constant value = requireNonNull(edit.after()).get(assigned.indexOf(column));
         if (column.role() == ColumnRole.TAG) {

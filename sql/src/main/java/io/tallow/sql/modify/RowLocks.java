@@ -7,13 +7,16 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SessionLock;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.HeldLocks;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,36 @@ record RowLocks(Session session, TableSchema table) {
         List.of(session.carries(table) ? AGAINST_BLOCKS : AGAINST_STATEMENTS), keys, true, true);
   }
 
+  /**
+   * If only new rows lack their locks, it takes those and checks that the keys are still free.
+   * Running the statement again would draw other random keys, which would lack their locks again.
+   */
+  CompletableFuture<?> requireFor(Correction.Listed listed) {
+    List<RowKey> stored = Edits.keysOf(listed, edit -> edit.before() != null);
+    if (!session.carries(table)) {
+      return requireForChange(stored);
+    }
+    HeldLocks held = session.transaction().locks();
+    List<RowKey> all = Edits.keysOf(listed, _ -> true);
+    List<SessionLock> lacking = lacking(held, AGAINST_BLOCKS, all, true);
+    if (lacking.isEmpty() || !lacking(held, AGAINST_BLOCKS, stored, true).isEmpty()) {
+      return requireForChange(all);
+    }
+    Set<RowKey> added = new LinkedHashSet<>(Edits.keysOf(listed, edit -> edit.before() == null));
+    return held.take(session, lacking, HeldLocks.Scope.TRANSACTION, true)
+        .thenCompose(_ -> Edits.existing(session, table, added))
+        .thenAccept(taken -> {
+          if (!taken.isEmpty()) {
+            throw readTooEarly();
+          }
+        });
+  }
+
+  private static TallowException readTooEarly() {
+    return new TallowException(
+        ErrorCode.SERIALIZATION_FAILURE, "rows were read before they were locked");
+  }
+
   CompletableFuture<?> requireFor(Statement.LockingQuery query, Collection<RowKey> keys) {
     return require(
         List.of(AGAINST_BLOCKS, AGAINST_STATEMENTS), keys, query.exclusive(), query.waits());
@@ -63,8 +96,7 @@ record RowLocks(Session session, TableSchema table) {
     return held.take(session, lacking, HeldLocks.Scope.TRANSACTION, waits)
         .thenAccept(isTaken -> {
           throw isTaken
-              ? new TallowException(
-                  ErrorCode.SERIALIZATION_FAILURE, "rows were read before they were locked")
+              ? readTooEarly()
               : new TallowException(
                   ErrorCode.LOCK_NOT_AVAILABLE,
                   "could not obtain lock on row in relation \"" + table.name() + "\"");

@@ -58,9 +58,10 @@ record Updates(
   CompletableFuture<Effect> effect() {
     Session session = context.session();
     TableSchema table = bound.table();
+    // A row on its way to another key is in neither region for a moment, so a check could miss it.
     if (table.uniqueIndexes().stream()
         .flatMap(index -> table.columnsOf(index).stream())
-        .anyMatch(bound.assigned()::contains)) {
+        .anyMatch(column -> changesKey() || bound.assigned().contains(column))) {
       return WriteTurns.await(session, table)
           .thenCompose(_ -> listed())
           .thenApply(effect -> effect.followedBy(() -> Constraints.requireUnique(session, table)));

@@ -16,6 +16,8 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.InsertedRows;
+import io.tallow.sql.api.Page;
+import io.tallow.sql.api.Result;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.SqlLimits;
@@ -29,11 +31,13 @@ import io.tallow.sql.bind.Targets;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Plan;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +46,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +54,16 @@ import org.jspecify.annotations.Nullable;
  * Works out the effect of an upsert, from the rows that it gives and those that have their keys.
  */
 final class Upserts {
+  private interface Work {
+    CompletableFuture<Result> run(
+        @Nullable String key, Function<Effect, CompletableFuture<Result>> finish);
+  }
+
   private final Session session;
   private final Targets targets;
   private final TableSchema table;
   private final List<Column> columns;
-  private final Supplier<CompletableFuture<Effect>> effect;
+  private final Work work;
   private final BoundUpsert bound;
   private final NewRows completion;
 
@@ -69,8 +76,8 @@ final class Upserts {
       ColumnIds ids = new ColumnIds();
       InsertSelect select = InsertSelect.bind(context, tables, ids, query);
       targets = select.targets();
-      effect =
-          () -> {
+      work =
+          (key, finish) -> {
             Plan source =
                 new Staging(limits, context.sendsNewSteps(), ids).start(select.rows().projection());
             // A query of the target would come upon the pieces that are already stored.
@@ -78,8 +85,11 @@ final class Upserts {
                     && upsert.returning().isEmpty()
                     && !select.read().contains(select.targets().table())
                     && !session.defers(select.targets().table())
-                ? new Backfill(session, this::effectOfRows).run(source, tables.named())
-                : Edits.rowsOf(session, source, tables.named()).thenCompose(this::effectOfRows);
+                ? new Backfill(session, upsert, key, this::effectOfRows)
+                    .run(source, tables.named(), finish)
+                : Edits.rowsOf(session, source, tables.named())
+                    .thenCompose(this::effectOfRows)
+                    .thenCompose(finish);
           };
     } else {
       var values =
@@ -88,12 +98,13 @@ final class Upserts {
               tables.stored(upsert.table(), Backend.Access.WRITE),
               (Statement.Insert) upsert.insert());
       targets = values.targets();
-      effect =
-          () ->
+      work =
+          (_, finish) ->
               effectOf(
-                  IntStream.range(0, values.size())
-                      .mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row)))
-                      .toList());
+                      IntStream.range(0, values.size())
+                          .mapToObj(row -> new GivenRow(values.targets(), values.valuesOf(row)))
+                          .toList())
+                  .thenCompose(finish);
     }
     Modification.Conflict conflict = upsert.conflict();
     if (!upsert.returning().isEmpty() || (conflict != null && !conflict.assignments().isEmpty())) {
@@ -113,14 +124,16 @@ final class Upserts {
     return bound.returning().resultColumns();
   }
 
-  CompletableFuture<Effect> effect() {
+  /** Gives its effect to {@code finish}, unless it is so large that it is stored in pieces. */
+  CompletableFuture<Result> run(
+      @Nullable String key, Function<Effect, CompletableFuture<Result>> finish) {
     return WriteTurns.await(session, table)
-        .thenCompose(_ -> effect.get())
-        .thenApply(found ->
-            found.followedBy(() -> {
-              completion.noteWritten();
-              return Constraints.requireUnique(session, table);
-            }));
+        .thenCompose(_ -> work.run(key, found -> finish.apply(found.followedBy(this::afterwards))));
+  }
+
+  private CompletableFuture<?> afterwards() {
+    completion.noteWritten();
+    return Constraints.requireUnique(session, table);
   }
 
   private CompletableFuture<Effect> effectOfRows(List<List<Constant>> rows) {
@@ -133,14 +146,27 @@ final class Upserts {
     List<GivenRow> completed = completion.complete(given);
     if (mergesByKey && doesNothing() && !bound.arbiters().isEmpty()) {
       return Constraints.withoutConflicts(session, table, bound.arbiters(), completed)
-          .thenCompose(this::effectOfCompleted);
+          .thenCompose(free -> effectOfCompleted(free, Map.of()));
     }
     CompletableFuture<List<GivenRow>> rows = completedFuture(completed);
     for (TableDeclaration.Index index : bound.arbiters()) {
       rows = rows.thenCompose(all -> Constraints.withKeysOfConflicts(session, table, index, all));
     }
-    return rows.thenCompose(
-        all -> requireFreeKeys(completed, all).thenCompose(_ -> effectOfCompleted(all)));
+    return rows.thenCompose(all ->
+        requireFreeKeys(completed, all)
+            .thenCompose(_ -> effectOfCompleted(all, asGiven(completed, all))));
+  }
+
+  /** The rows that a unique index has led to another key, by that key. EXCLUDED means these. */
+  private Map<RowKey, GivenRow> asGiven(List<GivenRow> given, List<GivenRow> matched) {
+    Map<RowKey, GivenRow> byKey = new HashMap<>();
+    for (int i = 0; !mergesByKey && !doesNothing() && i < given.size(); i++) {
+      RowKey key = matched.get(i).key();
+      if (!key.equals(given.get(i).key())) {
+        byKey.put(key, given.get(i));
+      }
+    }
+    return byKey;
   }
 
   /** A row that the named index did not match is inserted, and so needs a key of its own. */
@@ -148,11 +174,12 @@ final class Upserts {
     if (mergesByKey) {
       return completedFuture(this);
     }
-    Set<RowKey> keys =
-        IntStream.range(0, before.size())
-            .filter(i -> before.get(i).equals(matched.get(i)))
-            .mapToObj(i -> before.get(i).key())
-            .collect(Collectors.toSet());
+    Set<RowKey> keys = new HashSet<>();
+    for (int i = 0; i < before.size(); i++) {
+      if (before.get(i).equals(matched.get(i)) && !keys.add(before.get(i).key())) {
+        throw Constraints.duplicateIn(table.keyName());
+      }
+    }
     return Edits.existing(session, table, keys)
         .thenAccept(taken -> {
           if (!taken.isEmpty()) {
@@ -161,10 +188,15 @@ final class Upserts {
         });
   }
 
-  private CompletableFuture<Effect> effectOfCompleted(List<GivenRow> rows) {
+  private CompletableFuture<Effect> effectOfCompleted(
+      List<GivenRow> rows, Map<RowKey, GivenRow> excluded) {
+    boolean movesRows =
+        !excluded.isEmpty()
+            && bound.assigned().stream().anyMatch(column -> column.role() != ColumnRole.FIELD);
     List<Column> filled = rows.isEmpty() ? targets.columns() : rows.getFirst().columns();
     List<Column> written =
-        fieldsAmong(column -> filled.contains(column) || bound.assigned().contains(column));
+        fieldsAmong(
+            column -> movesRows || filled.contains(column) || bound.assigned().contains(column));
     Set<Integer> used = new HashSet<>();
     Stream.of(bound.values(), List.of(bound.condition()), bound.returning().values())
         .flatMap(List::stream)
@@ -174,11 +206,21 @@ final class Upserts {
             ? List.of()
             : fieldsAmong(
                 column -> written.contains(column) || used.contains(columns.indexOf(column)));
-    return admit(rows)
+    List<Column> set = movesRows ? Expressions.concat(written, table.rowKey()) : written;
+    return rehearse(rows)
         .thenCompose(given ->
             Edits.stored(session, table, given.keySet(), read)
                 .thenCompose(stored ->
-                    session.backend().compute(() -> effect(given, stored, read, written))));
+                    session.backend().compute(() -> changes(given, excluded, stored, read, set))))
+        .thenCompose(changes ->
+            movesRows
+                ? new KeyChanges(session, table, set)
+                    .of(changes.edits())
+                    .thenApply(all -> effect(changes, all))
+                : completedFuture(
+                    effect(
+                        changes,
+                        Edits.of(table, read, set, List.copyOf(changes.edits().values())))));
   }
 
   private boolean doesNothing() {
@@ -193,7 +235,7 @@ final class Upserts {
   }
 
   /** Holds the rows to all that a write is held to, and finds the stored times that they mean. */
-  private CompletableFuture<Map<RowKey, GivenRow>> admit(List<GivenRow> rows) {
+  private CompletableFuture<Map<RowKey, GivenRow>> rehearse(List<GivenRow> rows) {
 
     session.backend().keepCancellable();
     return new StoredTimes(session)
@@ -218,21 +260,33 @@ final class Upserts {
     return byKey;
   }
 
-  private Effect effect(
+  /** The rows that change: their edits, as they were given, and what RETURNING says of them. */
+  private record Changes(Map<RowKey, Correction.Edit> edits, List<GivenRow> given, Page returned) {}
+
+  private Changes changes(
       Map<RowKey, GivenRow> given,
+      Map<RowKey, GivenRow> excluded,
       Map<RowKey, List<Constant>> stored,
       List<Column> read,
       List<Column> written) {
-    List<Correction.Edit> edits = new ArrayList<>();
+    Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+    List<GivenRow> changed = new ArrayList<>();
     List<List<Constant>> returned = new ArrayList<>();
     given.forEach((key, row) -> {
       List<Constant> before = stored.get(key);
       if (before == null) {
         completion.requireWhole(row);
       }
-      Function<Column, Constant> result = before == null ? row::value : updated(row, read, before);
+      Function<Column, Constant> result =
+          before == null
+              ? row::value
+              : updated(
+                  column ->
+                      read.contains(column) ? before.get(read.indexOf(column)) : row.value(column),
+                  excluded.getOrDefault(key, row));
       if (result != null) {
-        edits.add(Edits.edit(table, key, before, written.stream().map(result).toList()));
+        edits.put(key, Edits.edit(table, key, before, written.stream().map(result).toList()));
+        changed.add(row);
         returned.add(
             bound.returning().values().stream()
                 .map(value -> evaluate(value, result, row))
@@ -240,24 +294,24 @@ final class Upserts {
       }
     });
     List<ValueType> types = returnedColumns().stream().map(ResultColumn::type).toList();
-    return new Effect(
-        table,
-        Edits.of(table, read, written, edits),
-        0,
-        returnedColumns(),
-        Edits.pageOf(types, returned));
+    return new Changes(edits, changed, Edits.pageOf(types, returned));
+  }
+
+  /** A row that gets another key takes two edits, but counts once. */
+  private Effect effect(Changes changes, Correction.Listed listed) {
+    long surplus = (long) listed.edits().size() - changes.edits().size();
+    return new Effect(table, listed, -surplus, returnedColumns(), changes.returned())
+        .writing(new GivenRows(targets.used(), changes.given(), 0, false));
   }
 
   /** Returns what a stored row becomes, or null if it is left alone. */
   private @Nullable Function<Column, Constant> updated(
-      GivenRow row, List<Column> read, List<Constant> before) {
-    Function<Column, Constant> old =
-        column -> read.contains(column) ? before.get(read.indexOf(column)) : row.value(column);
-    if (!evaluate(bound.condition(), old, row).equals(Constant.TRUE)) {
+      Function<Column, Constant> old, GivenRow excluded) {
+    if (!evaluate(bound.condition(), old, excluded).equals(Constant.TRUE)) {
       return null;
     }
     List<Constant> values =
-        bound.values().stream().map(value -> evaluate(value, old, row)).toList();
+        bound.values().stream().map(value -> evaluate(value, old, excluded)).toList();
     List<Column> assigned = bound.assigned();
     return column ->
         assigned.contains(column) ? values.get(assigned.indexOf(column)) : old.apply(column);

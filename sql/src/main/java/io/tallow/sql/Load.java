@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.Column;
+import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -57,6 +58,10 @@ public final class Load {
   private final Sources sources;
   private final StoredTimes storedTimes;
   private final boolean holdsAll;
+
+  /** With the defaults that are filled in before a write. */
+  private final int valuesInARow;
+
   private boolean isDeferred;
   private final Reservation memory;
   private final Deque<Held> held = new ArrayDeque<>();
@@ -82,6 +87,10 @@ public final class Load {
     this.holdsAll = sources.contains(targets.table());
     this.isDeferred = session.defers(targets.table()) || targets.table().isWrittenInTurn();
     this.latest = targets.table();
+    this.valuesInARow =
+        targets.columns().size()
+            + (int)
+                FieldDefault.of(latest).stream().filter(each -> each.defaults() != null).count();
     session.transaction().block().noteCopyOf(sources);
     this.memory = session.backend().reserve(session.database());
     session.backend().keepCancellable();
@@ -191,7 +200,7 @@ public final class Load {
   }
 
   private boolean isFull(long rows, long bytes) {
-    return rows * columns().size() >= VALUES_IN_A_WRITE || bytes >= BYTES_IN_A_WRITE;
+    return rows * valuesInARow >= VALUES_IN_A_WRITE || bytes >= BYTES_IN_A_WRITE;
   }
 
   private static long bytesOf(Page page, int row) {

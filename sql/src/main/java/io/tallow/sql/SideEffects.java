@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SideEffects(Query ofArguments, Map<Integer, String> functions) {
   private static final String CANCEL = "pg_cancel_backend";
-  private static final int MOST_ROWS = 1000;
+  private static final int MOST_CALLS = 1000;
 
   /** Gives null for a query that makes no such call. */
   static @Nullable SideEffects of(Query query) {
@@ -106,11 +106,11 @@ record SideEffects(Query ofArguments, Map<Integer, String> functions) {
     if (page.size() == 0) {
       return completedFuture(page);
     }
-    if (page.size() > MOST_ROWS) {
+    if ((long) page.size() * functions.size() > MOST_CALLS) {
       throw Errors.pastLimit(
           functions.values().iterator().next()
               + " takes at most "
-              + MOST_ROWS
+              + MOST_CALLS
               + " ids at once: add a LIMIT");
     }
     Map<Integer, VectorBuilder> results = new TreeMap<>();

@@ -224,6 +224,36 @@ class MemoryCapTest {
         .isGreaterThan(3000 * 100_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BIGINT DEFAULT 0", "TIMESTAMPTZ DEFAULT now()"})
+  void manyRowsThatTakeManyDefaults(String declaration) throws IOException {
+    String fields =
+        IntStream.range(0, 600)
+            .mapToObj(i -> "c" + i + " " + declaration)
+            .collect(Collectors.joining(", "));
+    client.execute("greedy", "DROP TABLE IF EXISTS defaults PURGE");
+    client.execute(
+        "greedy", "CREATE TABLE defaults (time TIMESTAMPTZ PRIMARY KEY, v BIGINT, " + fields + ")");
+
+    client
+        .sql(
+            "greedy",
+            "INSERT INTO defaults (time, v) SELECT to_timestamp(g), g FROM generate_series(1, 20000) g")
+        .orThrow();
+
+    assertThat(client.execute("greedy", "SELECT count(c599) FROM defaults").integer(0, 0))
+        .isEqualTo(20_000);
+  }
+
+  @Test
+  void manyCancelsInEachOfManyRows() throws IOException {
+    String select =
+        "SELECT " + "pg_cancel_backend(1), ".repeat(100) + "1 FROM generate_series(1, 1000)";
+
+    assertThat(TallowClient.retrying(() -> client.sql("greedy", select)).text())
+        .contains("at most 1000 ids");
+  }
+
   @Test
   void millionsOfNames() throws Exception {
     client.execute(null, "CREATE DATABASE fixed WITH (auto_create = false)");

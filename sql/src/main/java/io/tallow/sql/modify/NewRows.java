@@ -7,6 +7,7 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.Declaration;
 import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
+import io.tallow.model.draft.Checks;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.NullMark;
 import io.tallow.model.expression.StoredValues;
@@ -16,12 +17,11 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.DeclaredValues;
 import io.tallow.sql.bind.GivenRow;
 import java.time.ZoneId;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  * Declaration.Fallback}), so that it can still be left out if the row turns out to exist.
  */
 final class NewRows {
+  /** Unlike other defaults, these take memory in every row. */
+  private static final int MOST_RANDOM_VALUES = 300_000;
+
   private final Session session;
   private final TableSchema table;
   private final List<FieldDefault> fields;
   private final List<Column> generatedKey;
-  private final Map<List<Column>, List<Column>> completedColumns = new HashMap<>();
+  private final Map<List<Column>, RowLayout> layouts = new HashMap<>();
+  private @Nullable RowLayout lastLayout;
   private final @Nullable Column serial;
   private long lastSerial;
   private int numbered;
@@ -66,6 +70,10 @@ final class NewRows {
 
   /** A serial value that is given is never generated, not even for an earlier row. */
   List<GivenRow> complete(List<GivenRow> rows) {
+    Checks.checkCount(
+        "random defaults in the fields of one statement",
+        rows.size() * fields.stream().filter(each -> RowLayout.isRandom(each.field())).count(),
+        MOST_RANDOM_VALUES);
     for (GivenRow row : serial == null ? List.<GivenRow>of() : rows) {
       Constant given = row.value(requireNonNull(serial));
       lastSerial =
@@ -75,40 +83,47 @@ final class NewRows {
   }
 
   private GivenRow complete(GivenRow given) {
-    List<Column> columns =
-        completedColumns.computeIfAbsent(given.columns(), _ -> columnsFor(given));
-    Constant[] values = new Constant[columns.size()];
-    Arrays.setAll(
-        values,
-        i ->
-            i < given.columns().size()
-                ? given.values().apply(i)
-                : Constant.nullOf(ValueType.of(columns.get(i))));
-    var row = new GivenRow(given.targets(), columns, i -> values[i]);
-    areAllNew &= completeKey(given, (column, value) -> values[row.positionOf(column)] = value);
-    for (FieldDefault each : fields) {
+    RowLayout layout = layoutOf(given);
+    RowLayout.Values values = layout.begin(given, field -> storedDefaultOf(field, given));
+    areAllNew &= completeKey(given, values::set);
+    for (FieldDefault each : layout.fieldsOfEachRow()) {
       Column field = each.field();
-      int position = given.positionOf(field);
+      int position = layout.givenPositionOf(field);
       Constant mark = NullMark.of(ValueType.of(field));
       boolean isMarked = field.declaration().fallback() != null;
-      if (position >= 0 && values[position].hasValue()) {
-        if (isMarked && values[position].equals(mark)) {
+      Constant value = layout.valueIn(given, field);
+      if (value.hasValue()) {
+        if (isMarked && value.equals(mark)) {
           throw NullMark.refusalIn(field.name());
         }
       } else if (position < 0 || field.equals(serial)) {
         if (each.isStored()) {
-          Constant value = defaultOf(field, given);
-          values[row.positionOf(requireNonNull(each.defaults()))] = value.hasValue() ? value : mark;
+          values.set(requireNonNull(each.defaults()), storedDefaultOf(field, given));
         }
       } else if (field.declaration().notNull()) {
         throw DeclaredValues.nullIn(field);
       } else if (given.targets().isClearedByNull(given.columns().get(position))) {
-        values[position] = mark;
+        values.set(field, mark);
       } else if ((each.unwritten() != null || each.isStored()) && each.defaults() != null) {
-        values[row.positionOf(each.defaults())] = mark;
+        values.set(each.defaults(), mark);
       }
     }
-    return row;
+    return new GivenRow(given.targets(), layout.columns(), values);
+  }
+
+  /** Most rows share one list of columns, which is costly to compare. */
+  private RowLayout layoutOf(GivenRow row) {
+    if (lastLayout == null || !lastLayout.isFor(row.columns())) {
+      lastLayout =
+          layouts.computeIfAbsent(
+              row.columns(), given -> new RowLayout(given, generatedKey, fields));
+    }
+    return lastLayout;
+  }
+
+  private Constant storedDefaultOf(Column field, GivenRow row) {
+    Constant value = defaultOf(field, row);
+    return value.hasValue() ? value : NullMark.of(ValueType.of(field));
   }
 
   /** Says whether the key is one that no other row has. */
@@ -144,21 +159,10 @@ final class NewRows {
         : StoredValues.defaultOf(column, row.targets().now(), zone);
   }
 
-  private List<Column> columnsFor(GivenRow given) {
-    Stream<Column> filled =
-        Stream.concat(
-            generatedKey.stream(),
-            fields.stream().flatMap(each -> Stream.ofNullable(each.defaults())));
-    return Stream.concat(
-            given.columns().stream(), filled.filter(column -> given.positionOf(column) < 0))
-        .toList();
-  }
-
   /** Whether a completed row would be written otherwise, or refused, if it were known to exist. */
   boolean dependsOnBeingNew(GivenRow row) {
     return lacking(row) != null
-        || fields.stream()
-            .anyMatch(each -> each.defaults() != null && row.value(each.defaults()).hasValue());
+        || layoutOf(row).givenDefaults().stream().anyMatch(i -> row.values().apply(i).hasValue());
   }
 
   /** Refuses a new row that leaves out a NOT NULL field. */
@@ -171,7 +175,7 @@ final class NewRows {
 
   private @Nullable Column lacking(GivenRow row) {
     for (FieldDefault each : fields) {
-      if (each.isRequired() && !row.value(each.field()).hasValue()) {
+      if (each.isRequired() && !layoutOf(row).valueIn(row, each.field()).hasValue()) {
         return each.field();
       }
     }
@@ -180,14 +184,14 @@ final class NewRows {
 
   /** A completed row, as it must be written if it exists. */
   GivenRow withoutDefaults(GivenRow row) {
-    GivenRow bare = row;
-    for (FieldDefault each : fields) {
-      bare =
-          each.defaults() == null
-              ? bare
-              : bare.with(each.defaults(), Constant.nullOf(ValueType.of(each.field())));
-    }
-    return bare;
+    BitSet defaults = layoutOf(row).givenDefaults();
+    return new GivenRow(
+        row.targets(),
+        row.columns(),
+        i ->
+            defaults.get(i)
+                ? Constant.nullOf(ValueType.of(row.columns().get(i)))
+                : row.values().apply(i));
   }
 
   /** Call it once the rows are in the block. */

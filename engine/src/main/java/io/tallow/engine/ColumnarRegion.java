@@ -215,6 +215,18 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
+  public long latestArrival() {
+    Manifest contents = versions.current().manifest;
+    if (!contents.runs().isEmpty()) {
+      return Math.min(contents.maxTime(), contents.runs().getLast().lastFlush());
+    }
+    return contents
+        .rowsAndBuckets()
+        .mapToLong(each -> each.extent().maxTime())
+        .reduce(Math.max(active.maxTime(), latestTimeOutsideActive()), Math::max);
+  }
+
+  @Override
   public long oldestStoredTime() {
     return versions.current().manifest.minTime();
   }
@@ -322,7 +334,7 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public @Nullable Rewrite rollUp(
-      TableSchema schema, long nowNanos, long sealableBefore, boolean full) {
+      TableSchema schema, TableSchema shown, long nowNanos, long sealableBefore, boolean full) {
     Manifest contents = readable();
     // A correction changes the rows that were live when it began, however long it takes.
     long sealable =
@@ -330,7 +342,7 @@ final class ColumnarRegion implements RegionStore {
     for (Memtable memtable : unflushed()) {
       sealable = Math.min(sealable, memtable.view().extent().minTime());
     }
-    var step = rollups.nextStep(contents, schema, nowNanos, sealable, full);
+    var step = rollups.nextStep(contents, schema, shown, nowNanos, sealable, full);
     return step == null
         ? null
         : new Revision() {
@@ -396,7 +408,7 @@ final class ColumnarRegion implements RegionStore {
                     end,
                     end,
                     List.of(rows),
-                    request.table(),
+                    request.table().withHiddenRows(),
                     request.nowNanos());
             RunRewriter work = RunRewriter.of(resources, folder, plan, Effort.THOROUGH);
             rewriter = work;

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.correction.Editor;
 import io.tallow.engine.correction.Erasure;
 import io.tallow.engine.correction.NewRows;
+import io.tallow.engine.correction.Reach;
 import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Corrections;
 import io.tallow.engine.object.Manifest;
@@ -62,13 +63,8 @@ final class Preparer implements RegionStore.Preparation {
     this.host = host;
     manifest = view.manifest();
     TableSchema table = request.table();
-    ScanPlan scan =
-        request
-            .correction()
-            .where()
-            .scanOf(table)
-            .notBefore(table.oldestLiveTime(request.nowNanos()))
-            .withoutSeriesOfLostTags(table);
+    ScanPlan scan = request.correction().where().scanOf(table).withoutSeriesOfLostTags(table);
+
     keys = request.correction().keysIn(table, view.range());
     memory = request.accounts().get();
     reader =
@@ -79,6 +75,7 @@ final class Preparer implements RegionStore.Preparation {
             request.correction(),
             scan,
             table,
+            Reach.of(table, manifest, request.nowNanos(), request.restorableFrom()),
             view.range(),
             reader.of(manifest),
             resources.masks().allowance());
@@ -134,7 +131,10 @@ final class Preparer implements RegionStore.Preparation {
   @Override
   public RegionStore.@Nullable Rewrite stage() {
     // An earlier owner may have staged a part of this very correction, which must not stay.
-    if (rows() == 0 && erasure.isEmpty() && manifest.corrections().staged() == null) {
+    if (rows() == 0
+        && requireNonNull(survey).masks().isEmpty()
+        && erasure.isEmpty()
+        && manifest.corrections().staged() == null) {
       return null;
     }
     boolean isFirst = !hasStaged;

@@ -49,6 +49,7 @@ public interface RegionStore {
   /**
    * A correction to prepare.
    *
+   * @param restorableFrom the rows that are hidden from this time on may be shown again
    * @param turns runs its work, as for a scan
    * @param accounts opens accounts in {@link Engine#scanMemory}
    */
@@ -57,6 +58,7 @@ public interface RegionStore {
       Correction correction,
       TableSchema table,
       long nowNanos,
+      long restorableFrom,
       Executor turns,
       Supplier<MemoryBudget.Reservation> accounts) {}
 
@@ -153,15 +155,23 @@ public interface RegionStore {
   /**
    * Starts the next step in the upkeep of the table's rollups, if one is due.
    *
+   * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore the caller will apply no more rows from before this time
    * @param full whether even the buckets that may get more rows are due
    */
-  @Nullable Rewrite rollUp(TableSchema schema, long nowNanos, long sealableBefore, boolean full);
+  @Nullable Rewrite rollUp(
+      TableSchema schema, TableSchema shown, long nowNanos, long sealableBefore, boolean full);
 
   List<RollupProgress> progressOfRollups(TableSchema schema, long nowNanos);
 
   /** Tells whether the table has got or lost a rollup since the installed manifest. */
   boolean hasOtherRollups(TableSchema schema);
+
+  /**
+   * Returns the time of its newest row or bucket, or {@code Long.MIN_VALUE}. A forecast counts only
+   * with the time of its flush.
+   */
+  long latestArrival();
 
   /** Returns a time before which no row may be applied, since a rollup would not count it. */
   long sealedBefore();

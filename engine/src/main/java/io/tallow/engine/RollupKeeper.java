@@ -27,6 +27,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ViewExpiry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,11 +124,17 @@ final class RollupKeeper {
   /**
    * Returns the next step, which gives the manifest after it, or null if none is due.
    *
+   * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore no earlier row can be written or corrected any more
    * @param full whether even the newest buckets are due
    */
   @Nullable Supplier<CompletableFuture<Manifest>> nextStep(
-      Manifest manifest, TableSchema schema, long nowNanos, long sealableBefore, boolean full) {
+      Manifest manifest,
+      TableSchema schema,
+      TableSchema shown,
+      long nowNanos,
+      long sealableBefore,
+      boolean full) {
     isStopped = false;
     if (nowNanos >= retryAt) {
       retryFailed();
@@ -136,9 +143,12 @@ final class RollupKeeper {
     long sealable = Math.min(sealableBefore, schema.oldestLiveTime(nowNanos));
     List<StoredRollup> all = new ArrayList<>();
     for (Rollup rollup : schema.allRollups()) {
+      long wantedFrom =
+          new ViewExpiry(shown, shown.allRollups().get(all.size())).visibleFrom(nowNanos);
       all.add(
           StoredRollup.in(manifest, rollup.contents())
-              .expiredBefore(RollupQuery.oldestLiveTime(schema, rollup, nowNanos)));
+              .expiredBefore(new ViewExpiry(schema, rollup).visibleFrom(nowNanos))
+              .regainedFrom(wantedFrom, manifest));
     }
     Supplier<Manifest> outcome =
         () ->

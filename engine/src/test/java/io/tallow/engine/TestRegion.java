@@ -109,7 +109,7 @@ final class TestRegion {
   }
 
   boolean rollUp(TableSchema schema, long now, boolean full) {
-    RegionStore.Rewrite step = store.rollUp(schema, now, schema.oldestLiveTime(now), full);
+    RegionStore.Rewrite step = store.rollUp(schema, schema, now, schema.oldestLiveTime(now), full);
     if (step != null) {
       run(step, () -> {});
     }
@@ -128,7 +128,13 @@ final class TestRegion {
   long prepare(long id, Correction correction, TableSchema schema, long now, Runnable meanwhile) {
     var request =
         new RegionStore.Request(
-            id, correction, schema, now, resources.workers(), () -> engine.scanMemory().open(""));
+            id,
+            correction,
+            schema,
+            now,
+            schema.oldestLiveTime(now),
+            resources.workers(),
+            () -> engine.scanMemory().open(""));
     try (RegionStore.Preparation preparation = store.prepare(request)) {
       meanwhile.run();
       while (!preparation.isComplete()) {

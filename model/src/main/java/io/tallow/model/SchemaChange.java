@@ -125,6 +125,7 @@ public sealed interface SchemaChange {
    *
    * @param sourceIds the tables and views that it was bound against, in the order of its sources
    * @param rollupQuery for a materialized view, as in {@link Rollup.Contents}
+   * @param rollupColumns the columns that this query reads, as they were when it was bound
    */
   record CreateView(
       String database,
@@ -134,7 +135,8 @@ public sealed interface SchemaChange {
       @Since(value = 4, hint = true) @Nullable List<Long> sourceIds,
       @Since(Rollup.SINCE) @Nullable String rollupQuery,
       @Since(Rollup.SINCE) long ttlNanos,
-      @Since(Rollup.SINCE) boolean ifNotExists)
+      @Since(Rollup.SINCE) boolean ifNotExists,
+      @Since(value = Rollup.SINCE, hint = true) @Nullable List<Column> rollupColumns)
       implements SchemaChange {
     public CreateView(
         String database,
@@ -142,7 +144,7 @@ public sealed interface SchemaChange {
         View view,
         boolean orReplace,
         @Nullable List<Long> sourceIds) {
-      this(database, name, view, orReplace, sourceIds, null, 0, false);
+      this(database, name, view, orReplace, sourceIds, null, 0, false, null);
     }
 
     public CreateView(String database, String name, View view, boolean orReplace) {

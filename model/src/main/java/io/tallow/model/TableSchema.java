@@ -557,6 +557,16 @@ public record TableSchema(
     return cut == null ? this : withExpiry(cut.earlierTtlNanos(), expiredBefore);
   }
 
+  /** Returns the time before which a shorter TTL may be hiding rows. */
+  public long hiddenBefore(long nowNanos) {
+    return ttlCut == null ? Long.MIN_VALUE : oldestLiveTime(nowNanos);
+  }
+
+  /** Returns the table for scans that also read the rows which a longer TTL would bring back. */
+  public TableSchema withHiddenRows() {
+    return withExpiry(0, expiredBefore, TtlCut.TAKEN_BACK);
+  }
+
   /** Whether this is the next version, and differs only in having lifted {@link #expiredBefore}. */
   public boolean onlyReopens(TableSchema before) {
     return id == before.id

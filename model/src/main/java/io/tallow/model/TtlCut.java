@@ -11,4 +11,7 @@ import io.tallow.model.version.Since;
 @Since(TtlCut.SINCE)
 public record TtlCut(long atNanos, long earlierTtlNanos) {
   public static final int SINCE = 5;
+
+  /** Marks what {@link TableSchema#withHiddenRows} gives. It is never stored. */
+  public static final TtlCut TAKEN_BACK = new TtlCut(Long.MIN_VALUE, 0);
 }

@@ -2,10 +2,16 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.AdminRequest;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -14,7 +20,6 @@ final class ExpiryBoundariesTest extends SqlStage {
   private static final String RESTORE = "ALTER TABLE t SET (ttl = '1 year')";
 
   @Test
-  @ExpectedToFail("nothing lifts a rollup's own limit of expired buckets")
   void aViewCountsHistoryThatComesAfterItsTtlWasRaised() {
     run(tableWithTtl("none"), viewWithTtl("30 days"));
     run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')", days(1, 100));
@@ -33,10 +38,75 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("corrections read only the visible rows")
-  void aDeleteReachesTheRowsThatAShorterTtlHides() {
-    run(tableWithTtl("1 year"), days(1, 100), SHORTEN, "DELETE FROM t WHERE k = 'a'", RESTORE);
-    assertThat(count("t")).isZero();
+  void aViewWithARaisedTtlComputesItsDroppedBucketsAgain() {
+    run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
+    awaitUpkeep();
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')", days(61, 100));
+    assertThat(count("v")).isEqualTo(100);
+
+    run("ALTER TABLE t SET (ttl = '10 days')");
+    awaitUpkeep();
+    assertThat(count("v")).isEqualTo(100);
+  }
+
+  @Test
+  void aPeriodThatAViewHasLostTakesNoRow() {
+    run(
+        NO_WINDOW,
+        tableWithTtl("100 days"),
+        "CREATE MATERIALIZED VIEW v WITH (ttl = '1 day') AS SELECT date_bin('20 days', time, TIMESTAMPTZ '%s') AS period, count(*) FROM t GROUP BY 1"
+            .formatted(
+                Instant.EPOCH.plusNanos(stage.world.wallNanos()).minus(Duration.ofDays(110))),
+        "ALTER MATERIALIZED VIEW v SET (ttl = 'none')",
+        days(85, 85));
+    assertThat(errorOf(days(95, 95))).contains("could not count the row");
+    assertThat(count("v")).isEqualTo(1);
+  }
+
+  @Test
+  void aViewCountsUpsertedRowsThatExpireOnTheirWay() {
+    run(tableWithTtl("30 days"), viewWithTtl("none"));
+    long acknowledged = 0;
+    for (int margin = 1; margin < 200; margin *= 2) {
+      String upsert =
+          "INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '%d ms', 'k%d', 1) ON CONFLICT DO NOTHING"
+              .formatted(margin, margin);
+      acknowledged += errorOf(upsert).isEmpty() ? 1 : 0;
+    }
+    assertThat(count("v")).isPositive().isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aJoinedUpdateEndsWhileItsRowsExpire() {
+    run(
+        tableWithTtl("none"),
+        "INSERT INTO t SELECT now() - INTERVAL '30 days' + g * INTERVAL '1 ms', 'a', 1 FROM generate_series(1, 3000) g",
+        NO_WINDOW,
+        SHORTEN,
+        "UPDATE t SET n = n * factor FROM (VALUES ('a', 2)) c (k, factor) WHERE c.k = t.k");
+    assertThat(count("t WHERE n = 2")).isGreaterThan(1000);
+    assertThat(count("t WHERE n <> 2")).isZero();
+  }
+
+  @Test
+  void aListedDeleteOnASlowGatewayRemovesExpiredBuckets() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 35), viewWithTtl("none"), SHORTEN);
+    Instant from = Instant.EPOCH.plusNanos(stage.world.wallNanos()).minus(Duration.ofDays(37));
+    setBack(Role.GATEWAY, Duration.ofDays(10));
+    run("DELETE FROM t WHERE k = 'a' AND time >= '" + from + "' RETURNING n");
+    assertThat(count("v")).isZero();
+  }
+
+  @Test
+  void oneSlowHostShowsNoExpiredRow() {
+    run(tableWithTtl("1 year"), days(1, 100), SHORTEN);
+    for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
+      stage.cluster.sameHost(owner).forEach(each -> each.shiftWallClock(Duration.ofDays(-10)));
+      stage.world.runFor(Duration.ofSeconds(5));
+      assertThat(count("t")).isEqualTo(30);
+      stage.cluster.sameHost(owner).forEach(each -> each.shiftWallClock(Duration.ZERO));
+      stage.world.runFor(Duration.ofSeconds(5));
+    }
   }
 
   @Test
@@ -49,7 +119,6 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("the manifest does not record how far expiry has got")
   void aSlowOwnerShowsNoDeletedRow() {
     run(tableWithTtl("1 year"), days(1, 100), SHORTEN, NO_WINDOW, "DELETE FROM t WHERE k = 'a'");
     setBack(Role.STORAGE, Duration.ofDays(10));
@@ -57,12 +126,89 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail("the owner answers only that it is busy")
   void aSlowGatewayRefusesARowOfASealedTimeForGood() {
     run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
     awaitUpkeep();
     setBack(Role.GATEWAY, Duration.ofDays(10));
     assertThat(errorOf(days(25, 25))).contains("stored nothing");
+  }
+
+  @Test
+  void aShorterTtlIsDatedByTheLaterClocks() {
+    run(tableWithTtl("1 year"), days(1, 100));
+    List<Machine> half =
+        stage.cluster.machines(Role.STORAGE).stream()
+            .limit(2)
+            .flatMap(each -> stage.cluster.sameHost(each).stream())
+            .toList();
+    stage.cluster.machines().stream()
+        .filter(each -> !half.contains(each))
+        .forEach(each -> each.shiftWallClock(Duration.ofHours(2)));
+    run("ALTER DATABASE south SET (undrop_window = '20 seconds')");
+    stage.world.runFor(Duration.ofSeconds(1));
+    run(SHORTEN);
+    half.forEach(each -> each.shiftWallClock(Duration.ofHours(2)));
+    stage.world.runFor(Duration.ofSeconds(1));
+    run(RESTORE);
+    assertThat(count("t")).isEqualTo(100);
+  }
+
+  @Test
+  void aBackupHoldsTheRowsThatExpireWhileItRuns(@TempDir Path folder) {
+    run(
+        tableWithTtl("20 seconds"),
+        "INSERT INTO t SELECT now() - g * INTERVAL '1 second', 'a', g FROM generate_series(1, 10) g");
+    long id = stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
+    stage.until("it has begun", () -> !stage.isAt("backup", "plan"));
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+    awaitUpkeep();
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(10);
+  }
+
+  @Test
+  void aBlockThatRaisesATtlLosesNoRowThatExpiresOnItsWay() {
+    run(tableWithTtl("30 days"));
+    stage.hold("commit", true);
+    var block =
+        client.sql(
+            DATABASE,
+            "BEGIN; %s; INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '1 second', 'a', 1); COMMIT"
+                .formatted(RESTORE));
+    stage.world.runFor(Duration.ofSeconds(2));
+    stage.hold("commit", false);
+
+    assertThat(stage.await(block).error()).contains("TTL");
+    assertThat(errorOf(days(40, 40))).contains("past the table's TTL");
+  }
+
+  @Test
+  void renamingASeriesAsTheManualSaysKeepsItsExpiredBuckets() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
+    String old =
+        "FROM t WHERE k = 'a' AND time >= '%s'"
+            .formatted(Instant.EPOCH.plusNanos(stage.world.wallNanos()).minus(Duration.ofDays(29)));
+    run("INSERT INTO t SELECT time, 'b', n " + old, "DELETE " + old);
+    assertThat(count("v WHERE k = 'a'")).isEqualTo(71);
+    assertThat(count("v WHERE k = 'b'")).isEqualTo(29);
+  }
+
+  @Test
+  void aSealedTimeThatNoClockCallsExpiredCostsOnlyItsOwnLine() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
+    awaitUpkeep();
+    stage.cluster.machines().forEach(each -> each.shiftWallClock(Duration.ofDays(-10)));
+    stage.world.runFor(Duration.ofSeconds(5));
+    long now = stage.world.wallNanos();
+    String lines =
+        "t,k=a n=-1i %d\nt,k=a n=-1i %d".formatted(now - Duration.ofHours(850).toNanos(), now);
+
+    assertThat(stage.await(client.write(DATABASE, lines)).error())
+        .contains("could not count the row");
+    assertThat(count("v WHERE n = -1")).isEqualTo(1);
   }
 
   @Test

@@ -107,7 +107,7 @@ final class RollupsUnderFaultsTest {
         .forEach(node -> node.shiftWallClock(Duration.ofSeconds(-100)));
     stage.world.runFor(DOWN_TIME);
     assertThat(stage.await(client.write(DATABASE, "t,farm=f0 n=1i " + old)).status())
-        .isEqualTo(503);
+        .isEqualTo(400);
     assertExact(DATABASE, "totals");
   }
 

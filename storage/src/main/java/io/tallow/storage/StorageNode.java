@@ -150,7 +150,7 @@ public final class StorageNode {
   }
 
   private CompletableFuture<Probe.Reply> answer(Probe probe) {
-    services.clock().confirm(probe.wallNanos());
+    services.clock().confirm(probe);
     if (tenure != null
         && probe.index() >= tenure.lease().index()
         && probe.lease() != tenure.lease().id()) {

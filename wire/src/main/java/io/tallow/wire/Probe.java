@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param index the Raft index that {@code lease} reflects
  * @param wallNanos the time by which rows may expire, or {@link #UNKNOWN_TIME}
  * @param version the committed cluster version
+ * @param retention null from a leader before 0.5.1, and for a node that has no use for it
  */
 public record Probe(
     Address leader,
@@ -20,7 +21,8 @@ public record Probe(
     long index,
     long wallNanos,
     Advice advice,
-    @Since(value = 3, hint = true) int version)
+    @Since(value = 3, hint = true) int version,
+    @Since(value = 5, hint = true) @Nullable Retention retention)
     implements Request<Probe.Reply> {
   /** The time while no other node has confirmed a clock. Nothing has expired by then. */
   public static final long UNKNOWN_TIME = 0;
@@ -31,8 +33,16 @@ public record Probe(
 
   public Probe(
       Address leader, int holdMillis, long lease, long index, long wallNanos, Advice advice) {
-    this(leader, holdMillis, lease, index, wallNanos, advice, 0);
+    this(leader, holdMillis, lease, index, wallNanos, advice, 0, null);
   }
+
+  /**
+   * What else decides when rows are deleted.
+   *
+   * @param deletableNanos no backup needs the rows that had expired by this time
+   * @param isOnOneHost whether no second host's clock stands behind {@code wallNanos}
+   */
+  public record Retention(long deletableNanos, boolean isOnOneHost) {}
 
   /**
    * What the leader's view of health means for the node.

@@ -186,11 +186,18 @@ public sealed interface StorageRequest<R> extends Request<R> {
    *
    * @param clock the node's monotonic time, by which the next write states its deadline
    * @param bootId that of the node that answers, which gateways of 0.4.0 need
+   * @param closed by batch, before which time its region takes no row, or {@code Long.MIN_VALUE}.
+   *     It is null unless that has made a batch BUSY (S22).
    */
   record Written(
       List<Outcome> outcomes,
       @Since(value = 3, hint = true) @Nullable Long clock,
-      @Since(value = 4, hint = true) @Nullable Long bootId) {
+      @Since(value = 4, hint = true) @Nullable Long bootId,
+      @Since(value = 5, hint = true) @Nullable List<Long> closed) {
+    public Written(List<Outcome> outcomes, @Nullable Long clock, @Nullable Long bootId) {
+      this(outcomes, clock, bootId, null);
+    }
+
     public Written(List<Outcome> outcomes) {
       this(outcomes, null, null);
     }

@@ -171,6 +171,7 @@ class RollupsTest extends InDatabase {
     run(
         "INSERT INTO readings SELECT at, farm, 't', 1 FROM unnest(ARRAY['a', 'b', 'c', 'd']) farm,"
             + " (VALUES (TIMESTAMPTZ '2024-01-01Z'), (now())) times (at) WHERE farm <> 'c' OR at < '2025-01-01Z'");
+    run("ALTER DATABASE " + database + " SET (undrop_window = 'none')");
     run("ALTER TABLE readings SET (ttl = '1 day')");
     String buckets = "SELECT farm, count(*) FROM hourly GROUP BY 1 ORDER BY 1";
     expect("DELETE FROM readings WHERE farm = 'd' AND power = 1 RETURNING farm", "[[d]]");

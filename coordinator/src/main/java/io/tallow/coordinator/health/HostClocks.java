@@ -52,6 +52,13 @@ public final class HostClocks {
     }
   }
 
+  /** Notes the leader's time, so that this coordinator does not turn it back once it leads. */
+  public void follow(long leadersTime) {
+    if (leadersTime != Probe.UNKNOWN_TIME) {
+      reached = leadersTime;
+    }
+  }
+
   /** It is unknown until another host has answered. While none does, the last time runs on. */
   Range amongHosts() {
     long now = loop.nanoTime();

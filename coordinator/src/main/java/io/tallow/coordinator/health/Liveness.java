@@ -48,6 +48,7 @@ public final class Liveness {
 
   final Health health;
   final HostClocks clocks;
+  private long deletableNanos = Probe.UNKNOWN_TIME;
   private final Loop loop;
   private final ClusterState state;
   private final CoordinatorConfig config;
@@ -300,6 +301,15 @@ public final class Liveness {
   /** The time, by the hosts' clocks. Only a cluster on one host knows it without a second. */
   public HostClocks.Range time() {
     return isOnOneHost.get() ? clocks.alone() : clocks.amongHosts();
+  }
+
+  /** Lets the storage nodes delete the rows that had expired by this time. */
+  public void allowDeletionBy(long nanos) {
+    deletableNanos = nanos;
+  }
+
+  Probe.Retention retention() {
+    return new Probe.Retention(deletableNanos, isOnOneHost.get());
   }
 
   public void leaseLost(String node, String reason) {

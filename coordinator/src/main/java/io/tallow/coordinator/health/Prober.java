@@ -198,7 +198,10 @@ public final class Prober {
             committed.index(),
             liveness.time().earliest(),
             advisor.adviceFor(node.identity(), line.watch),
-            committed.version());
+            committed.version(),
+            node.role() == Role.STORAGE || node.role() == Role.GATEWAY
+                ? liveness.retention()
+                : null);
     int number = ++line.probes;
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());

@@ -136,6 +136,7 @@ public final class Leader {
     new Relief(term, workspace.context(), cures).start();
     new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start();
+    new RowsForBackups(workspace).start();
     new FullDisks(workspace).start();
     new PlacementKeeper(workspace).start();
     workspace.executor().start();

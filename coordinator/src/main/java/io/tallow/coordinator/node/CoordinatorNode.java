@@ -281,6 +281,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
       relocation.probed(probe, committed.cluster());
       if (leader == null) {
         vigil.heard(probe);
+        clocks.follow(probe.wallNanos());
       }
       return presence.answer(probe);
     }

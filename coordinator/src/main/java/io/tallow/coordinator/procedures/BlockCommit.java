@@ -23,6 +23,7 @@ final class BlockCommit {
   BlockCommit(Context context, BlockPlan plan, List<Prepared> prepared) {
     this.context = context;
     this.plan = plan;
+    plan.requireRowsStillLive();
     dropped = new DroppedTables(context, plan.draft().databaseId());
     nextId = context.state().nextId();
     plan.ended().forEach(this::end);

@@ -165,6 +165,22 @@ final class BlockPlan {
                 || !each.old().allRollups().equals(each.definition().allRollups()));
   }
 
+  /**
+   * A longer TTL would not show a row that has expired on its way, though it is within that TTL.
+   */
+  void requireRowsStillLive() {
+    for (TableSchema next : nextVersions) {
+      DraftTable table = draft.touched(next.id());
+      if (table != null
+          && !table.rows().isEmpty()
+          && requireNonNull(next.changes()).getFirst().kinds().contains(Kind.TTL_RAISED)
+          && new NetRows(table).addsRowBefore(next.expiredBefore())) {
+        throw SeenTable.conflict(
+            "a row for \"" + next.name() + "\" expired under its earlier TTL before the commit");
+      }
+    }
+  }
+
   List<Change.TableMarked> marks() {
     List<Change.TableMarked> marks = new ArrayList<>();
     for (TableSchema next : nextVersions) {

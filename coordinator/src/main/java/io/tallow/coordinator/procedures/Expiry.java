@@ -11,14 +11,17 @@ import java.util.List;
 /**
  * What decides which of a table's hidden rows are gone for good.
  *
+ * @param latestNanos the latest that it may be by the hosts' clocks. The time to take a shorter TTL
+ *     back counts from it.
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
  */
-record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled)
+record Expiry(long nowNanos, long latestNanos, Duration undropWindow, boolean isClockSettled)
     implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
     return new Expiry(
         nowNanos,
+        Math.max(nowNanos, context.liveness().time().latest()),
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window));
   }
@@ -67,6 +70,6 @@ record Expiry(long nowNanos, Duration undropWindow, boolean isClockSettled)
     return table.withExpiry(
         ttlNanos,
         goneBefore(table),
-        isCut && !undropWindow.isZero() ? new TtlCut(nowNanos, keptTtl) : null);
+        isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null);
   }
 }

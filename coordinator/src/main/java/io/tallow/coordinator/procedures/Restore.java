@@ -20,6 +20,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ViewExpiry;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
@@ -325,7 +326,7 @@ public sealed interface Restore extends Task {
         return context.waitForTime();
       }
       long oldestHeld = RollupQuery.of(view.contents()).periodStart(view.expiredBefore());
-      long oldestLive = RollupQuery.oldestLiveTime(table, view, now);
+      long oldestLive = new ViewExpiry(table, view).visibleFrom(now);
       if (oldestLive <= oldestHeld) {
         return checkViews(context, copy, from + 1);
       }

@@ -32,20 +32,21 @@ public sealed interface Editor permits RuleEditor, ListEditor {
   /**
    * Makes the editor for a correction.
    *
-   * @param scan the scan of the correction's {@link Correction#where}, without the expired rows
+   * @param scan the scan of the correction's {@link Correction#where}
    * @param mostCoverBytes how large the mask of a rule may be
    */
   static Editor of(
       Correction correction,
       ScanPlan scan,
       TableSchema table,
+      Reach reach,
       KeyRange range,
       Reader reader,
       long mostCoverBytes) {
     return switch (correction) {
       case Correction.ByRule rule ->
-          new RuleEditor(rule.assignments(), scan, table, reader, mostCoverBytes);
-      case Correction.Listed listed -> new ListEditor(listed, scan, range, reader);
+          new RuleEditor(rule.assignments(), scan, table, reach, reader, mostCoverBytes);
+      case Correction.Listed listed -> new ListEditor(listed, scan, table, reach, range, reader);
     };
   }
 

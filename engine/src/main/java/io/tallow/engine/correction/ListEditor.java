@@ -6,6 +6,7 @@ import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Mask;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.expression.Expression;
@@ -27,14 +28,24 @@ final class ListEditor implements Editor {
 
   private final Correction.Listed listed;
   private final ScanPlan scan;
+  private final TableSchema table;
+  private final Reach reach;
   private final KeyRange range;
   private final Reader reader;
   private final Map<Key, Correction.Edit> edits = new LinkedHashMap<>();
   private int found;
 
-  ListEditor(Correction.Listed listed, ScanPlan scan, KeyRange range, Reader reader) {
+  ListEditor(
+      Correction.Listed listed,
+      ScanPlan scan,
+      TableSchema table,
+      Reach reach,
+      KeyRange range,
+      Reader reader) {
     this.listed = listed;
     this.scan = scan;
+    this.table = table;
+    this.reach = reach;
     this.range = range;
     this.reader = reader;
   }
@@ -44,15 +55,22 @@ final class ListEditor implements Editor {
     var deleted = new Cover.Builder();
     var assigned = new Cover.Builder();
     RowBuilder row = new RowBuilder();
+    List<Correction.Edit> expired = new ArrayList<>();
     for (Correction.Edit edit : listed.edits()) {
       edit.start(row, listed.tagIds());
-      if (range.contains(row.key(scan.table().firstTagId()))) {
+      if (!range.contains(row.key(scan.table().firstTagId()))) {
+        continue;
+      }
+      requireUnsealed(edit);
+      if (leavesNoTrace(edit)) {
+        expired.add(edit);
+      } else {
         edits.put(new Key(ByteBuffer.wrap(row.tagSet()), edit.time()), edit);
         (edit.after() == null ? deleted : assigned).add(row.tagSet(), edit.time(), edit.time());
       }
     }
     if (edits.isEmpty()) {
-      return completedFuture(Survey.NOTHING);
+      return completedFuture(new Survey(expired.size(), List.of()));
     }
     List<Mask> masks = new ArrayList<>();
     if (deleted.bytes() > 0) {
@@ -67,8 +85,22 @@ final class ListEditor implements Editor {
         .forEach(this::compare)
         .thenApply(_ -> {
           require(found == edits.values().stream().filter(edit -> edit.before() != null).count());
-          return new Survey(edits.size(), masks);
+          return new Survey((long) edits.size() + expired.size(), masks);
         });
+  }
+
+  /** A row that has expired since it was read counts as changed first. Only a view could tell. */
+  private boolean leavesNoTrace(Correction.Edit edit) {
+    return table.allRollups().isEmpty()
+        && edit.time() < (edit.before() == null ? reach.visibleFrom() : reach.from());
+  }
+
+  /** A statement that runs again no longer finds a row that has expired since it was read. */
+  private void requireUnsealed(Correction.Edit edit) {
+    if (edit.time() >= reach.sealed().first() && edit.time() <= reach.sealed().last()) {
+      require(edit.before() == null || edit.time() >= reach.visibleFrom());
+      throw reach.refusalOfSealedRows();
+    }
   }
 
   private void compare(Rows page) {

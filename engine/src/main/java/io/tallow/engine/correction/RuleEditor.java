@@ -54,6 +54,7 @@ final class RuleEditor implements Editor {
 
   private final List<Correction.Assignment> assignments;
   private final TableSchema table;
+  private final Reach reach;
   private final Reader reader;
   private final long mostCoverBytes;
   private ScanPlan matching;
@@ -71,23 +72,59 @@ final class RuleEditor implements Editor {
       List<Correction.Assignment> assignments,
       ScanPlan matching,
       TableSchema table,
+      Reach reach,
       Reader reader,
       long mostCoverBytes) {
     this.assignments = assignments;
     this.matching = matching;
     this.table = table;
+    this.reach = reach;
     this.reader = reader;
     this.mostCoverBytes = mostCoverBytes;
   }
 
   @Override
   public CompletableFuture<Survey> survey() {
+    // One mask takes the rows that only await their removal too, so no clock can show them again.
+    boolean takesAll = assignments.isEmpty() && isByFiltersAlone() && table.allRollups().isEmpty();
+    matching = matching.notBefore(takesAll ? table.expiredBefore() : reach.from());
     return reader
         .read(spansBy(List.of()), this::narrowTimes)
         .thenCompose(count ->
             count == 0
                 ? completedFuture(Survey.NOTHING)
-                : coverOf(count).thenApply(found -> plan(count, found)));
+                : requireUnsealed()
+                    .thenCompose(_ -> visibleOf(count))
+                    .thenCompose(
+                        visible -> coverOf(count).thenApply(found -> plan(visible, found))));
+  }
+
+  /** A DELETE by tags and time takes sealed buckets by an {@link Erasure}. */
+  private CompletableFuture<?> requireUnsealed() {
+    if (assignments.isEmpty() && matching.fieldsOfRowFilter().isEmpty()) {
+      return completedFuture(this);
+    }
+    return countWithin(reach.sealed().first(), reach.sealed().last())
+        .thenAccept(count -> {
+          if (count > 0) {
+            throw reach.refusalOfSealedRows();
+          }
+        });
+  }
+
+  private CompletableFuture<Long> visibleOf(long count) {
+    return matching.minTime() >= reach.visibleFrom()
+        ? completedFuture(count)
+        : countWithin(reach.visibleFrom(), Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<Long> countWithin(long first, long last) {
+    ScanPlan some =
+        spansBy(List.of())
+            .within(Math.max(first, matching.minTime()), Math.min(last, matching.maxTime()));
+    return some.minTime() > some.maxTime()
+        ? completedFuture(0L)
+        : reader.read(some, total -> longAt(total, 2, 0));
   }
 
   /** Gives the keys, then each group's first time, last time and number of rows. */

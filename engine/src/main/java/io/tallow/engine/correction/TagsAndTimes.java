@@ -86,7 +86,7 @@ record TagsAndTimes(List<Expression> series, TimeSet times) {
   /** Adds every time at which a function of the time may change, or returns false. */
   private static boolean addEdges(
       Expression function, Expression time, TimeSet span, Set<Long> edges) {
-    Expression.Bucket grain = TimeGrain.of(List.of(function), time);
+    Expression.Bucket grain = TimeGrain.of(List.of(function), time, span.first());
     if (grain == null) {
       return true;
     }

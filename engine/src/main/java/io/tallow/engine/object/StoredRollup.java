@@ -81,7 +81,14 @@ public record StoredRollup(
     return whole(first, last, query::bucketStart, query::bucketEnd);
   }
 
-  /** The same for the view's own periods, which may be longer. */
+  /** Returns the buckets that may have a stored row between two times, both included. */
+  public TimeSet bucketsStoredWithin(long first, long last) {
+    long start = query.bucketStart(first);
+    return wholeBuckets(
+        start != first && query.cutsBucketsFrom(start) ? start : first, query.bucketEnd(last));
+  }
+
+  /** Returns the view's own periods that lie wholly between two times, both included. */
   public TimeSet wholePeriods(long first, long last) {
     return whole(first, last, query::periodStart, query::periodEnd);
   }
@@ -126,9 +133,23 @@ public record StoredRollup(
         contents, query, otherBuckets, otherStale, sealedBefore, keptFrom, erasing);
   }
 
-  /** Gives up the buckets before the start of one. */
+  /**
+   * Returns it with the buckets stale that a view has given up but wants again, because its TTL was
+   * raised. Sealed ones stay gone, since their rows may be.
+   */
+  public StoredRollup regainedFrom(long time, Manifest rows) {
+    long from = query.bucketStart(Math.max(time, sealedBefore));
+    if (from >= keptFrom || isOfMinutes()) {
+      return this;
+    }
+    long first = Math.max(from, Math.min(rows.minTime(), buckets.minTime()));
+    return new StoredRollup(contents, query, buckets, stale, sealedBefore, from, erasing)
+        .staleAt(TimeSet.of(first, keptFrom - 1));
+  }
+
+  /** Gives up the buckets that end before a time. */
   public StoredRollup expiredBefore(long time) {
-    long from = Math.max(keptFrom, time);
+    long from = Math.max(keptFrom, query.bucketStart(time));
     return new StoredRollup(
         contents, query, buckets, stale.within(from, Long.MAX_VALUE), sealedBefore, from, erasing);
   }

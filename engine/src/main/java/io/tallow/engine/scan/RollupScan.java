@@ -87,8 +87,7 @@ final class RollupScan {
       if (keys != null) {
         StoredRollup rollup =
             StaleBuckets.rollupOf(view, requireNonNull(plan.table().rollup()), plan, keys);
-        TimeSet wanted =
-            rollup.wholeBuckets(plan.minTime(), rollup.query().bucketEnd(plan.maxTime()));
+        TimeSet wanted = rollup.bucketsStoredWithin(plan.minTime(), plan.maxTime());
         all.add(
             new StaleBuckets(
                 view, rollup, keys, rollup.stale().within(wanted.first(), wanted.last())));

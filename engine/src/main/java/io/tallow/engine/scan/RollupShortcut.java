@@ -40,7 +40,9 @@ record RollupShortcut(
       for (StoredRollup rollup : view.manifest().rollups()) {
         double gain = mayServe(plan, view, rollup) ? gainOf(plan, view.manifest(), rollup) : 0;
         RollupGroups groups =
-            gain > bestGain ? RollupGroups.of(plan, rollup.contents(), rollup.query()) : null;
+            gain > bestGain
+                ? RollupGroups.of(ofStoredTimes(plan, views), rollup.contents(), rollup.query())
+                : null;
         if (groups != null) {
           best = new RollupShortcut(plan, rollup.contents(), groups, rollup.isOfMinutes());
           bestGain = gain;
@@ -48,6 +50,12 @@ record RollupShortcut(
       }
     }
     return best;
+  }
+
+  /** Whether a zone's days are made of whole buckets depends on how far back the rows go. */
+  private static ScanPlan ofStoredTimes(ScanPlan plan, List<RegionView> views) {
+    return plan.notBefore(
+        views.stream().mapToLong(view -> view.manifest().minTime()).min().orElseThrow());
   }
 
   private static boolean mayServe(ScanPlan plan, RegionView view, StoredRollup rollup) {

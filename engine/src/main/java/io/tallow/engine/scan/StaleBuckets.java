@@ -89,11 +89,12 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
   /** Returns a view's rollup, in which the buckets of a plan's unflushed rows are stale. */
   static StoredRollup rollupOf(
       RegionView view, Rollup.Contents contents, ScanPlan plan, KeyRange keys) {
-    StoredRollup stored = StoredRollup.in(view.manifest(), contents);
+    StoredRollup stored =
+        StoredRollup.in(view.manifest(), contents).regainedFrom(plan.minTime(), view.manifest());
     var rows =
         new Selection(
             keys,
-            plan.minTime(),
+            stored.query().bucketStart(plan.minTime()),
             stored.query().bucketEnd(plan.maxTime()),
             new int[0],
             new TagMatcher(plan.tagFilters(), plan.table()));
@@ -209,7 +210,7 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
     RollupQuery query = rollup.query();
     List<Expression> groupKeys = new ArrayList<>();
     series.table().tagIds().forEach(id -> groupKeys.add(new Expression.Column(id, ValueType.TEXT)));
-    groupKeys.add(query.bucket());
+    groupKeys.add(query.storedTimeFrom(times.first()));
     List<Aggregate> aggregates =
         Arrays.stream(columnIds)
             .mapToObj(id -> query.aggregates().get(id - rollup.contents().id()))

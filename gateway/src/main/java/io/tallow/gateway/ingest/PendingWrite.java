@@ -57,6 +57,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   private @Nullable Throwable lastChance;
 
   private boolean confirmed;
+  private boolean metClosedTimes;
 
   private long chargedAtRate;
 
@@ -112,6 +113,8 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     latest = plan;
     plan.chargeTo(job.memory());
     plan.expireBy(expiryNanos, rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
+    plan.keepOutOf(writer.closedTimes);
+    metClosedTimes = false;
     plan.allowRowsOf(router.mirror().mostRowBytes());
     if (changed != null) {
       plan.follow(changed);
@@ -217,7 +220,20 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   }
 
   @Override
+  protected void closedBefore(long time, RegionBatch batch) {
+    metClosedTimes = true;
+    writer.closedTimes.note(batch, time);
+  }
+
+  @Override
   protected void refused(List<RegionBatch> batches) {
+    if (metClosedTimes && stored.size() > storedEarlier) {
+      fail(
+          new TallowException(
+              ErrorCode.UNAVAILABLE,
+              "some lines are stored, and others expired on their way; send them again"));
+      return;
+    }
     if (lastChance != null) {
       fail(partlyStored(lastChance));
       return;

@@ -46,7 +46,7 @@ public final class TablePlan {
   private final boolean takesLines;
   private final long earliestTime;
   private final long latestTime;
-  private final long expiredBefore;
+  private final long openFrom;
   private final int firstTagId;
   private final @Nullable RowBatchWriter[] writers;
   private final List<Piece> pieces = new ArrayList<>(0);
@@ -70,7 +70,7 @@ public final class TablePlan {
     takesLines = table == null || table.hasTime();
     earliestTime = plan.earliestTime(table);
     latestTime = plan.latestTime();
-    expiredBefore = table == null ? Long.MIN_VALUE : table.schema().expiredBefore();
+    openFrom = table == null ? Long.MIN_VALUE : plan.openFrom(table.schema());
     firstTagId = table == null ? TableSchema.NO_TAG : table.schema().firstTagId();
     writers = new RowBatchWriter[table == null ? 0 : table.routes().size()];
   }
@@ -178,17 +178,18 @@ public final class TablePlan {
     if (!isInRange(time)) {
       throw refuseTime(time);
     }
-    if (time < expiredBefore) {
-      List<Rollup> rollups = requireNonNull(table).schema().allRollups();
-      if (!rollups.isEmpty()) {
-        throw refuse(
-            "the time %s has expired before, so materialized view '%s' could not count the row"
-                .formatted(Instant.EPOCH.plusNanos(time), rollups.getFirst().name()));
-      }
-      reachesExpiredTimes = true;
-      return false;
+    if (time >= openFrom) {
+      return true;
     }
-    return true;
+    TableSchema schema = requireNonNull(table).schema();
+    Rollup view = plan.viewThatWouldMiss(schema, time);
+    if (view != null) {
+      throw refuse(
+          "the time %s has expired before, so materialized view '%s' could not count the row"
+              .formatted(Instant.EPOCH.plusNanos(time), view.name()));
+    }
+    reachesExpiredTimes |= time < schema.expiredBefore();
+    return time >= schema.expiredBefore();
   }
 
   BadLine refuseTime(long time) {

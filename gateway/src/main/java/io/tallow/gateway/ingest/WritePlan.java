@@ -10,10 +10,12 @@ import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.LimitUse;
+import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.ViewExpiry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +59,7 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
+  private @Nullable ClosedTimes closedTimes;
   private long statementAgeNanos;
   private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
   private @Nullable Reservation memory;
@@ -168,6 +171,35 @@ public final class WritePlan {
   void expireBy(long nanos, long sinceStatementBegan) {
     statementAgeNanos = sinceStatementBegan;
     expiryNanos = nanos;
+  }
+
+  void keepOutOf(ClosedTimes times) {
+    closedTimes = times;
+  }
+
+  /** A time from which on a table takes every row that its TTL allows. */
+  long openFrom(TableSchema table) {
+    long from = table.expiredBefore();
+    for (Rollup view : table.allRollups()) {
+      from =
+          Math.max(from, Math.max(closedBefore(table), new ViewExpiry(table, view).countsFrom()));
+    }
+    return from;
+  }
+
+  /** Returns a materialized view that could not count a row of this time, if there is one. */
+  @Nullable Rollup viewThatWouldMiss(TableSchema table, long time) {
+    for (Rollup view : table.allRollups()) {
+      if (time < closedBefore(table) || new ViewExpiry(table, view).wouldMiss(time, expiryNanos)) {
+        return view;
+      }
+    }
+    return null;
+  }
+
+  private long closedBefore(TableSchema table) {
+    return Math.max(
+        table.expiredBefore(), closedTimes == null ? Long.MIN_VALUE : closedTimes.before(table));
   }
 
   /** The earliest time that a table's TTL allows, or that a new table's would. */

@@ -20,6 +20,7 @@ public final class Writer {
 
   final Quotas quotas;
   final Backfills backfills;
+  final ClosedTimes closedTimes;
   final UsualLines usualLines = new UsualLines();
 
   private final Router router;
@@ -34,6 +35,7 @@ public final class Writer {
 
     this.quotas = new Quotas(router.loop());
     this.backfills = new Backfills(router);
+    this.closedTimes = new ClosedTimes(router.loop());
   }
 
   /** Always ends within {@link Router#PATIENCE}. Rows are encoded on {@code encoder}. */

@@ -348,6 +348,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public long expiryNanos() {
+    return router.expiryNanos();
+  }
+
+  @Override
   public long nanoTime() {
     return router.loop().nanoTime();
   }

@@ -114,7 +114,7 @@ public final class Router {
 
   private CompletableFuture<?> handle(Request<?> request) {
     if (request instanceof Probe probe) {
-      clock.confirm(probe.wallNanos());
+      clock.confirm(probe);
       fitness.probed(probe);
       namedGateways.hear(probe.advice().gateways());
       return presence.answer(probe);
@@ -175,7 +175,7 @@ public final class Router {
 
   /** The time by which rows are past their TTL. Collectors drop the lines that are refused. */
   public long expiryNanos() {
-    return clock.wallNanos();
+    return clock.agreedNanos();
   }
 
   /** See {@link CoordinatorClient#isVersionOn}. */

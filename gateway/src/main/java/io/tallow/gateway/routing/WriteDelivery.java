@@ -137,6 +137,9 @@ public abstract class WriteDelivery<R> extends Steps<R> {
    */
   protected abstract void refused(List<RegionBatch> batches);
 
+  /** A region has refused a batch, because it takes no row from before a time (S22). */
+  protected void closedBefore(long time, RegionBatch batch) {}
+
   /**
    * Stores batches. The write fails with UNAVAILABLE at the deadline, when any may yet be stored.
    */
@@ -477,7 +480,14 @@ public abstract class WriteDelivery<R> extends Steps<R> {
       }
       returnCredit();
       for (int i = 0; i < carried.size(); i++) {
-        take(carried.get(i), written.outcomes().get(i));
+        Part part = carried.get(i);
+        Outcome outcome = written.outcomes().get(i);
+        if (written.closed() != null && written.closed().get(i) != Long.MIN_VALUE) {
+          closedBefore(written.closed().get(i), part.batch);
+          // No wait would help, so it is planned again, unless an earlier try may have landed.
+          outcome = part.firstUnanswered == null ? Outcome.STALE_SCHEMA : outcome;
+        }
+        take(part, outcome);
       }
       finishIfSettled();
     }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -180,6 +181,22 @@ public final class NetRows {
     return columns.stream()
         .map(column -> byId.getOrDefault(column.id(), Constant.nullOf(ValueType.of(column))))
         .toList();
+  }
+
+  /** Whether it writes a row from before a time, other than by changing a stored one. */
+  public boolean addsRowBefore(long time) {
+    int timeId = table.timeColumn().id();
+    var times = new LongSummaryStatistics();
+    for (CarriedRows rows : onlyMerged) {
+      rows.forEach(
+          row -> times.accept(requireNonNull(part(rows, row, false).get(timeId)).asLong()));
+    }
+    byKey.forEach((key, row) -> {
+      if (row.now != null && row.committed == null) {
+        times.accept(requireNonNull(key.get(timeId)).asLong());
+      }
+    });
+    return times.getMin() < time;
   }
 
   /** All that the correction leaves to be written, as a row batch. */

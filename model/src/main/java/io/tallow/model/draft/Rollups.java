@@ -3,6 +3,7 @@ package io.tallow.model.draft;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.AlterAction;
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange;
@@ -10,6 +11,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.scan.RollupQuery;
+import io.tallow.model.scan.ViewExpiry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -26,6 +28,10 @@ record Rollups(CatalogDraft draft) {
     TableSchema table = sourceOf(request.view());
     Checks.checkCount(
         "materialized views of a table", table.allRollups().size() + 1L, MOST_IN_TABLE);
+    List<Column> read = request.rollupColumns();
+    if (read != null && !read.stream().allMatch(each -> each.readsLike(table.column(each.id())))) {
+      throw ViewEditor.changedMeanwhile(table);
+    }
     String query = requireNonNull(request.rollupQuery());
     int aggregates = RollupQuery.decode(query).aggregates().size();
     Checks.checkCount(
@@ -101,13 +107,16 @@ record Rollups(CatalogDraft draft) {
               .orElse(null);
       if (before == null) {
         all.add(next.restartedAt(rule.completeFrom(old)));
-      } else if (before.ttlNanos() == next.ttlNanos()) {
-        all.add(next);
-      } else {
-        all.add(
+      } else if (before.ttlNanos() != next.ttlNanos()) {
+        Rollup changed =
             before
                 .renamed(next.name())
-                .withExpiry(old, table -> rule.withTtl(table, next.ttlNanos())));
+                .withExpiry(old, table -> rule.withTtl(table, next.ttlNanos()));
+        all.add(new ViewExpiry(old, changed).regainingFrom(rule.completeFrom(old)));
+      } else if (old.ttlNanos() != edited.ttlNanos()) {
+        all.add(new ViewExpiry(old, next).regainingFrom(rule.completeFrom(old)));
+      } else {
+        all.add(next);
       }
     }
     return all;

@@ -110,10 +110,7 @@ record ViewEditor(CatalogDraft draft, Views views) {
     }
   }
 
-  /**
-   * The gateway bound the query before the lock was taken. In one table, a column's id fixes its
-   * type.
-   */
+  /** The gateway bound the query before the lock was taken. */
   private TableSchema unchanged(View.Source source, @Nullable Long boundId) {
     TableSchema table = draft.rely(source.table());
     if (table == null) {
@@ -122,12 +119,14 @@ record ViewEditor(CatalogDraft draft, Views views) {
     Set<View.Input> present = new HashSet<>(View.inputsOf(table, _ -> true));
     if ((boundId != null && boundId != table.id())
         || !source.columns().stream().filter(View.Input::used).allMatch(present::contains)) {
-      throw invalid(
-          "\""
-              + table.name()
-              + "\" changed while the view was being made; run the statement again");
+      throw changedMeanwhile(table);
     }
     return table;
+  }
+
+  static TallowException changedMeanwhile(TableSchema table) {
+    return invalid(
+        "\"" + table.name() + "\" changed while the view was being made; run the statement again");
   }
 
   private static View definitionOf(TableSchema table) {

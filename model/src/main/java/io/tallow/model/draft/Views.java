@@ -83,15 +83,10 @@ record Views(CatalogDraft draft) {
   private void requireRollupsReadAlike(TableSchema old, TableSchema altered) {
     for (Column column :
         old.allRollups().isEmpty() ? List.<Column>of() : altered.visibleColumns()) {
-      if (column.declaration().fallback() != null
-          && column.id() < old.nextColumnId()
-          && !column
-              .declaration()
-              .fallback()
-              .equals(old.column(column.id()).declaration().fallback())) {
+      if (column.id() < old.nextColumnId() && !column.readsLike(old.column(column.id()))) {
         requireNone(
             using(old, column).stream().filter(TableSchema::isMaterialized).toList(),
-            "the default of column \"" + column.name() + "\"");
+            "the type and the default of column \"" + column.name() + "\"");
       }
     }
   }

@@ -15,22 +15,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimeGrain {
   /** By then every zone was a whole number of minutes from Greenwich. */
-  private static final Instant MODERN_ZONES = Instant.parse("1973-01-01T00:00:00Z");
+  public static final long MODERN_ZONES =
+      Instant.parse("1973-01-01T00:00:00Z").getEpochSecond() * Timestamps.SECOND;
 
   private final Expression time;
+  private final Instant from;
   private final Set<Expression.Bucket> plain = new HashSet<>();
   private boolean hasOthers;
   private long width;
 
-  private TimeGrain(Expression time) {
+  private TimeGrain(Expression time, long from) {
     this.time = time;
+    this.from = Instant.EPOCH.plusNanos(from);
   }
 
   /**
    * Returns null if no key depends on the time, and a width of 1 if a key may change at any time.
+   * The buckets hold from {@link #MODERN_ZONES} on.
    */
   public static Expression.@Nullable Bucket of(Collection<Expression> keys, Expression time) {
-    TimeGrain grain = new TimeGrain(time);
+    return of(keys, time, MODERN_ZONES);
+  }
+
+  /** The same for buckets that also hold from an earlier time on. They may be a second wide. */
+  public static Expression.@Nullable Bucket of(
+      Collection<Expression> keys, Expression time, long from) {
+    TimeGrain grain = new TimeGrain(time, Math.min(from, MODERN_ZONES));
     keys.forEach(grain::add);
     Expression any = new Expression.Column(0, ValueType.TIMESTAMP);
     if (grain.plain.size() == 1 && !grain.hasOthers) {
@@ -84,10 +94,10 @@ public final class TimeGrain {
     };
   }
 
-  private static long offsetsOf(ZoneRules zone) {
-    long seconds = zone.getOffset(MODERN_ZONES).getTotalSeconds();
+  private long offsetsOf(ZoneRules zone) {
+    long seconds = zone.getOffset(from).getTotalSeconds();
     for (var change : zone.getTransitions()) {
-      if (change.getInstant().isAfter(MODERN_ZONES)) {
+      if (change.getInstant().isAfter(from)) {
         seconds = gcd(seconds, change.getOffsetAfter().getTotalSeconds());
       }
     }

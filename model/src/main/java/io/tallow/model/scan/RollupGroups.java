@@ -1,10 +1,7 @@
 package io.tallow.model.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallow.model.Rollup;
 import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.TimeGrain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +23,7 @@ public final class RollupGroups {
       ScanPlan plan, Rollup.Contents contents, RollupQuery query) {
     if (!(plan.output() instanceof ScanPlan.Groups groups)
         || !Objects.equals(plan.rowFilter(), query.filter())
-        || !groups.keys().stream()
-            .allMatch(key -> keepsBucketsWhole(key, plan.table(), query.bucket()))) {
+        || !groups.keys().stream().allMatch(key -> keepsBucketsWhole(key, plan, query))) {
       return null;
     }
     List<List<Aggregate>> totals = new ArrayList<>();
@@ -48,16 +44,14 @@ public final class RollupGroups {
     return new RollupGroups(groups, totals);
   }
 
-  private static boolean keepsBucketsWhole(
-      Expression key, ScanPlan.Table table, Expression.Bucket bucket) {
+  private static boolean keepsBucketsWhole(Expression key, ScanPlan plan, RollupQuery query) {
+    ScanPlan.Table table = plan.table();
     Set<Integer> read = key.columnIds();
     read.removeAll(Set.copyOf(table.tagIds()));
     if (!read.equals(Set.of(table.timeColumnId()))) {
       return read.isEmpty();
     }
-    Expression.Bucket grain = requireNonNull(TimeGrain.of(List.of(key), bucket.input()));
-    return grain.width() % bucket.width() == 0
-        && (grain.origin() - bucket.origin()) % bucket.width() == 0;
+    return query.keepsBucketsWhole(key, plan.minTime());
   }
 
   /** Returns what to ask of the buckets. */

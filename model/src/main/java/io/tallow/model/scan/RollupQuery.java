@@ -1,5 +1,7 @@
 package io.tallow.model.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
@@ -9,7 +11,10 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Rows;
+import io.tallow.model.expression.TimeGrain;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import java.util.ArrayDeque;
@@ -102,12 +107,60 @@ public record RollupQuery(
     return end < time ? Long.MAX_VALUE : end;
   }
 
+  /** Whether a function of the time has one value in each bucket, from a time on. */
+  boolean keepsBucketsWhole(Expression key, long from) {
+    Expression.Bucket grain = requireNonNull(TimeGrain.of(List.of(key), bucket.input(), from));
+    return grain.width() % bucket.width() == 0
+        && (grain.origin() - bucket.origin()) % bucket.width() == 0;
+  }
+
+  /** Buckets fit a zone's modern offsets, so an earlier period can begin in the middle of one. */
+  public boolean cutsBucketsFrom(long time) {
+    return time < TimeGrain.MODERN_ZONES
+        && !period.equals(bucket)
+        && !keepsBucketsWhole(period, time);
+  }
+
+  /**
+   * Returns the time under which rows from a time on are stored. That is the start of their bucket.
+   * If a period begins within the bucket, its rows are stored apart, in the bucket's last second.
+   */
+  public Expression storedTimeFrom(long from) {
+    if (!cutsBucketsFrom(from)) {
+      return bucket;
+    }
+    Expression toLastSecond =
+        Expression.Constant.of(ValueType.BIGINT, bucket.width() - Timestamps.SECOND);
+    return Expression.Call.of(
+        Operation.CASE,
+        ValueType.TIMESTAMP,
+        Expression.Call.of(Operation.EQUAL, ValueType.BOOLEAN, period, atBucketStart(period)),
+        bucket,
+        Expression.Call.of(Operation.ADD, ValueType.TIMESTAMP, bucket, toLastSecond));
+  }
+
+  private Expression atBucketStart(Expression value) {
+    return value.equals(bucket.input()) ? bucket : value.mapChildren(this::atBucketStart);
+  }
+
   public long periodStart(long time) {
-    return bucketStart(furthestInPeriod(time, -bucket.width()));
+    RollupQuery fitting = fittingPeriodOf(time);
+    return fitting.bucketStart(furthestInPeriod(time, -fitting.bucket.width()));
   }
 
   public long periodEnd(long time) {
-    return bucketEnd(furthestInPeriod(time, bucket.width()));
+    RollupQuery fitting = fittingPeriodOf(time);
+    return fitting.bucketEnd(furthestInPeriod(time, fitting.bucket.width()));
+  }
+
+  /** Returns this with buckets that a time's period is made of. Offsets are whole seconds. */
+  private RollupQuery fittingPeriodOf(long time) {
+    return time != Long.MIN_VALUE
+            && time < TimeGrain.MODERN_ZONES
+            && cutsBucketsFrom(Long.MIN_VALUE)
+        ? new RollupQuery(
+            new Expression.Bucket(bucket.input(), Timestamps.SECOND, 0), period, filter, aggregates)
+        : this;
   }
 
   /** Doubles its steps until one leaves the period, and then halves them. */
@@ -197,10 +250,5 @@ public record RollupQuery(
     Rollup.Contents rollup = key.type() == ValueType.TIMESTAMP ? shownBy(table) : null;
     Expression.Bucket bucket = rollup == null ? null : of(rollup).bucket;
     return bucket != null && bucket.input().equals(key) ? bucket : key;
-  }
-
-  /** Returns the start of the rollup's earliest period that has not expired. */
-  public static long oldestLiveTime(TableSchema table, Rollup rollup, long nowNanos) {
-    return of(rollup.contents()).periodStart(rollup.expiryOn(table).oldestLiveTime(nowNanos));
   }
 }

@@ -5,6 +5,7 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TtlCut;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.expression.Expression;
@@ -47,15 +48,21 @@ public record ScanPlan(
    *
    * @param hasLostTags whether stored series may have other tags, and must then be left out
    * @param rollup if there is one, the scan reads its buckets in place of the table's rows
+   * @param withHiddenRows whether it also reads the rows that a longer TTL would bring back
    */
   public record Table(
       int timeColumnId,
       int firstTagId,
       List<Integer> tagIds,
       @Since(4) boolean hasLostTags,
-      @Since(Rollup.SINCE) Rollup.@Nullable Contents rollup) {
+      @Since(Rollup.SINCE) Rollup.@Nullable Contents rollup,
+      @Since(value = 5, hint = true) boolean withHiddenRows) {
     public Table(int timeColumnId, int firstTagId, List<Integer> tagIds, boolean hasLostTags) {
-      this(timeColumnId, firstTagId, tagIds, hasLostTags, null);
+      this(timeColumnId, firstTagId, tagIds, hasLostTags, null, false);
+    }
+
+    private Table with(List<Integer> tags, boolean mayHaveOthers, Rollup.@Nullable Contents read) {
+      return new Table(timeColumnId, firstTagId, tags, mayHaveOthers, read, withHiddenRows);
     }
 
     public static Table of(TableSchema schema) {
@@ -69,7 +76,12 @@ public record ScanPlan(
         }
       }
       return new Table(
-          timeColumnId, schema.firstTagId(), tagIds, false, RollupQuery.shownBy(schema));
+          timeColumnId,
+          schema.firstTagId(),
+          tagIds,
+          false,
+          RollupQuery.shownBy(schema),
+          TtlCut.TAKEN_BACK.equals(schema.ttlCut()));
     }
   }
 
@@ -254,7 +266,7 @@ public record ScanPlan(
     }
     for (Rollup rollup : schema.allRollups()) {
       if (rollup.contents().equals(read)) {
-        return notBefore(RollupQuery.oldestLiveTime(schema, rollup, nowNanos));
+        return notBefore(new ViewExpiry(schema, rollup).visibleFrom(nowNanos));
       }
     }
     // An open block has made the rollup, so its buckets all come from the live rows.
@@ -263,9 +275,7 @@ public record ScanPlan(
 
   /** Returns this plan for a rollup of its table, or with null for the table's own rows. */
   public ScanPlan reading(Rollup.@Nullable Contents rollup) {
-    Table other =
-        new Table(
-            table.timeColumnId(), table.firstTagId(), table.tagIds(), table.hasLostTags(), rollup);
+    Table other = table.with(table.tagIds(), table.hasLostTags(), rollup);
     return new ScanPlan(
         other, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
   }
@@ -341,9 +351,7 @@ public record ScanPlan(
                 : Expression.Call.of(Operation.AND, ValueType.BOOLEAN, filter, absent);
       }
     }
-    Table widened =
-        new Table(
-            table.timeColumnId(), table.firstTagId(), tagIds, table.hasLostTags(), table.rollup());
+    Table widened = table.with(tagIds, table.hasLostTags(), table.rollup());
     return new ScanPlan(widened, minTime, maxTime, tagFilters, filter, rowFilter, output, resume);
   }
 
@@ -355,8 +363,7 @@ public record ScanPlan(
     if (schema.nextColumnId() - schema.columns().size() <= TableSchema.MOST_COLUMNS) {
       return this;
     }
-    Table wary =
-        new Table(table.timeColumnId(), table.firstTagId(), table.tagIds(), true, table.rollup());
+    Table wary = table.with(table.tagIds(), true, table.rollup());
     return new ScanPlan(
         wary, minTime, maxTime, tagFilters, seriesFilter, rowFilter, output, resume);
   }

@@ -214,6 +214,11 @@ public interface Backend {
   /** Wall-clock nanoseconds since 1970. */
   long wallNanos();
 
+  /** The time by which rows expire, which one host's wrong clock does not move. */
+  default long expiryNanos() {
+    return wallNanos();
+  }
+
   /** Monotonic time, for time limits. */
   long nanoTime();
 

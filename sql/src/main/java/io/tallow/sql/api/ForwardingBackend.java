@@ -132,6 +132,11 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
+  public long expiryNanos() {
+    return cluster.expiryNanos();
+  }
+
+  @Override
   public long nanoTime() {
     return cluster.nanoTime();
   }

@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.View;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.sql.catalog.BoundView;
@@ -32,7 +33,8 @@ final class RollupBinder {
   static BoundView define(BoundView plain, Context context, Function<Context, Node> binding) {
     View view = plain.view();
     RollupShape shape = new RollupShape(binding.apply(context));
-    if (!plain.sourceIds().equals(List.of(shape.tableId()))) {
+    TableSchema table = shape.table();
+    if (!plain.sourceIds().equals(List.of(table.id()))) {
       throw RollupShape.refusal(
           "must read a table, not another view. A plain view can read a materialized one");
     }
@@ -45,6 +47,9 @@ final class RollupBinder {
     return new BoundView(
         new View(view.query(), view.zone(), view.outputs(), view.sources(), true, true),
         plain.sourceIds(),
-        query.encodeWithinLimit());
+        query.encodeWithinLimit(),
+        table.visibleColumns().stream()
+            .filter(each -> view.uses(table.name(), each.id()))
+            .toList());
   }
 }

@@ -161,6 +161,7 @@ public abstract sealed class ViewBinder {
             defining.sources(),
             defining.typesAsDeclared),
         defining.reads.values().stream().map(read -> read.table().id()).toList(),
+        null,
         null);
   }
 

@@ -1,8 +1,13 @@
 package io.tallow.sql.catalog;
 
+import io.tallow.model.Column;
 import io.tallow.model.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A new view, and the id that each of its sources had when its query was bound. */
-public record BoundView(View view, List<Long> sourceIds, @Nullable String rollupQuery) {}
+public record BoundView(
+    View view,
+    List<Long> sourceIds,
+    @Nullable String rollupQuery,
+    @Nullable List<Column> rollupColumns) {}

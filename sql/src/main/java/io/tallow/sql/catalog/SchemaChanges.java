@@ -203,7 +203,8 @@ public final class SchemaChanges {
             view.sourceIds(),
             view.rollupQuery(),
             ttl,
-            materialized != null && materialized.ifNotExists());
+            materialized != null && materialized.ifNotExists(),
+            view.rollupColumns());
       }
       case Definition.AlterView(Definition.AlterTable alter, boolean materialized) -> {
         TableSchema named = catalog.find(administered(alter.name()), alter.name().name());

@@ -122,7 +122,8 @@ record CarriedEdits(Session session, TableSchema table) {
   }
 
   private CompletableFuture<Map<RowKey, List<Constant>>> committed(Set<RowKey> keys) {
-    return Edits.stored(session.withoutCarriedRows(), table, keys, table.fields());
+    TableSchema read = table.ttlCut() == null ? table : table.withHiddenRows();
+    return Edits.stored(session.withoutCarriedRows(), read, keys, table.fields());
   }
 
   /** Carries one side of the edits: with its values where it has a row, and else the key alone. */

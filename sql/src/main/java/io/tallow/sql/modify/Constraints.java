@@ -58,7 +58,10 @@ public final class Constraints {
   private Constraints(Session session, TableSchema table) {
     this.session = session;
     this.table = table;
-    source = ids.table(table, session.backend().regionCount(table));
+    // Rows that a shorter TTL hides must meet a constraint too, since they can come back.
+    source =
+        ids.table(
+            table.hasTime() ? table.withHiddenRows() : table, session.backend().regionCount(table));
   }
 
   /** Fails if the rows that a statement has just added to its block break a unique index. */

@@ -100,12 +100,14 @@ record Updates(
   }
 
   /**
-   * Returns the condition of a DELETE by tags and time, if it reaches expired buckets of a rollup.
+   * Returns the condition of a DELETE by tags and time, if it may reach expired buckets of a
+   * rollup. Only the regions know which those are.
    */
   private List<Correction.Where> ofExpiredBuckets() {
     TableSchema table = bound.table();
     Session session = context.session();
     if (table.allRollups().isEmpty()
+        || (table.ttlNanos() == 0 && table.expiredBefore() == Long.MIN_VALUE)
         || !update.assignments().isEmpty()
         || update.others() != null
         || (session.defers(table) && !session.carries(table))) {
@@ -113,7 +115,6 @@ record Updates(
     }
     TallowException cause = bound.unreadSubquery();
     if (cause != null
-        && table.oldestLiveTime(session.backend().wallNanos()) > Long.MIN_VALUE
         && table.fields().stream()
             .map(bound::valueOf)
             .noneMatch(Nodes.referenced(bound.rows())::contains)) {
@@ -128,9 +129,7 @@ record Updates(
     }
     return plan instanceof Plan.Scan rows
             && rows.scan().fieldsOfRowFilter().isEmpty()
-            && rows.scan().minTime()
-                < Math.min(
-                    rows.scan().maxTime(), table.oldestLiveTime(session.backend().wallNanos()))
+            && rows.scan().minTime() < rows.scan().maxTime()
         ? List.of(Correction.Where.of(rows.scan()))
         : List.of();
   }
@@ -210,7 +209,9 @@ record Updates(
     outputs.addAll(bound.values());
     int firstReturned = outputs.size();
     outputs.addAll(bound.returning().values());
-    return Edits.rowsOf(context.session(), planOf(outputs), tables.named())
+    long visibleFrom = table.hiddenBefore(context.session().backend().expiryNanos());
+    return Edits.rowsOf(
+            context.session(), planOf(new Projection(withHiddenRows(), outputs)), tables.named())
         .thenCompose(rows -> {
           Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
           List<List<Constant>> returned = new ArrayList<>();
@@ -220,8 +221,9 @@ record Updates(
                 update.assignments().isEmpty() ? null : row.subList(firstValue, firstReturned);
             // As in PostgreSQL, a row with several partners in a join is changed by one of them.
             if (edits.putIfAbsent(
-                    found, Edits.edit(table, found, row.subList(key.size(), firstValue), after))
-                == null) {
+                        found, Edits.edit(table, found, row.subList(key.size(), firstValue), after))
+                    == null
+                && found.time() >= visibleFrom) {
               returned.add(row.subList(firstReturned, row.size()));
             }
           }
@@ -235,8 +237,19 @@ record Updates(
                           .withExpired(ofExpiredBuckets()));
           // A row that gets another key takes two edits, but counts once.
           return listed.thenApply(all ->
-              new Effect(table, all, (long) edits.size() - all.edits().size(), columns, page));
+              new Effect(table, all, (long) returned.size() - all.edits().size(), columns, page));
         });
+  }
+
+  /** Rows that a shorter TTL hides are changed too, since they can come back. */
+  private Node withHiddenRows() {
+    Node.Table source = bound.source();
+    if (source.schema().ttlCut() == null) {
+      return bound.rows();
+    }
+    Node whole =
+        new Node.Table(source.schema().withHiddenRows(), source.regions(), source.firstId());
+    return Nodes.upwards(bound.rows(), node -> node.equals(source) ? whole : node);
   }
 
   private List<Column> fieldsNamed() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
@@ -76,8 +77,8 @@ public final class RollupShape {
     return table.inSchema(inlined(expression));
   }
 
-  public long tableId() {
-    return table.schema().id();
+  public TableSchema table() {
+    return table.schema();
   }
 
   public RollupQuery query() {

@@ -56,6 +56,10 @@ final class OverlaidScan implements Pages {
   private final TableSchema table;
   private final ScanPlan plan;
   private final Expression.Column time;
+
+  /** A block also carries its changes to the rows that a shorter TTL hides. */
+  private final long hiddenBefore;
+
   private @Nullable ScanPages stored;
 
   OverlaidScan(Execution execution, WaitingRows waiting, Plan.Scan scan) {
@@ -63,6 +67,7 @@ final class OverlaidScan implements Pages {
     this.waiting = waiting;
     this.table = scan.table();
     this.plan = scan.scan();
+    this.hiddenBefore = table.hiddenBefore(execution.backend().expiryNanos());
     this.time = new Expression.Column(plan.table().timeColumnId(), TIMESTAMP);
   }
 
@@ -93,9 +98,10 @@ final class OverlaidScan implements Pages {
   }
 
   private List<Row> rowsInReach() {
+    long first = Math.max(plan.minTime(), hiddenBefore);
     List<Row> rows =
         waiting.of(table).stream()
-            .filter(row -> timeOf(row) >= plan.minTime() && timeOf(row) <= plan.maxTime())
+            .filter(row -> timeOf(row) >= first && timeOf(row) <= plan.maxTime())
             .toList();
     for (ScanPlan.TagFilter tag : plan.tagFilters()) {
       Set<Constant> wanted =

@@ -14,6 +14,7 @@ import io.tallow.model.scan.FoldedPage;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.storage.region.Region;
+import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.storage.region.VersionCheck;
@@ -192,7 +193,7 @@ public final class Scans {
         // Pinned before the version check, so that no row of a later version is seen (S5).
         snapshots.add(region.store().pin());
       }
-      pinnedAt = services.clock().wallNanos();
+      pinnedAt = services.clock().agreedNanos();
       unconfirmed = request.gatewayConfirms() ? log.openLog() : null;
       stillOwner = unconfirmed == null ? log.confirmOpen() : null;
       CompletableFuture<Outcome> version = checkVersion(targets.getFirst());
@@ -228,7 +229,10 @@ public final class Scans {
         answerIfOwner(refusal(checked == Outcome.DONE ? Outcome.STALE_SCHEMA : checked));
         return;
       }
-      ScanPlan plan = request.plan().liveAt(schema, pinnedAt).withoutSeriesOfLostTags(schema);
+      ScanPlan plan =
+          new RegionExpiry(targets.getFirst(), services.clock())
+              .limit(request.plan(), pinnedAt)
+              .withoutSeriesOfLostTags(schema);
       // A dashboard's first scan reads an hour of rows, and small scans wait for its totals.
       boolean isWide =
           request.plan().readsEverySeries() && !services.engine().mayKeepTotals(plan, pinnedAt);

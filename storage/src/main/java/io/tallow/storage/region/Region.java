@@ -42,6 +42,7 @@ public final class Region {
   private long writesApplied;
   private long writtenBytes;
   private long scans;
+  private long newestAtOpening = Long.MIN_VALUE;
   private @Nullable RowRules rulesOfNewRows;
   private long versionOfRules = -1;
 
@@ -103,6 +104,10 @@ public final class Region {
 
   public RegionStore store() {
     return Objects.requireNonNull(store);
+  }
+
+  long newestAtOpening() {
+    return newestAtOpening;
   }
 
   public boolean hasOpened() {
@@ -202,6 +207,7 @@ public final class Region {
 
   public void opened(RegionStore replayed) {
     store = replayed;
+    newestAtOpening = replayed.latestArrival();
     settle(RegionState.SERVING);
   }
 

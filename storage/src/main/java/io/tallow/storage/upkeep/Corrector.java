@@ -9,6 +9,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.scan.Correction;
 import io.tallow.storage.region.Region;
+import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.Codec;
@@ -225,6 +226,7 @@ public final class Corrector {
     /** Takes a rewrite's turn only so that no compaction is under way, and starts none. */
     private RegionStore.@Nullable Rewrite open(
         RegionRequest.PrepareCorrection request, Correction correction, Job job) {
+      long now = services.clock().agreedNanos();
       preparation =
           region
               .store()
@@ -233,7 +235,8 @@ public final class Corrector {
                       id,
                       correction,
                       region.schema(),
-                      services.clock().wallNanos(),
+                      now,
+                      new RegionExpiry(region, services.clock()).restorableFrom(now),
                       services.workers().of(job),
                       () -> services.engine().scanMemory().open(request.tenant())));
       return null;

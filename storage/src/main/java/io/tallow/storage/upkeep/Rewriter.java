@@ -7,12 +7,14 @@ import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.storage.region.Region;
+import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.RegionFolder;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.BeginRewrite;
 import io.tallow.wire.CoordinatorRequest.CommitManifest;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
 import java.time.Duration;
@@ -39,6 +41,7 @@ public final class Rewriter {
   private final long lease;
   private final Regions regions;
   private final Region region;
+  private final RegionExpiry expiry;
   private final Runnable installed;
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> flushingAhead = latest;
@@ -54,6 +57,7 @@ public final class Rewriter {
     this.lease = lease;
     this.regions = regions;
     this.region = region;
+    expiry = new RegionExpiry(region, services.clock());
     interruptions = new Interruptions(services.loop(), () -> region.store().interruptRewrite());
   }
 
@@ -111,7 +115,8 @@ public final class Rewriter {
         .adopt(region.store().listsLostObjects())
         .thenCompose(isLost ->
             isLost
-                ? inTurn(() -> run(region.store().relist(keptSchema(), expiryClock()), null))
+                ? inTurn(() ->
+                    run(region.store().relist(expiry.keptSchema(), expiry.rewriteTime()), null))
                 : CompletableFuture.completedFuture(true));
   }
 
@@ -119,7 +124,8 @@ public final class Rewriter {
     if (!region.tail().isDirty()) {
       return CompletableFuture.completedFuture(true);
     }
-    RegionStore.Rewrite flush = region.store().flush(keptSchema(), expiryClock(), storesMinutes());
+    RegionStore.Rewrite flush =
+        region.store().flush(expiry.keptSchema(), expiry.rewriteTime(), storesMinutes());
     region.recentBatches().handTo(flush, services.loop().nanoTime());
     region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
@@ -156,27 +162,34 @@ public final class Rewriter {
           }
           return hadStep[0]
               ? compactFully()
-              : runInTurn(() -> region.store().compact(keptSchema(), expiryClock(), true));
+              : runInTurn(
+                  () -> region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), true));
         });
   }
 
   private RegionStore.@Nullable Rewrite rollUp(boolean full) {
-    // A block has checked its rows against the times that are sealed now (S19).
-    if (region.isHeld()) {
+    long now = expiry.rewriteTime();
+    // A block has checked its rows against the times that are sealed now (S19). And only the time
+    // tells which buckets a view wants back before they are sealed.
+    if (now == Probe.UNKNOWN_TIME) {
       return null;
     }
-    TableSchema schema = keptSchema();
-    long now = expiryClock();
+    TableSchema schema = expiry.keptSchema();
     return region
         .store()
-        .rollUp(schema, now, region.sealedTimes().closeBefore(schema.oldestLiveTime(now)), full);
+        .rollUp(
+            schema,
+            region.schema(),
+            now,
+            region.sealedTimes().closeBefore(schema.oldestLiveTime(now)),
+            full);
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
     return inTurn(
         () -> {
           RegionStore.Rewrite compaction =
-              region.store().compact(keptSchema(), expiryClock(), false);
+              region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), false);
           RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
           // A client may be waiting for a rollup.
           isUnhurried &= compaction != null;
@@ -223,30 +236,6 @@ public final class Rewriter {
             permit.granted() && region.state() != RegionState.CLOSED
                 ? rewrite.get()
                 : CompletableFuture.completedFuture(false));
-  }
-
-  /** Returns the schema with a TTL that spares the rows which are hidden but may come back. */
-  private TableSchema keptSchema() {
-    return region.schema().withEachExpiry(this::kept);
-  }
-
-  private TableSchema kept(TableSchema table) {
-    Duration window = Duration.ofNanos(region.spec().undropWindowNanos());
-    boolean isInherited = region.spec().epoch() > 1;
-    long settled = services.clock().settledNanos(window, isInherited);
-    TableSchema kept = table.keptAt(settled, window);
-    long lag =
-        Math.clamp(services.clock().wallNanos() - settled, 0, Long.MAX_VALUE - kept.ttlNanos());
-    return kept.ttlNanos() == 0
-        ? kept
-        : kept.withExpiry(kept.ttlNanos() + lag, kept.expiredBefore());
-  }
-
-  /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
-  private long expiryClock() {
-    return region.spec().mark() == RegionSpec.Mark.FULL || region.isHeld()
-        ? 0
-        : services.clock().wallNanos();
   }
 
   private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> rewrite) {

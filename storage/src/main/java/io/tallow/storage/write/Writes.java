@@ -29,6 +29,7 @@ import io.tallow.wire.runtime.Steps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +101,7 @@ public final class Writes {
     private long bytes;
     private long displaced;
     private Window.@Nullable Place place;
+    private @Nullable List<Long> closed;
 
     /** By batch. The array is null for the usual write, none of whose batches has any. */
     private @Nullable RowConditions @Nullable [] conditions;
@@ -200,7 +202,7 @@ public final class Writes {
       }
       List<ChangeLog.Item> admitted = new ArrayList<>(outcomes.length);
       for (int i = 0; i < outcomes.length; i++) {
-        outcomes[i] = admit(batches.get(i), outcomes[i], now, admitted);
+        outcomes[i] = admit(i, outcomes[i], now, admitted);
       }
       if (admitted.isEmpty()) {
         answer();
@@ -247,7 +249,8 @@ public final class Writes {
     }
 
     /** Looks the region up again, since it may have been released during the check (S8). */
-    private Outcome admit(Batch batch, Outcome checked, long now, List<ChangeLog.Item> admitted) {
+    private Outcome admit(int index, Outcome checked, long now, List<ChangeLog.Item> admitted) {
+      Batch batch = batches.get(index);
       Region region = regions.serving(batch.target());
       if (region == null) {
         return Outcome.NOT_SERVING;
@@ -265,7 +268,14 @@ public final class Writes {
       Outcome ofVersion =
           VersionCheck.again(region, batch.target().version(), batch.use(), checked);
       boolean isTaken = ofVersion == Outcome.DONE;
-      if (isTaken && !(hasRoomFor(region) && region.sealedTimes().admits(batch.rows()))) {
+      if (isTaken && !region.sealedTimes().admits(batch.rows())) {
+        if (closed == null) {
+          closed = new ArrayList<>(Collections.nCopies(outcomes.length, Long.MIN_VALUE));
+        }
+        closed.set(index, region.sealedTimes().firstOpen());
+        return Outcome.BUSY;
+      }
+      if (isTaken && !hasRoomFor(region)) {
         return Outcome.BUSY;
       }
       long notAfter = Objects.requireNonNullElse(request.notAfter(), now);
@@ -294,7 +304,7 @@ public final class Writes {
     }
 
     private void answer() {
-      succeed(new Written(Arrays.asList(outcomes), loop.nanoTime(), bootId));
+      succeed(new Written(Arrays.asList(outcomes), loop.nanoTime(), bootId, closed));
     }
 
     /**

@@ -3,10 +3,12 @@ package io.tallow.wire.node;
 import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The wall time that both this node's clock and another node's have reached. Rows expire by it, so
- * that one clock which is ahead loses none.
+ * The time by which rows expire, as the leader's probes tell it. Rows are hidden once most hosts'
+ * clocks say so, and deleted once this node's does too. One wrong clock thus loses no row, and
+ * shows none that has expired.
  */
 public final class ConfirmedClock {
   /** How long a reading outweighs earlier times, so that one slow node does not turn it back. */
@@ -15,6 +17,7 @@ public final class ConfirmedClock {
   private final Loop loop;
   private long reading = Probe.UNKNOWN_TIME;
   private long readAt;
+  private Probe.@Nullable Retention retention;
   private final SettledClock settled = new SettledClock();
   private final long startedAt;
 
@@ -23,7 +26,9 @@ public final class ConfirmedClock {
     startedAt = loop.nanoTime();
   }
 
-  public void confirm(long wallNanos) {
+  public void confirm(Probe probe) {
+    long wallNanos = probe.wallNanos();
+    retention = probe.retention();
     long now = loop.nanoTime();
     long age = now - readAt;
     if (wallNanos != Probe.UNKNOWN_TIME
@@ -53,9 +58,30 @@ public final class ConfirmedClock {
     return settled.wallNanos(now, undropWindow);
   }
 
+  /** Returns the time by which rows are hidden, and writes refused. */
+  public long agreedNanos() {
+    return retention == null || retention.isOnOneHost() || reading == Probe.UNKNOWN_TIME
+        ? wallNanos()
+        : reading + (loop.nanoTime() - readAt);
+  }
+
+  /** Returns a time from which on a backup may need every row that was live. */
+  public long deletableNanos() {
+    return retention == null ? Long.MAX_VALUE : retention.deletableNanos();
+  }
+
+  /** Returns how long this process has run, which no wall clock affects. */
+  public long runningNanos() {
+    return loop.nanoTime() - startedAt;
+  }
+
+  public boolean isOnOneHost() {
+    return retention != null && retention.isOnOneHost();
+  }
+
   /**
-   * Until another node confirms it, this is {@link Probe#UNKNOWN_TIME}, by which nothing has
-   * expired.
+   * Returns the time that both this node's clock and the leader's reading have reached. Until there
+   * is a reading, this is {@link Probe#UNKNOWN_TIME}, by which nothing has expired.
    */
   public long wallNanos() {
     return reading == Probe.UNKNOWN_TIME

@@ -1,0 +1,58 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Corrections and new constraints cover the rows that a shorter TTL hides and can give back. */
+final class HiddenRowsTest extends SqlStage {
+  private static final String SHORTEN = "ALTER TABLE t SET (ttl = '30 days')";
+  private static final String RESTORE = "ALTER TABLE t SET (ttl = '1 year')";
+
+  @BeforeEach
+  void load() {
+    run(tableWithTtl("1 year"), days(1, 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DELETE FROM t WHERE k = 'a'                                      | false | 0
+          DELETE FROM t WHERE n > 10                                       | true  | 10
+          DELETE FROM t WHERE n > 10 RETURNING n                           | false | 10
+          UPDATE t SET n = 0                                               | false | 100
+          UPDATE t SET n = 0 WHERE n > 10                                  | true  | 100
+          UPDATE t SET n = z FROM (VALUES ('a', 0)) c (k, z) WHERE c.k = t.k | true | 100
+          BEGIN; ALTER TABLE t ADD m BIGINT; UPDATE t SET n = 50; UPDATE t SET n = n - 50; COMMIT | true | 100
+          """)
+  void aCorrectionReachesThem(String statement, boolean hasView, long left) {
+    if (hasView) {
+      run(viewWithTtl("none"));
+    }
+    run(SHORTEN, statement, RESTORE);
+    String read = hasView ? "v" : "t";
+    assertThat(count(read)).isEqualTo(left);
+    assertThat(count(read + " WHERE n > 10")).isZero();
+  }
+
+  @Test
+  void aCorrectionDoesNotShowThem() {
+    run(SHORTEN);
+    assertThat(rows("UPDATE t SET n = 0 RETURNING n")).hasSize(30);
+    run(
+        "BEGIN; ALTER TABLE t ADD m BIGINT; UPDATE t SET n = 1; CREATE TABLE seen AS SELECT n FROM t; COMMIT");
+    assertThat(count("seen")).isEqualTo(30);
+  }
+
+  @Test
+  void notNullChecksThem() {
+    run("ALTER TABLE t ADD m BIGINT", "UPDATE t SET m = 1 WHERE n <= 50", SHORTEN);
+    assertThat(errorOf("ALTER TABLE t ALTER m SET NOT NULL")).contains("contains null values");
+  }
+}

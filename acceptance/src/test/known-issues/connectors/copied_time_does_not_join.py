@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""Keys that a driver reads and stores in a second table no longer join, so a DELETE of the other rows removes these
-too.
+"""Keys that a driver reads and stores in a second table no longer join to their rows.
 
-Right: the marked row stays, or a statement is refused. The control's times are whole microseconds.
+Right: the join finds the row, or a statement is refused. The control's times are whole microseconds.
 """
 
 import psycopg
@@ -18,11 +17,9 @@ def check(server, control):
         try:
             c.execute("INSERT INTO checked VALUES (%s, %s, true)", key)
             joined = c.execute("SELECT count(*) FROM fleet JOIN checked USING (turbine, time)").fetchone()[0]
-            c.execute("DELETE FROM fleet WHERE time NOT IN (SELECT time FROM checked)")
         except psycopg.NotSupportedError as refusal:
             return False, f"refused: {refusal}"
-    left = server.sql("SELECT kw FROM fleet")
-    return (joined, left) != (1, [[1]]), f"the join has {joined} of 1 rows; the DELETE of unmarked rows left {left}"
+    return joined != 1, f"the join has {joined} of 1 rows"
 
 
 main(check)

@@ -84,6 +84,12 @@ class StoredViewsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(energy & 3) / '2'", "'4' / (energy & 3)", "mod(energy & 3, '4') / 2"})
+  void anOlderViewTakesAQuotedNumberAsUnsigned(String value) {
+    assertThat(rowsOf(older("SELECT DISTINCT " + value + " FROM fleet", 4))).containsExactly("1");
+  }
+
   @Test
   void theTextOfAnOlderViewGivesItsRows() {
     List<String> rows = rowsOf(older("SELECT DISTINCT (energy & 3) / 2 FROM fleet", 4));

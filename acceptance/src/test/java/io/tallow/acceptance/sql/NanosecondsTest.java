@@ -68,6 +68,63 @@ class NanosecondsTest {
         .containsExactly(2L);
   }
 
+  @Test
+  void aTimeThatIsChosenAmongStoredOnesStillFindsItsRow() throws SQLException {
+    assertFinds("time = coalesce(@, time)", 2L);
+    assertFinds("coalesce(@, time) >= time", 1L, 2L);
+    assertFinds("time <= least(@, (SELECT max(time) FROM t))", 1L, 2L);
+    assertFinds("time > CASE k WHEN 'a' THEN @::timestamptz END", 3L);
+    assertFinds("time <> CASE k WHEN 'a' THEN @ ELSE time END", 1L, 3L);
+    assertFinds("time + interval '1 h' <= coalesce(@, time) + interval '1 h'", 1L, 2L);
+    assertFinds("time <= (SELECT least(@, max(time)) FROM t)", 1L, 2L);
+    assertFinds("time IN (SELECT time FROM t WHERE v = 1 UNION SELECT @)", 1L, 2L);
+    assertFinds(
+        "v IN (SELECT v FROM t LEFT JOIN (SELECT @::timestamptz AS u) p ON time = u WHERE u IS NOT NULL)",
+        2L);
+
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
+    assertFinds("time = coalesce((SELECT time FROM t WHERE v = 3), @)", 3L);
+    assertFinds("time > (SELECT coalesce(max(time), @) FROM t WHERE v <= 3)", 4L);
+  }
+
+  @Test
+  void aChangeThatMissesACopiedTimeIsRefused() throws SQLException {
+    run("CREATE TABLE kept (time timestamptz, k text, ok boolean, PRIMARY KEY (k, time))");
+    run("CREATE TABLE jobs (name text PRIMARY KEY, done timestamptz)");
+    run("INSERT INTO kept VALUES (" + READ + ", 'a', true)");
+    run("INSERT INTO jobs VALUES ('check', " + READ + ")");
+    for (String condition :
+        List.of(
+            "time NOT IN (SELECT time FROM kept)",
+            "NOT EXISTS (SELECT FROM kept WHERE (kept.k, kept.time) = (t.k, t.time))",
+            "time > (SELECT max(done) FROM jobs)")) {
+      assertThatThrownBy(() -> run("DELETE FROM t WHERE " + condition))
+          .as(condition)
+          .hasMessageContaining("date_trunc('microseconds'");
+    }
+    run("DELETE FROM t WHERE date_trunc('microseconds', time) > (SELECT max(done) FROM jobs)");
+    assertFinds("true", 1L, 2L);
+
+    run("INSERT INTO kept SELECT time, k, true FROM t WHERE v = 2");
+    run("DELETE FROM t WHERE time NOT IN (SELECT time FROM kept)");
+    assertFinds("true", 2L);
+  }
+
+  @Test
+  void aCopyTellsSeriesApartByTagsOfAnyType() throws SQLException, IOException {
+    run(
+        "CREATE TABLE u (time timestamptz, id integer, day date, v integer, PRIMARY KEY (id, day, time))");
+    String row =
+        "INSERT INTO u VALUES ('2026-01-05 10:00:00.00000000%dZ', %d, '2026-01-0%d', %1$d)";
+    run(row.formatted(1, 1, 1));
+    run(row.formatted(2, 2, 1));
+    run(row.formatted(3, 2, 2));
+    assertThat(copyOut("u TO STDOUT")).asString().hasLineCount(3);
+    assertThat(copyOut("(SELECT time, id AS n, day FROM u) TO STDOUT")).asString().hasLineCount(3);
+    run(row.formatted(4, 2, 2));
+    assertThatThrownBy(() -> copyOut("u TO STDOUT")).hasMessageContaining("time::text");
+  }
+
   /** The driver changes to binary values at a statement's sixth run. */
   @Test
   void aDriversCorrectionReachesTheRowThatItRead() throws SQLException {

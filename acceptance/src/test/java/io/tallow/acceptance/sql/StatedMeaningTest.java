@@ -190,6 +190,38 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @Test
+  void aTableIsNotMadeOfWallClockTimes() throws SQLException {
+    String create = "CREATE TABLE daily AS SELECT DISTINCT %s AS day FROM fleet";
+    refuse(
+        create.formatted("date_trunc('day', time AT TIME ZONE 'Europe/Berlin')"),
+        "0A000",
+        "AT TIME ZONE");
+    run(create.formatted("date_trunc('day', time, 'Europe/Berlin')"));
+    expect("SELECT day::text FROM daily", "[[2025-12-31 23:00:00+00]]");
+  }
+
+  @Test
+  void aWholeKeyAllowsItsColumnsInEveryClause() throws SQLException {
+    run("CREATE TABLE assets (turbine TEXT PRIMARY KEY, node TEXT)");
+    run("INSERT INTO assets VALUES ('t1', 'n'), ('t2', 'N'), ('t3', 'n')");
+    String groups = " FROM assets a JOIN fleet f ON f.turbine = a.turbine GROUP BY a.turbine";
+    expect(
+        "SELECT rank() OVER (PARTITION BY node ORDER BY max(power))"
+            + groups
+            + " ORDER BY a.turbine",
+        "[[2], [1], [1]]");
+    expect("SELECT DISTINCT ON (node) 1" + groups, "[[1], [1]]");
+    expect(
+        "SELECT (SELECT count(*) FROM assets WHERE node = a.node)" + groups + " ORDER BY 1",
+        "[[1], [2], [2]]");
+    refuse("SELECT rank() OVER (ORDER BY power)" + groups, "42803", "power");
+
+    run(
+        "CREATE VIEW nodes AS SELECT rank() OVER (ORDER BY lower(node)), (SELECT lower(node)) AS n FROM assets GROUP BY lower(node)");
+    expect("SELECT * FROM nodes", "[[1, n]]");
+  }
+
+  @Test
   void aChangeResolvesNamesAsAQueryDoes() throws SQLException {
     run("CREATE TABLE retired (\"Turbine\" TEXT PRIMARY KEY, note TEXT)");
     run("INSERT INTO retired VALUES ('t1', 'sold')");

@@ -74,6 +74,13 @@ public final class Aggregator {
     }
   }
 
+  /** Holds the groups that several aggregators make for one plan to that plan's limit. */
+  public static void checkCount(ScanPlan.Groups plan, long groups) {
+    if (groups > plan.maxGroups()) {
+      throw GroupTable.tooMany(plan.maxGroups());
+    }
+  }
+
   /** Whether a refusal, perhaps another node's, was for the number of groups. */
   public static boolean isForTooManyGroups(Throwable refusal) {
     return String.valueOf(TallowException.unwrap(refusal).getMessage())
@@ -233,6 +240,11 @@ public final class Aggregator {
 
   public int keyCount() {
     return keys.size();
+  }
+
+  /** Returns the values of the plain keys so far, {@link #keyCount} of each. */
+  public List<Vector> keyColumns() {
+    return keys.columns();
   }
 
   private void accumulate(int[] groupOfRow, Rows rows) {

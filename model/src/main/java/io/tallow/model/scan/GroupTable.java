@@ -100,9 +100,7 @@ final class GroupTable {
 
   private void requireRoomFor(int groupCount) {
     if (groupCount > maxGroups) {
-      throw new TallowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          TOO_MANY + maxGroups + " groups: narrow its time range or use wider buckets");
+      throw tooMany(maxGroups);
     }
   }
 
@@ -150,5 +148,11 @@ final class GroupTable {
 
   private static int hash(int key, long bucket) {
     return (int) HashSlots.mix(HashSlots.mix(bucket) + key);
+  }
+
+  static TallowException tooMany(int maxGroups) {
+    return new TallowException(
+        ErrorCode.LIMIT_EXCEEDED,
+        TOO_MANY + maxGroups + " groups: narrow its time range or use wider buckets");
   }
 }

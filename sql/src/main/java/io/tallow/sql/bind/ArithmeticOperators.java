@@ -93,9 +93,10 @@ final class ArithmeticOperators {
   private ValueType partnerType(ValueType known, String symbol, Syntax untyped) {
     if (known.isNumber()) {
       // A parameter is often a count of milliseconds or a fraction, whatever stands beside it.
-      return known == INTEGER
-          ? BIGINT
-          : known == UNSIGNED && !ON_BITS.containsKey(symbol) ? NUMERIC : known;
+      ViewBinder view = binder.context().view();
+      boolean staysUnsigned =
+          ON_BITS.containsKey(symbol) || (view != null && !view.typesAsDeclared);
+      return known == INTEGER ? BIGINT : known == UNSIGNED && !staysUnsigned ? NUMERIC : known;
     }
     if (symbol.equals("*") || symbol.equals("/")) {
       return DOUBLE;

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param assigned the columns that it sets, to the {@code values}
  * @param returning over the rows as they will be
  * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
+ * @param comparedTimes the columns of other tables that it compares with the table's time
  */
 public record BoundUpdate(
     TableSchema table,
@@ -44,7 +45,8 @@ public record BoundUpdate(
     List<Column> assigned,
     List<Expression> values,
     Relation returning,
-    @Nullable TallowException unreadSubquery) {
+    @Nullable TallowException unreadSubquery,
+    List<Projection> comparedTimes) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -92,7 +94,8 @@ public record BoundUpdate(
         assigned,
         all.subList(0, values.size()),
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
-        subqueries.failure());
+        subqueries.failure(),
+        ComparedTimes.in(found.node(), source));
   }
 
   static List<Column> assignedBy(

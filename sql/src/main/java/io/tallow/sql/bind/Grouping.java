@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,8 +106,12 @@ final class Grouping {
     sets.add(set);
   }
 
-  /** Groups by the expression's columns too, where a table's whole key decides their values. */
-  void addDependentKeys(Expression expression) {
+  /**
+   * Groups by the expression's columns too, where a table's whole key decides their values.
+   *
+   * @param readFor gives what the window or subquery behind a column reads
+   */
+  void addDependentKeys(Expression expression, Function<Column, List<Expression>> readFor) {
     if (keys.containsKey(expression) || randomCalls.isCallForRows(expression)) {
       return;
     }
@@ -124,7 +129,9 @@ final class Grouping {
       keys.put(column, key);
       sets.forEach(set -> set.add(key));
     }
-    expression.children().forEach(this::addDependentKeys);
+    List<Expression> parts =
+        expression instanceof Column column ? readFor.apply(column) : expression.children();
+    parts.forEach(each -> addDependentKeys(each, readFor));
   }
 
   /** A view passed this test when it was made, and must go on working if its table gains a tag. */

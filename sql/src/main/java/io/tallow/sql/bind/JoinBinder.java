@@ -36,10 +36,10 @@ final class JoinBinder {
     boolean keepsRight = kind == From.JoinKind.RIGHT || kind == From.JoinKind.FULL;
     this.scope = scope;
     this.written = written;
-    this.left = keepsRight ? left.materialized(scope.ids()) : left;
+    this.left = keepsRight ? materialized(scope, left) : left;
     this.right =
         kind == From.JoinKind.LEFT || kind == From.JoinKind.FULL
-            ? right.materialized(scope.ids())
+            ? materialized(scope, right)
             : right;
     this.clause =
         new Clause(
@@ -59,6 +59,10 @@ final class JoinBinder {
             "table name " + range.name().name() + " specified more than once");
       }
     }
+  }
+
+  private static Relation materialized(Scope scope, Relation side) {
+    return new SentTimes(scope).noted(side.materialized(scope.ids()));
   }
 
   private Relation both(List<Relation.Named> columns) {

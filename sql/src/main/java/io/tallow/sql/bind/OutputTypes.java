@@ -3,8 +3,10 @@ package io.tallow.sql.bind;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TypeName;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +19,16 @@ public final class OutputTypes {
 
   private OutputTypes() {}
 
+  /** The types of the columns of a table that is made of these rows. */
   public static List<TypeName> of(Relation rows) {
+    for (Relation.Named output : rows.columns()) {
+      // A column holds instants, so its values would depend on the zone of this session.
+      if (output.value().type() == ValueType.LOCAL_TIMESTAMP) {
+        throw Errors.unsupported(
+            "a column of wall-clock timestamps (give \"%s\" its zone with AT TIME ZONE, or cast it to date or text)"
+                .formatted(output.name()));
+      }
+    }
     var types = new OutputTypes();
     var _ =
         Nodes.any(

@@ -15,9 +15,11 @@ import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -104,17 +106,14 @@ final class SelectBinder {
       throw Errors.unsupported("random() beside a function that gives rows (move that to FROM)");
     }
     node = randomCalls.addTo(node);
+    List<Expression> sorted = Expressions.concat(Expressions.keys(order), distinctOn);
     if (grouping.isUsed() || having != null) {
-      select.values().forEach(grouping::addDependentKeys);
-      order.forEach(key -> grouping.addDependentKeys(key.key()));
-      if (having != null) {
-        grouping.addDependentKeys(having);
-      }
+      List<Expression> read = Expressions.concat(select.values(), sorted);
+      addDependentKeys(having == null ? read : Expressions.concat(read, List.of(having)));
       group(having);
     }
     node = windows.addTo(node, this::prepared, over);
     node = setFunctions.addTo(node, this::prepared, over);
-    List<Expression> sorted = Expressions.concat(Expressions.keys(order), distinctOn);
     node = prepared(node, Expressions.concat(select.values(), sorted));
     if (written.distinct()) {
       distinct(select.values());
@@ -140,6 +139,18 @@ final class SelectBinder {
   /** The rows with the subqueries that some expressions over FROM need. */
   private Node prepared(Node rows, List<Expression> expressions) {
     return clause.subqueries().attach(rows, Expressions.map(expressions, over), over);
+  }
+
+  private void addDependentKeys(List<Expression> read) {
+    Set<Column> seen = new HashSet<>();
+    for (Expression each : read) {
+      grouping.addDependentKeys(
+          each,
+          column ->
+              seen.add(column)
+                  ? Expressions.concat(windows.readFor(column), clause.subqueries().readFor(column))
+                  : List.of());
+    }
   }
 
   private void group(@Nullable Expression having) {

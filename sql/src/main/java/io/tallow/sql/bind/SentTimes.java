@@ -10,8 +10,10 @@ import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -20,9 +22,17 @@ import java.util.stream.Collectors;
  * microsecond. For example, {@code time = '10:00:00.123456'} finds the row at .123456389.
  *
  * <p>A time counts as sent if no table contributes to it: a literal, a parameter, or a column of
- * VALUES or unnest. Two stored times are compared exactly.
+ * VALUES or unnest. It stays so where it is chosen among stored times, as by coalesce or UNION. Two
+ * stored times are compared exactly.
  */
 final class SentTimes {
+  private static final Set<Operation> CHOICES =
+      Set.of(Operation.CASE, Operation.COALESCE, Operation.LEAST, Operation.GREATEST);
+
+  private static final Set<Operation> SHIFTS =
+      Set.of(
+          Operation.ADD, Operation.SHIFT, Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
+
   private final Context context;
   private final ColumnIds ids;
 
@@ -31,7 +41,7 @@ final class SentTimes {
     this.ids = scope.ids();
   }
 
-  /** Remembers the columns of a relation that reads no table, and returns the relation. */
+  /** Remembers which columns of a relation hold sent times, and returns the relation. */
   Relation noted(Relation rows) {
     if (!Nodes.any(
             rows.node(),
@@ -43,6 +53,9 @@ final class SentTimes {
       Expressions.columns(rows.values()).stream()
           .filter(Nodes.of(rows.node()))
           .forEach(ids::markSent);
+    } else if (applies()) {
+      Nodes.forEachSource(
+          rows.node(), (column, value) -> ids.markSentAmongStored(column, sentIn(value)));
     }
     return rows;
   }
@@ -56,7 +69,25 @@ final class SentTimes {
   void carry(Expression value, Expression.Column column) {
     if (isSent(value)) {
       ids.markSent(column);
+    } else if (applies()) {
+      ids.markSentAmongStored(column, sentIn(value));
     }
+  }
+
+  /** The whole microseconds of the statement that a value may turn out to be. */
+  private Set<Constant> sentIn(Expression value) {
+    if (!value.type().isTimestamp()) {
+      return Set.of();
+    }
+    Set<Constant> times = new LinkedHashSet<>();
+    if (value instanceof Constant time && isWhole(time)) {
+      times.add(time);
+    } else if (value instanceof Expression.Column column) {
+      times.addAll(ids.sentAmongStored(column));
+    } else if (value instanceof Expression.Call call && CHOICES.contains(call.operation())) {
+      call.arguments().forEach(each -> times.addAll(sentIn(each)));
+    }
+    return times;
   }
 
   /** Takes what {@link Comparisons} has built, and widens each sent time to its microsecond. */
@@ -82,6 +113,9 @@ final class SentTimes {
     if (comparison == null) {
       return exact;
     }
+    if (!isSent(comparison.left()) && !isSent(comparison.right())) {
+      return applies() ? widenChoices(comparison) : exact;
+    }
     Comparison turned = isSent(comparison.left()) ? comparison.flipped() : comparison;
     // The start of a microsecond already is the right bound for these two.
     boolean usesEnd =
@@ -100,8 +134,7 @@ final class SentTimes {
       if (!isWhole(sent)) {
         return exact.toExpression();
       }
-      long last = Math.min(sent.asLong(), Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1;
-      Constant end = Constant.of(sent.type(), last);
+      Expression end = endOf(sent);
       Expression within =
           Expressions.test(
               Operation.AND,
@@ -118,9 +151,60 @@ final class SentTimes {
           Expressions.test(Operation.EQUAL, cut(stored), cut(sent)),
           Expressions.test(Operation.OR, isWhole, exact.toExpression()));
     }
-    Expression end = Calls.call(Operation.ADD, sent.type(), sent, Calls.integer(MICROSECOND - 1));
-    return Expressions.test(
-        exact.operation(), stored, Calls.call(Operation.CASE, sent.type(), isWhole, end, sent));
+    return Expressions.test(exact.operation(), stored, endOf(sent));
+  }
+
+  /** Both sides read stored rows, but either may give a sent time at some of them. */
+  private Expression widenChoices(Comparison exact) {
+    Expression left = exact.left();
+    Expression right = exact.right();
+    Expression leftEnd = mayBeFiner(right) ? endOf(left) : left;
+    Expression rightEnd = mayBeFiner(left) ? endOf(right) : right;
+    if (leftEnd.equals(left) && rightEnd.equals(right)) {
+      return exact.toExpression();
+    }
+    if (exact.isEquality()) {
+      ids.noteWidenedEquality();
+      // The first part gives a join its key.
+      return Expressions.test(
+          Operation.AND,
+          Expressions.test(Operation.EQUAL, cut(left), cut(right)),
+          Expressions.test(Operation.LESS_OR_EQUAL, left, rightEnd),
+          Expressions.test(Operation.GREATER_OR_EQUAL, leftEnd, right));
+    }
+    return exact.operation() == Operation.LESS_OR_EQUAL || exact.operation() == Operation.GREATER
+        ? Expressions.test(exact.operation(), left, rightEnd)
+        : Expressions.test(exact.operation(), leftEnd, right);
+  }
+
+  /** The last time that a value stands for. Where it is a stored time, that is the value itself. */
+  private Expression endOf(Expression time) {
+    if (!time.type().isTimestamp()) {
+      return time;
+    }
+    if (time instanceof Constant sent) {
+      return isWhole(sent)
+          ? Constant.of(
+              sent.type(),
+              Math.min(sent.asLong(), Long.MAX_VALUE - MICROSECOND + 1) + MICROSECOND - 1)
+          : time;
+    }
+    if (isSent(time)) {
+      return endIf(Expressions.test(Operation.EQUAL, time, cut(time)), time);
+    }
+    if (time instanceof Expression.Column column && !ids.sentAmongStored(column).isEmpty()) {
+      return endIf(Expressions.in(time, ids.sentAmongStored(column)), time);
+    }
+    return time instanceof Expression.Call call
+            && (CHOICES.contains(call.operation())
+                || (SHIFTS.contains(call.operation()) && !isSent(call.argument(0))))
+        ? time.mapChildren(this::endOf)
+        : time;
+  }
+
+  private static Expression endIf(Expression isWhole, Expression time) {
+    Expression end = Calls.call(Operation.ADD, time.type(), time, Calls.integer(MICROSECOND - 1));
+    return Calls.call(Operation.CASE, time.type(), isWhole, end, time);
   }
 
   private Expression widenList(Expression.Call in) {

@@ -135,6 +135,22 @@ final class Subqueries {
     return read;
   }
 
+  /** The expressions of the subquery that gives a column, if one does. */
+  List<Expression> readFor(Column column) {
+    List<Expression> read = new ArrayList<>();
+    Node.Join subquery = waiting.get(column);
+    if (subquery != null) {
+      var _ =
+          Nodes.mapExpressions(
+              subquery,
+              each -> {
+                read.add(each);
+                return each;
+              });
+    }
+    return read;
+  }
+
   /** Joins to the rows each subquery that the expressions need. */
   Node attach(Node rows, List<? extends Expression> expressions) {
     return attach(rows, expressions, each -> each);

@@ -15,6 +15,7 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.Window;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -177,6 +178,21 @@ final class Windows {
       result = Nodes.map(window, input -> prepare.apply(input, read), over);
     }
     return result;
+  }
+
+  /** The expressions of the call that gives a column, if one does. */
+  List<Expression> readFor(Column column) {
+    List<Expression> read = new ArrayList<>();
+    calls.forEach((sorting, sorted) ->
+        sorted.forEach((call, result) -> {
+          if (result.equals(column)) {
+            read.addAll(
+                Nodes.expressions(
+                    new Node.Window(
+                        Node.ONE_ROW, sorting.partition, sorting.order, Map.of(result, call))));
+          }
+        }));
+    return read;
   }
 
   private Window.Spelled spelledOut(Window window) {

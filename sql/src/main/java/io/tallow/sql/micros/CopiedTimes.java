@@ -15,6 +15,7 @@ import io.tallow.sql.api.ResultColumn;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 public final class CopiedTimes {
   private static final int ROWS_REMEMBERED = 12_000;
 
+  private final List<ResultColumn> columns;
   private final int[] keyPositions;
 
   /** From a hash of a row's key in microseconds, to the nanoseconds that were cut off. */
@@ -37,7 +39,10 @@ public final class CopiedTimes {
 
   private Long2IntMap earlier = new Long2IntOpenHashMap();
 
-  /** Every time or text of the result counts as part of the key, unless it has a field's name. */
+  /**
+   * Every time, text or value of a tag's type counts as part of the key, unless it has a field's
+   * name.
+   */
   private CopiedTimes(List<ResultColumn> columns, List<TableSchema> tables) {
     Set<String> fields =
         tables.stream()
@@ -46,12 +51,18 @@ public final class CopiedTimes {
             .filter(column -> column.role() == ColumnRole.FIELD)
             .map(Column::name)
             .collect(Collectors.toSet());
+    Set<ValueType> keyTypes =
+        EnumSet.of(ValueType.TIMESTAMP, ValueType.LOCAL_TIMESTAMP, ValueType.TEXT);
+    tables.stream()
+        .flatMap(table -> table.key().stream())
+        .map(ValueType::shownFor)
+        .forEach(keyTypes::add);
+    this.columns = columns;
     keyPositions =
         IntStream.range(0, columns.size())
             .filter(position -> {
               ResultColumn column = columns.get(position);
-              return (column.type().isTimestamp() || column.type() == ValueType.TEXT)
-                  && !fields.contains(column.name());
+              return keyTypes.contains(column.type()) && !fields.contains(column.name());
             })
             .toArray();
   }
@@ -71,9 +82,10 @@ public final class CopiedTimes {
       int cutOff = 0;
       for (int position : keyPositions) {
         Vector values = page.column(position);
-        if (values instanceof Vector.Longs times && !times.isNull(row)) {
-          hash += Math.floorDiv(times.values()[row], MICROSECOND);
-          cutOff = 1009 * cutOff + (int) Math.floorMod(times.values()[row], MICROSECOND);
+        if (values instanceof Vector.Longs numbers && !numbers.isNull(row)) {
+          long unit = columns.get(position).type().isTimestamp() ? MICROSECOND : 1;
+          hash = HashCommon.mix(hash + 1) + Math.floorDiv(numbers.values()[row], unit);
+          cutOff = 1009 * cutOff + (int) Math.floorMod(numbers.values()[row], unit);
         } else if (values instanceof Vector.Texts texts && !texts.isNull(row)) {
           hash = withText(hash, texts.get(row));
         }

@@ -13,6 +13,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.bind.BoundUpdate;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Copies;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Projection;
@@ -26,20 +27,61 @@ import java.util.concurrent.CompletableFuture;
  * A PostgreSQL client reads times cut to microseconds, so {@code time = '10:00:00.123456'} finds
  * every row within that microsecond. If one series has several, the client may mean only one of
  * them, and a statement that would change them all is refused.
+ *
+ * <p>Such a client may also have stored a cut time in another table, where it no longer equals its
+ * row's. Nothing tells that time from an exact one, so a statement that compares the two, and would
+ * change that row, is refused too.
  */
 record AmbiguousTimes(Updates statement) {
 
   CompletableFuture<?> refuse() {
     BoundUpdate bound = statement.bound();
-    if (!statement.ids().hasWidenedEquality() || !bound.table().hasTime()) {
+    boolean isWidened = statement.ids().hasWidenedEquality();
+    List<Projection> others =
+        statement.context().session().readsMicroseconds() ? bound.comparedTimes() : List.of();
+    if ((!isWidened && others.isEmpty()) || !bound.table().hasTime()) {
       return completedFuture(this);
     }
     Expression time = bound.valueOf(bound.table().timeColumn());
     Expression microsecond = new Expression.Bucket(time, Timestamps.MICROSECOND, 0);
     // Most tables hold no nanoseconds, and are spared a group for each row.
     return anyDiffer(bound.rows(), time, microsecond)
-        .thenCompose(
-            hasNanoseconds -> hasNanoseconds ? anyShare(time, microsecond) : completedFuture(false))
+        .thenCompose(hasNanoseconds -> {
+          CompletableFuture<Void> checked = completedFuture(null);
+          if (!hasNanoseconds) {
+            return checked;
+          }
+          for (Projection other : others) {
+            checked = checked.thenCompose(_ -> refuseCopies(time, microsecond, other));
+          }
+          return isWidened ? checked.thenCompose(_ -> refuseShared(time, microsecond)) : checked;
+        });
+  }
+
+  private CompletableFuture<Void> refuseCopies(
+      Expression time, Expression microsecond, Projection other) {
+    Node withCutTime = joined(Node.Kind.SEMI, statement.bound().rows(), microsecond, other);
+    return anyDiffer(joined(Node.Kind.ANTI, withCutTime, time, other), time, microsecond)
+        .thenAccept(isAmbiguous -> {
+          if (isAmbiguous) {
+            throw new TallowException(
+                ErrorCode.NOT_SUPPORTED,
+                "a row differs only in nanoseconds from another table's time in the condition, as if a driver had copied that time; compare date_trunc('microseconds', time) instead, or send the statement over HTTP to compare exactly");
+          }
+        });
+  }
+
+  private Node joined(Node.Kind kind, Node rows, Expression key, Projection other) {
+    Projection copy = Copies.of(other, statement.ids());
+    return Node.Join.of(
+        kind,
+        rows,
+        copy.input(),
+        List.of(Expressions.test(Operation.EQUAL, key, copy.outputs().getFirst())));
+  }
+
+  private CompletableFuture<Void> refuseShared(Expression time, Expression microsecond) {
+    return anyShare(time, microsecond)
         .thenAccept(isAmbiguous -> {
           if (isAmbiguous) {
             throw new TallowException(

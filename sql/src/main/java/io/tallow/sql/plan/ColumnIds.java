@@ -3,11 +3,15 @@ package io.tallow.sql.plan;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Hands out the ids of one statement's columns. */
@@ -16,6 +20,7 @@ public final class ColumnIds {
   private static final int SPARE_IDS = 4096;
 
   private final Set<Column> sent = new HashSet<>();
+  private final Map<Column, Set<Constant>> sentAmongStored = new HashMap<>();
   private boolean hasWidenedEquality;
   private boolean widensTimes;
   private int next;
@@ -53,6 +58,17 @@ public final class ColumnIds {
 
   public boolean isSent(Column column) {
     return sent.contains(column);
+  }
+
+  /** Notes that a column may hold these times of the statement, beside stored ones. */
+  public void markSentAmongStored(Column column, Set<Constant> times) {
+    if (!times.isEmpty()) {
+      sentAmongStored.computeIfAbsent(column, _ -> new LinkedHashSet<>()).addAll(times);
+    }
+  }
+
+  public Set<Constant> sentAmongStored(Column column) {
+    return sentAmongStored.getOrDefault(column, Set.of());
   }
 
   /** How many ids a table is given. */

@@ -53,6 +53,11 @@ public final class Copies {
         : Nodes.mapInputs(node, input -> unshared(input, ids, inner));
   }
 
+  public static Projection of(Projection query, ColumnIds ids) {
+    Copies copies = new Copies(ids, List.of());
+    return query.map(copies::of, copies::of);
+  }
+
   /** An expression over the latest copy. */
   Expression of(Expression value) {
     return Expressions.replace(value, renamed);

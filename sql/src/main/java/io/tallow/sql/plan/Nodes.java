@@ -5,12 +5,14 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -143,6 +145,49 @@ public final class Nodes {
   /** A test for the columns in a step's result. */
   public static Predicate<Column> of(Node node) {
     return column -> provides(node, column);
+  }
+
+  /**
+   * Gives each column that a tree computes, with each value that it may pass on. A column comes
+   * after those that it reads.
+   */
+  public static void forEachSource(Node tree, BiConsumer<Column, Expression> action) {
+    forEachSource(tree, new HashMap<>(), action);
+  }
+
+  private static void forEachSource(
+      Node node, Map<Integer, Projection> shared, BiConsumer<Column, Expression> action) {
+    if (node instanceof Node.Let let) {
+      shared.put(let.slot(), let.definition());
+    }
+    inputs(node).forEach(input -> forEachSource(input, shared, action));
+    BiConsumer<Column, List<Expression>> ofFirst =
+        (column, inputs) -> {
+          if (!inputs.isEmpty() && inputs.getFirst().type() == column.type()) {
+            action.accept(column, inputs.getFirst());
+          }
+        };
+    switch (node) {
+      case Node.Table _, Node.Values _, Node.Expand _ -> {}
+      case Node.Filter _, Node.Top _, Node.Let _, Node.Join _ -> {}
+      case Node.Shared(int slot, var columns) -> {
+        Projection definition = shared.get(slot);
+        if (definition != null) {
+          definition.named(columns).forEach(action);
+        }
+      }
+      case Node.Compute compute -> compute.values().forEach(action);
+      case Node.FillGaps fill ->
+          fill.filled().forEach((column, each) -> action.accept(column, each.value()));
+      case Node.Union union ->
+          union.branches().forEach(each -> each.named(union.columns()).forEach(action));
+      case Node.Grouped group -> {
+        group.keys().forEach(action);
+        group.reductions().forEach((column, each) -> ofFirst.accept(column, each.inputs()));
+      }
+      case Node.Window window ->
+          window.calls().forEach((column, call) -> ofFirst.accept(column, call.inputs()));
+    }
   }
 
   /** The step's own expressions. */

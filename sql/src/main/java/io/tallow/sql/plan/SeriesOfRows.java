@@ -154,10 +154,7 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
           below(node, fill.filled().containsKey(time) ? fill.filled().get(time).value() : time);
       case Node.Window window -> {
         WindowCall call = window.calls().get(time);
-        List<Expression> inputs =
-            call == null
-                ? List.of(time)
-                : call.reduction() == null ? call.arguments() : call.reduction().inputs();
+        List<Expression> inputs = call == null ? List.of(time) : call.inputs();
         yield inputs.isEmpty()
             ? Traced.unknown(node, "a time that is made of a rank" + GROUP_FIRST)
             : below(node, inputs.getFirst());

@@ -70,8 +70,7 @@ final class TimeTests {
           window
               .calls()
               .forEach((column, call) -> {
-                List<Expression> inputs =
-                    call.reduction() == null ? call.arguments() : call.reduction().inputs();
+                List<Expression> inputs = call.inputs();
                 defineOverRows(column, inputs);
                 RowOrder byTime = keyByTime(window.partition(), window.order());
                 if (Expressions.columns(inputs).isEmpty() && byTime != null) {

@@ -23,6 +23,11 @@ public record WindowCall(
     @Nullable Reduction reduction,
     Frame frame) {
 
+  /** The arguments of the function, or of the aggregate. */
+  List<Expression> inputs() {
+    return reduction == null ? arguments : reduction.inputs();
+  }
+
   public WindowCall map(UnaryOperator<Expression> change) {
     return new WindowCall(
         kind,

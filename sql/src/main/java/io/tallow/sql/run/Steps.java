@@ -4,15 +4,9 @@ import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
-import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.Aggregator;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.scan.ScanResult;
-import io.tallow.model.scan.ScanStatistics;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.plan.Plan;
-import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Reduction;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,8 +83,7 @@ record Steps(Execution execution) {
   }
 
   private Pages group(Plan.Group group, Plan.@Nullable Scan others) {
-    List<Aggregate> aggregates = Reduction.mergeable(group.reductions());
-    if (aggregates == null) {
+    if (Reduction.mergeable(group.reductions()) == null) {
       return byPartition(
           group.input(),
           SortedGroups.keysOf(group),
@@ -98,36 +91,9 @@ record Steps(Execution execution) {
           group.reductions().size(),
           page -> SortedGroups.reduce(group, page));
     }
-    ScanPlan.Groups groups = Planner.groups(group.keys(), aggregates, execution.limits());
-    Aggregator aggregator = new Aggregator(groups, Aggregator.NO_TIME);
-    long[] kept = {0};
-    Pages input =
-        map(
-            group.input(),
-            group.types().size(),
-            page -> {
-              aggregator.add(page);
-              long values = aggregator.heapBytes() / Execution.BYTES_PER_VALUE;
-              execution.keep(values - kept[0]);
-              kept[0] = values;
-              return page;
-            });
-    if (others != null) {
-      return () ->
-          Draining.forEach(input, CompletableFuture::completedFuture)
-              .thenCompose(_ ->
-                  new ScanPages(execution, others)
-                      .nextWith(List.of(aggregator.toPartial(ScanStatistics.NONE))))
-              .whenComplete((_, _) -> execution.release(kept[0]));
-    }
-    return () ->
-        Draining.forEach(input, CompletableFuture::completedFuture)
-            .thenApply(_ -> {
-              ScanResult.Page result = aggregator.finish();
-              execution.release(kept[0]);
-              execution.hold((long) result.size() * result.columns().size());
-              return new Page(result.columns(), result.size(), true);
-            });
+    var groups = new HashedGroups(execution, group);
+    Pages input = pages(group.input());
+    return others == null ? groups.of(input) : groups.mergedWith(input, others);
   }
 
   private Pages map(Plan plan, int width, UnaryOperator<Page> change) {

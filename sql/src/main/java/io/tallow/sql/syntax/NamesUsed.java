@@ -5,8 +5,10 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,9 +62,11 @@ public final class NamesUsed {
   public static boolean has(
       @Nullable Object syntax, Predicate<Object> skipped, Predicate<Object> test) {
     Deque<Object> left = new ArrayDeque<>(syntax == null ? List.of() : List.of(syntax));
+    // The parser repeats operands, as of BETWEEN, so each nesting could double the walk.
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!left.isEmpty()) {
       Object part = left.pop();
-      if (skipped.test(part)) {
+      if ((part instanceof Syntax && !seen.add(part)) || skipped.test(part)) {
         continue;
       }
       if (test.test(part)) {

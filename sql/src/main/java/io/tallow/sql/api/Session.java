@@ -195,6 +195,21 @@ public final class Session {
     inBlock().carry(table, effect, columns, rows);
   }
 
+  /**
+   * Runs steps that only carry rows. If their table turns out stale, the block forgets those rows,
+   * since the statement starts again and would take them for stored ones.
+   */
+  public CompletableFuture<?> carryAllOrNone(Supplier<CompletableFuture<?>> steps) {
+    Block block = transaction.block();
+    Block.Position begun = block.position();
+    return CompletableFuture.completedFuture(steps).thenCompose(Supplier::get).whenComplete((_, failure) -> {
+      if (failure != null && TallowException.unwrap(failure) instanceof StaleSchemaException && block.size() > begun.changes()) {
+        var _ = block.rollBackTo(begun);
+        inBlock().closeOverlay();
+      }
+    });
+  }
+
   /** See {@link RowEffect#REMOVE_EXPIRED}. */
   public void carry(TableSchema table, Correction.Where expired) {
     var sink = new ByteSink(64);

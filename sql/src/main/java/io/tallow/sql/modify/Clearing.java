@@ -1,5 +1,7 @@
 package io.tallow.sql.modify;
 
+import io.tallow.model.Reliance;
+import io.tallow.model.Database;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -59,6 +61,9 @@ final class Clearing {
   private final List<Column> fields;
   private long storedRows;
 
+  /** The table with the columns that it has gained since the first rows were stored. */
+  private TableSchema latest;
+
   private Clearing(
       Session session,
       TableSchema table,
@@ -67,6 +72,7 @@ final class Clearing {
       Set<RowKey> presumedStored) {
     this.session = session;
     this.table = table;
+    latest = table;
     this.rows = rows;
     this.given = given;
     this.presumedStored = presumedStored;
@@ -177,18 +183,33 @@ final class Clearing {
         });
   }
 
-  private CompletableFuture<?> correctUntilSerialized(List<RowKey> keys) {
+  private CompletableFuture<Long> correctUntilSerialized(List<RowKey> keys) {
     return Edits.untilSerialized(session, () -> correct(keys))
-        .thenRun(() -> storedRows += keys.size());
+        .thenApply(_ -> storedRows += keys.size())
+        .exceptionallyCompose(failure ->
+            storedRows > 0 && Replanning.isStale(failure) && followTable()
+                ? correctUntilSerialized(keys)
+                : failedFuture(failure));
   }
 
-  /** A final error would say that nothing is stored. */
+  /** Goes on under a newer version, if a write that was on its way could too (S5). */
+  private boolean followTable() {
+    Database database = session.backend().database(table.databaseId());
+    TableSchema now = database == null ? null : session.backend().table(database, table.name());
+    if (now == null || now.version() == latest.version() || !now.holds(table, Reliance.WRITE, Targets.useOf(rows.columnsUsed()))) {
+      return false;
+    }
+    latest = now;
+    return true;
+  }
+
+  /** A final error would say that nothing is stored, and a stale one would store it all again. */
   private static Throwable afterStoring(long rows, Throwable failure) {
-    return rows == 0 || Replanning.isStale(failure)
-        ? failure
-        : new TallowException(
-            ErrorCode.UNAVAILABLE,
-            "at least " + rows + " rows are stored; " + TallowException.of(failure).getMessage());
+    if (rows == 0) {
+      return failure;
+    }
+    TallowException cause = Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
+    return new TallowException(ErrorCode.UNAVAILABLE, "at least " + rows + " rows are stored; " + cause.getMessage());
   }
 
   /** A correction assigns the same fields in all rows, so a row's other fields are read. */
@@ -198,16 +219,16 @@ final class Clearing {
             .filter(
                 field -> keys.stream().anyMatch(key -> !assignedTo(key).containsKey(field.id())))
             .toList();
-    return Edits.stored(session, table, new LinkedHashSet<>(keys), read)
+    return Edits.stored(session, latest, new LinkedHashSet<>(keys), read)
         .thenApply(stored -> keys.stream().map(key -> edit(key, read, stored.get(key))).toList())
         .thenCompose(edits ->
             session
-                .correctable(table)
+                .correctable(latest)
                 .thenCompose(target ->
                     session
                         .backend()
                         .rowChanges()
-                        .correct(target, Edits.of(table, read, fields, edits), null)));
+                        .correct(target, Edits.of(latest, read, fields, edits), null)));
   }
 
   private Correction.Edit edit(RowKey key, List<Column> read, @Nullable List<Constant> before) {
@@ -222,7 +243,7 @@ final class Clearing {
         fields.stream()
             .map(field -> values.getOrDefault(field.id(), Constant.nullOf(ValueType.of(field))))
             .toList();
-    return Edits.edit(table, key, before, after);
+    return Edits.edit(latest, key, before, after);
   }
 
   private CompletableFuture<?> forEachPiece(

@@ -168,11 +168,9 @@ public final class PreparedRows {
                   ? matchTimes().thenCompose(_ -> write()).thenApply(_ -> true)
                   : failedFuture(failure));
     }
-    CompletableFuture<?> noted =
-        session.carries(table)
-            ? new CarriedEdits(session, table).relyOn(lookedUp, foundStored)
-            : completedFuture(this);
-    return noted.thenCompose(_ -> store());
+    return session.carries(table)
+        ? session.carryAllOrNone(() -> new CarriedEdits(session, table).relyOn(lookedUp, foundStored).thenCompose(_ -> store()))
+        : store();
   }
 
   private CompletableFuture<Void> store() {

@@ -1,5 +1,8 @@
 package io.tallow.storage.region;
 
+import java.util.function.Consumer;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.tallow.model.scan.Correction;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,8 @@ public final class Deletions {
   private boolean isPreparing;
   private Correction.@Nullable Where deleted;
   private long begun;
+  private Filling filling = Filling.UNKNOWN;
+  private final Set<Consumer<Filling>> watchers = new LinkedHashSet<>();
 
   Deletions(Region region) {
     this.region = region;
@@ -25,19 +30,27 @@ public final class Deletions {
     isPreparing = true;
     deleted = correction.deletesRows() ? correction.where() : null;
     begun += deleted == null ? 0 : 1;
+    filling = Filling.of(correction);
+    watchers.forEach(watcher -> watcher.accept(filling));
   }
 
   public void preparationEnded(long id) {
     isPreparing &= id != latestId;
   }
 
-  /** Whether a correction of any kind has its place among the writes, and is not yet settled. */
-  public boolean isCorrecting() {
-    return isPreparing || region.store().stagedCorrection().isPresent();
-  }
-
-  public long latestCorrection() {
-    return latestId;
+  /**
+   * Tells of the correction that has its place among the writes and is not yet settled, and then of
+   * each that begins. Returns what ends this.
+   */
+  public Runnable watchFillings(Consumer<Filling> watcher) {
+    OptionalLong staged = region.store().stagedCorrection();
+    if (staged.isPresent() && staged.getAsLong() != latestId) {
+      watcher.accept(Filling.UNKNOWN);
+    } else if (isPreparing || staged.isPresent()) {
+      watcher.accept(filling);
+    }
+    watchers.add(watcher);
+    return () -> watchers.remove(watcher);
   }
 
   /** Returns how many have begun on this owner. */

@@ -1,5 +1,9 @@
 package io.tallow.storage.write;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.tallow.storage.region.Filling;
 import io.tallow.model.scan.RowLookup;
 import io.tallow.storage.region.Change;
 import io.tallow.storage.region.Region;
@@ -25,8 +29,11 @@ final class EmptyFields {
 
   private final List<Change> otherWrites = new ArrayList<>();
   private final Runnable stopWatching;
-  private final boolean wasCorrecting;
-  private final long latestCorrection;
+  private final List<Filling> corrections = new ArrayList<>();
+  private final Runnable stopWatchingCorrections;
+
+  /** Null unless an UPDATE made it worth finding out which of the rows are stored. */
+  private @Nullable RowLookup stored;
 
   EmptyFields(Region region, byte[] batch, int[] ids) {
     this.region = region;
@@ -43,16 +50,21 @@ final class EmptyFields {
           }
         });
     stopWatching = region.watchWrites(otherWrites::add);
-    wasCorrecting = region.deletions().isCorrecting();
-    latestCorrection = region.deletions().latestCorrection();
+    stopWatchingCorrections = region.deletions().watchFillings(corrections::add);
   }
 
   boolean isEmpty() {
     return byRow.isEmpty();
   }
 
-  RowLookup lookup() {
-    return RowLookup.ofValues(region.schema(), ids, byRow);
+  /** Gives the number of rows in which one of the fields has a value. */
+  CompletableFuture<Integer> countFilled(Function<RowLookup, CompletableFuture<Integer>> count) {
+    RowLookup values = RowLookup.ofValues(region.schema(), ids, byRow);
+    if (corrections.stream().noneMatch(this::mayFill)) {
+      return count.apply(values);
+    }
+    stored = RowLookup.of(region.schema(), byRow.keySet());
+    return count.apply(stored).thenCombine(count.apply(values), (_, filled) -> filled);
   }
 
   /** Whether something that the scan could not see may have given one of them a value. */
@@ -68,12 +80,19 @@ final class EmptyFields {
             }
           });
     }
-    return !written.isEmpty()
-        || (!isEmpty()
-            && (wasCorrecting || region.deletions().latestCorrection() != latestCorrection));
+    return !written.isEmpty() || corrections.stream().anyMatch(this::mayFill);
+  }
+
+  private boolean mayFill(Filling correction) {
+    Set<RowLookup.Key> rows =
+        stored == null || corrections.stream().anyMatch(Filling::addsRows) ? byRow.keySet() : stored.found();
+    return byRow.entrySet().stream()
+        .filter(row -> rows.contains(row.getKey()))
+        .anyMatch(row -> row.getValue().stream().anyMatch(i -> correction.mayReach(row.getKey().time(), ids[i])));
   }
 
   void close() {
     stopWatching.run();
+    stopWatchingCorrections.run();
   }
 }

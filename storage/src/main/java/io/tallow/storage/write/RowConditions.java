@@ -116,7 +116,7 @@ final class RowConditions {
     CompletableFuture<Integer> filled =
         empty == null || empty.isEmpty()
             ? completedFuture(0)
-            : count(empty.lookup(), services, job);
+            : empty.countFilled(lookup -> count(lookup, services, job));
     return count(corrected, RowLookup::of, services, job)
         .thenCombine(
             count(inMicroseconds, RowLookup::ofNanosecondsAfter, services, job)

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -53,14 +54,15 @@ final class BlockCommitTest {
     assertThat(run("SELECT n FROM t")).hasToString("[[500]]");
   }
 
-  @Test
-  void aRowThatExpiresBeforeTheCommitFailsItsBlock() {
+  @ParameterizedTest
+  @ValueSource(strings = {"1, 'x')", "1, NULL) ON CONFLICT DO NOTHING", "1, NULL); UPDATE t SET n = 2"})
+  void aRowThatExpiresBeforeTheCommitFailsItsBlock(String rest) {
     run("ALTER DATABASE south SET (undrop_window = 'none')");
     run("ALTER TABLE t SET (ttl = '1 minute')");
     run(VIEW);
     stoppedAt(
         "plan",
-        "ALTER TABLE t ADD note TEXT; INSERT INTO t VALUES (now() - INTERVAL '55 seconds', 'a', 1, 'x')");
+        "ALTER TABLE t ADD note TEXT; INSERT INTO t VALUES (now() - INTERVAL '55 seconds', 'a', " + rest);
     long id = stage.running("block").id();
     for (int second = 0; second < 30; second++) {
       write("t,farm=a n=1i");
@@ -244,8 +246,9 @@ final class BlockCommitTest {
     assertThat(run("SELECT n FROM old")).hasSize(1);
   }
 
-  @Test
-  void noPartOfAWriteReachesARenamedTable() {
+  @ParameterizedTest
+  @CsvSource({SWAP + ", SELECT n FROM old", "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n BIGINT, SELECT m FROM t"})
+  void noPartOfAWriteReachesWhatWasRenamed(String swap, String copy) {
     Machine owner = stage.owner(regions("t").getFirst());
     List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);
     var collector = new TextClient(stage.world, stage.cluster, gateways.getFirst());
@@ -257,11 +260,11 @@ final class BlockCommitTest {
     var written = collector.write(DATABASE, linesAt(1));
     stage.world.runFor(Duration.ofMillis(30));
     var migration = new TextClient(stage.world, stage.cluster, gateways.getLast());
-    assertThat(stage.await(migration.sql(DATABASE, SWAP)).error()).isEmpty();
-    int copied = stage.await(migration.sql(DATABASE, "SELECT n FROM old")).rows().size();
+    assertThat(stage.await(migration.sql(DATABASE, swap)).error()).isEmpty();
+    int copied = stage.await(migration.sql(DATABASE, copy)).rows().size();
     assertThat(copied).isBetween(41, 79);
     assertThat(stage.await(written).status()).isEqualTo(503);
-    assertThat(run("SELECT n FROM old")).hasSize(copied);
+    assertThat(run(copy)).hasSize(copied);
   }
 
   private static String linesAt(long time) {

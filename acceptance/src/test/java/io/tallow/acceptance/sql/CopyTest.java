@@ -145,6 +145,16 @@ class CopyTest extends InDatabase {
   }
 
   @Test
+  void aCopyDoesNotFillAColumnThatAnotherHasReplaced() throws IOException, SQLException {
+    var copy = copier(connection).copyIn("COPY t (time, k, n) FROM STDIN");
+    cluster.http().execute(database, "ALTER TABLE t RENAME n TO old; ALTER TABLE t ADD n BIGINT");
+    byte[] line = "2026-01-01Z\ta\t1\n".getBytes(UTF_8);
+    copy.writeToCopy(line, 0, line.length);
+    assertThatThrownBy(copy::endCopy).hasMessageContaining("run it again");
+    expect("SELECT count(*) FROM t", "[[0]]");
+  }
+
+  @Test
   void whatCannotBeCopiedIsRefused() throws SQLException {
     assertThatThrownBy(() -> copyIn("COPY t FROM STDIN", "x".repeat(5 << 20)))
         .hasMessageContaining("longer than");

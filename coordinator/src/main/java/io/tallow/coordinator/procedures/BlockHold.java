@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.model.draft.NetRows;
+import java.util.Objects;
 import io.tallow.coordinator.procedures.ChangeTables.AwaitMarks;
 import io.tallow.coordinator.procedures.ChangeTables.Job;
 import io.tallow.coordinator.state.Change;
@@ -104,12 +106,18 @@ record BlockHold(Context context, Job job) {
     long sealedBefore = reports.sealedBefore(table.schema(), regions);
     if (getsRows(table)
         && sealedBefore != Long.MIN_VALUE
-        && TableRows.of(table).countBefore(sealedBefore) > 0) {
+        && changesRowBefore(sealedBefore, table)) {
       throw SeenTable.conflict(
           "a row for \""
               + table.schema().name()
               + "\" expired before the commit, so its materialized views could not count it");
     }
+  }
+
+  private static boolean changesRowBefore(long time, DraftTable table) {
+    return TableRows.of(table).countBefore(time) > 0
+        || new NetRows(table).correction().edits().stream()
+            .anyMatch(edit -> edit.time() < time && !Objects.equals(edit.before(), edit.after()));
   }
 
   private Outcome<Task, Change> whenRoomy(

@@ -1,5 +1,9 @@
 package io.tallow.gateway.ingest;
 
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.batch.RowBuilder;
+import io.tallow.model.Column;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.CatalogMirror;
@@ -90,7 +94,7 @@ final class ChangedTables {
     if (table == null) {
       throw undecided(planned);
     }
-    if (!mayArriveLate(planned, table.schema())) {
+    if (!mayArriveLate(planned, table.schema()) || writesFormerField(batch, planned, table)) {
       throw undecided(planned);
     }
     // New regions may come from a TRUNCATE. Rows that outlive it must be right as new rows too.
@@ -110,6 +114,23 @@ final class ChangedTables {
     return planned.name().equals(current.name())
         && NewConstraints.between(planned, current).isEmpty()
         && (planned.ttlNanos() == 0 || (ttl != 0 && ttl <= planned.ttlNanos()));
+  }
+
+  /** A field that was renamed may since have been copied, and then dropped. */
+  private static boolean writesFormerField(RegionBatch batch, TableSchema planned, TableView table) {
+    var former = new BitSet();
+    for (Column field : planned.fields()) {
+      Column now = table.column(field.name());
+      former.set(field.id(), now == null || now.id() != field.id());
+    }
+    var row = new RowBuilder();
+    for (var rows = new RowBatchReader(batch.rows()); !former.isEmpty() && rows.next(); ) {
+      rows.copyTo(row);
+      if (row.fieldIds().intersects(former)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Sending it again would not help, and the table's other batches are stored (S23). */

@@ -156,12 +156,16 @@ public final class Targets {
     return later.id() == table.id() && (canCountAsOlderThan(later) || bindAlikeIn(later));
   }
 
-  /** Rows that were stored before a rename follow their column, but would not outlive TRUNCATE. */
+  /**
+   * Rows that were stored before a rename follow their column, but would not outlive TRUNCATE. A
+   * column that has given its name to another may already have been copied there.
+   */
   private boolean canCountAsOlderThan(TableSchema later) {
     Map<Integer, ColumnType> types =
         later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
+    Map<String, Integer> ids = later.columns().stream().collect(Collectors.toMap(Column::name, Column::id));
     return later.holds(table.version(), Reliance.ROWS, null)
-        && columns.stream().allMatch(column -> types.get(column.id()) == column.type());
+        && columns.stream().allMatch(column -> types.get(column.id()) == column.type() && ids.getOrDefault(column.name(), column.id()) == column.id());
   }
 
   private boolean bindAlikeIn(TableSchema later) {

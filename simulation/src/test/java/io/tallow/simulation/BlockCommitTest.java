@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A block refuses before its commit or not at all, and no earlier write passes it (S6, S19). */
@@ -55,14 +55,16 @@ final class BlockCommitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1, 'x')", "1, NULL) ON CONFLICT DO NOTHING", "1, NULL); UPDATE t SET n = 2"})
+  @ValueSource(
+      strings = {"1, 'x')", "1, NULL) ON CONFLICT DO NOTHING", "1, NULL); UPDATE t SET n = 2"})
   void aRowThatExpiresBeforeTheCommitFailsItsBlock(String rest) {
     run("ALTER DATABASE south SET (undrop_window = 'none')");
     run("ALTER TABLE t SET (ttl = '1 minute')");
     run(VIEW);
     stoppedAt(
         "plan",
-        "ALTER TABLE t ADD note TEXT; INSERT INTO t VALUES (now() - INTERVAL '55 seconds', 'a', " + rest);
+        "ALTER TABLE t ADD note TEXT; INSERT INTO t VALUES (now() - INTERVAL '55 seconds', 'a', "
+            + rest);
     long id = stage.running("block").id();
     for (int second = 0; second < 30; second++) {
       write("t,farm=a n=1i");
@@ -247,7 +249,10 @@ final class BlockCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({SWAP + ", SELECT n FROM old", "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n BIGINT, SELECT m FROM t"})
+  @CsvSource({
+    SWAP + ", SELECT n FROM old",
+    "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n BIGINT, SELECT m FROM t"
+  })
   void noPartOfAWriteReachesWhatWasRenamed(String swap, String copy) {
     Machine owner = stage.owner(regions("t").getFirst());
     List<Machine> gateways = stage.cluster.machines(Role.GATEWAY);

@@ -79,6 +79,15 @@ class CorrectionsBesideWritersTest extends InDatabase {
         });
   }
 
+  @Test
+  void aSubqueryMayBeSlowOverFewRows() throws SQLException {
+    run("INSERT INTO farms SELECT 'ab ' || g, g FROM generate_series(1, 50) g");
+    run("INSERT INTO readings VALUES (now(), 'first', 1)");
+    run(
+        "DELETE FROM readings WHERE kw < (SELECT count(*) FROM farms a, farms b WHERE a.name ~ ('(ab |c)+' || b.mw || '$'))");
+    expect("SELECT count(*) FROM readings", "[[0]]");
+  }
+
   /** Repeats a step while another client writes, and returns how many rounds that one wrote. */
   private int beside(IntFunction<List<String>> round, int times, Executable step) throws Throwable {
     var isDone = new AtomicBoolean();

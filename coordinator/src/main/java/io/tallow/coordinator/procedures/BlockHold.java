@@ -1,7 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.draft.NetRows;
-import java.util.Objects;
 import io.tallow.coordinator.procedures.ChangeTables.AwaitMarks;
 import io.tallow.coordinator.procedures.ChangeTables.Job;
 import io.tallow.coordinator.state.Change;
@@ -10,6 +8,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SeenTable;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.NetRows;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec.Mark;
@@ -17,6 +16,7 @@ import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -116,8 +116,10 @@ record BlockHold(Context context, Job job) {
 
   private static boolean changesRowBefore(long time, DraftTable table) {
     return TableRows.of(table).countBefore(time) > 0
-        || new NetRows(table).correction().edits().stream()
-            .anyMatch(edit -> edit.time() < time && !Objects.equals(edit.before(), edit.after()));
+        || new NetRows(table)
+            .correction().edits().stream()
+                .anyMatch(
+                    edit -> edit.time() < time && !Objects.equals(edit.before(), edit.after()));
   }
 
   private Outcome<Task, Change> whenRoomy(

@@ -1,23 +1,23 @@
 package io.tallow.gateway.ingest;
 
-import io.tallow.model.batch.RowBatchReader;
-import io.tallow.model.batch.RowBuilder;
-import io.tallow.model.Column;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.RegionBatch;
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.batch.RowBatchReader;
+import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
 import io.tallow.model.draft.NewConstraints;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest.Target;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,8 @@ final class ChangedTables {
   }
 
   /** A field that was renamed may since have been copied, and then dropped. */
-  private static boolean writesFormerField(RegionBatch batch, TableSchema planned, TableView table) {
+  private static boolean writesFormerField(
+      RegionBatch batch, TableSchema planned, TableView table) {
     var former = new BitSet();
     for (Column field : planned.fields()) {
       Column now = table.column(field.name());

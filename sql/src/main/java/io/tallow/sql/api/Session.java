@@ -202,12 +202,16 @@ public final class Session {
   public CompletableFuture<?> carryAllOrNone(Supplier<CompletableFuture<?>> steps) {
     Block block = transaction.block();
     Block.Position begun = block.position();
-    return CompletableFuture.completedFuture(steps).thenCompose(Supplier::get).whenComplete((_, failure) -> {
-      if (failure != null && TallowException.unwrap(failure) instanceof StaleSchemaException && block.size() > begun.changes()) {
-        var _ = block.rollBackTo(begun);
-        inBlock().closeOverlay();
-      }
-    });
+    return CompletableFuture.completedFuture(steps)
+        .thenCompose(Supplier::get)
+        .whenComplete((_, failure) -> {
+          if (failure != null
+              && TallowException.unwrap(failure) instanceof StaleSchemaException
+              && block.size() > begun.changes()) {
+            var _ = block.rollBackTo(begun);
+            inBlock().closeOverlay();
+          }
+        });
   }
 
   /** See {@link RowEffect#REMOVE_EXPIRED}. */

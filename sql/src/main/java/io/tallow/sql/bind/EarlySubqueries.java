@@ -168,6 +168,7 @@ final class EarlySubqueries {
             },
             () -> nothing);
     var execution = new Execution(context.session(), SqlLimits.DEFAULT, plan, tables.named(), null);
+    execution.keepOffLoop();
     return Draining.forEach(execution::next, page -> completedFuture(page)).thenCompose(_ -> all);
   }
 }

@@ -163,9 +163,13 @@ public final class Targets {
   private boolean canCountAsOlderThan(TableSchema later) {
     Map<Integer, ColumnType> types =
         later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
-    Map<String, Integer> ids = later.columns().stream().collect(Collectors.toMap(Column::name, Column::id));
+    Map<String, Integer> ids =
+        later.columns().stream().collect(Collectors.toMap(Column::name, Column::id));
     return later.holds(table.version(), Reliance.ROWS, null)
-        && columns.stream().allMatch(column -> types.get(column.id()) == column.type() && ids.getOrDefault(column.name(), column.id()) == column.id());
+        && columns.stream()
+            .allMatch(column ->
+                types.get(column.id()) == column.type()
+                    && ids.getOrDefault(column.name(), column.id()) == column.id());
   }
 
   private boolean bindAlikeIn(TableSchema later) {

@@ -25,17 +25,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
 record CarriedEdits(Session session, TableSchema table) {
-  CompletableFuture<RowChanges.Count> add(Correction.Listed listed) {
+  /** The check runs once the rows are fixed, which is when it has read what the commit compares. */
+  CompletableFuture<RowChanges.Count> add(
+      Correction.Listed listed, @Nullable Supplier<CompletableFuture<?>> lastCheck) {
     List<Column> key = keyColumns();
     Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
     listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
     return committed(edits.keySet())
+        .thenCompose(found ->
+            lastCheck == null
+                ? CompletableFuture.completedFuture(found)
+                : lastCheck.get().thenApply(_ -> found))
         .thenApply(found -> {
           List<Correction.Edit> asCommitted = new ArrayList<>();
           edits.forEach((each, edit) ->

@@ -1,14 +1,14 @@
 package io.tallow.sql.modify;
 
-import io.tallow.model.Reliance;
-import io.tallow.model.Database;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression.Constant;
@@ -196,7 +196,9 @@ final class Clearing {
   private boolean followTable() {
     Database database = session.backend().database(table.databaseId());
     TableSchema now = database == null ? null : session.backend().table(database, table.name());
-    if (now == null || now.version() == latest.version() || !now.holds(table, Reliance.WRITE, Targets.useOf(rows.columnsUsed()))) {
+    if (now == null
+        || now.version() == latest.version()
+        || !now.holds(table, Reliance.WRITE, Targets.useOf(rows.columnsUsed()))) {
       return false;
     }
     latest = now;
@@ -208,8 +210,10 @@ final class Clearing {
     if (rows == 0) {
       return failure;
     }
-    TallowException cause = Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
-    return new TallowException(ErrorCode.UNAVAILABLE, "at least " + rows + " rows are stored; " + cause.getMessage());
+    TallowException cause =
+        Replanning.isStale(failure) ? Replanning.tableChanged() : TallowException.of(failure);
+    return new TallowException(
+        ErrorCode.UNAVAILABLE, "at least " + rows + " rows are stored; " + cause.getMessage());
   }
 
   /** A correction assigns the same fields in all rows, so a row's other fields are read. */

@@ -74,7 +74,7 @@ record Effect(
         count -> new RowChanges.Count(count.rows() + rows, false);
     if (session.carries(table)) {
       return new CarriedEdits(session, table)
-          .add((Correction.Listed) requireNonNull(correction))
+          .add((Correction.Listed) requireNonNull(correction), lastCheck)
           .thenApply(total);
     }
     return session

@@ -83,7 +83,9 @@ record LockedReads(
     return session.carries(table)
         ? locked.thenCompose(_ ->
             new CarriedEdits(session, table)
-                .add(Edits.of(table, table.fields(), List.of(), List.copyOf(unchanged.values()))))
+                .add(
+                    Edits.of(table, table.fields(), List.of(), List.copyOf(unchanged.values())),
+                    null))
         : locked;
   }
 }

@@ -169,7 +169,10 @@ public final class PreparedRows {
                   : failedFuture(failure));
     }
     return session.carries(table)
-        ? session.carryAllOrNone(() -> new CarriedEdits(session, table).relyOn(lookedUp, foundStored).thenCompose(_ -> store()))
+        ? session.carryAllOrNone(() ->
+            new CarriedEdits(session, table)
+                .relyOn(lookedUp, foundStored)
+                .thenCompose(_ -> store()))
         : store();
   }
 

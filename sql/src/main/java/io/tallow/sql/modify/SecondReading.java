@@ -3,57 +3,78 @@ package io.tallow.sql.modify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
-import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.sql.api.ResultColumn;
-import io.tallow.sql.bind.BoundUpdate;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.catalog.Replanning;
-import io.tallow.sql.plan.Expressions;
-import io.tallow.sql.plan.Node;
-import io.tallow.sql.plan.Nodes;
-import io.tallow.sql.plan.Projection;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an UPDATE or a DELETE from judging a row by what a subquery or a join read before that row
- * was written. It fixes the rows to change, and then reads the others again (S20).
+ * Keeps an UPDATE or a DELETE from changing a row because of what a subquery or a join read before
+ * that row was written (S20).
  *
- * <p>A row that only the second reading would change is left alone, as if it had come to match
- * after the statement. So a subquery that keeps growing does not keep the statement from ending.
+ * <p>A <em>reading</em> is one run of the statement's query. The statement changes all rows that
+ * one reading chose, and never just some. Once they are staged, its last check requires that the
+ * table has had no write since that reading began, or that another reading chooses them too.
+ * Otherwise it starts again, so the price is that it may time out.
+ *
+ * <p>A list is first repeated until its rows are known to be older than its values. Those values
+ * need not then stay the same, so that an UPDATE can assign the sums of a table that keeps growing.
  */
 final class SecondReading {
-  /** After that the rows are listed, since a list can be amended and a staged rule cannot. */
+  /** After that the rows are listed, since a rule must be shown right for any row whatever. */
   private static final int MOST_FAILED_CHECKS = 2;
 
-  /** After that it changes the rows on which the last two lists agree. */
-  private static final int MOST_DIFFERING_LISTS = 8;
+  /** See {@link #comparesOnlyValues}. */
+  private static final int MOST_COMPARISONS = 8;
 
   private int checks;
-  private int differingLists;
+  private int comparedLists;
   private boolean isTooLargeToList;
+
+  /** Says whether the table has surely not been written to since a reading began. */
+  private interface Watch {
+    Watch NONE = () -> completedFuture(false);
+
+    CompletableFuture<Boolean> isUnwritten();
+  }
 
   CompletableFuture<Effect> effectOf(Updates first) {
     if (!first.readsOtherRows()) {
       return first.effect();
     }
+    return checks == 0
+        ? effectOf(first, Watch.NONE)
+        : watch(first).thenCompose(watch -> again(first, next -> effectOf(next, watch)));
+  }
+
+  private CompletableFuture<Effect> effectOf(Updates first, Watch watch) {
     return firstEffect(first)
         .thenCompose(effect ->
             effect.correction() instanceof Correction.ByRule rule
-                ? completedFuture(
-                    effect.checkedBy(() -> again(first, second -> check(first, rule, second))))
-                : confirmed(first, effect));
+                ? completedFuture(checked(effect, watch, () -> isStillCovered(first, rule)))
+                : confirmed(null, new Listing(first, effect), watch));
+  }
+
+  /** A watch only saves readings, so one whose owners do not all answer is no error. */
+  private static CompletableFuture<Watch> watch(Updates reading) {
+    Backend backend = reading.context().session().backend();
+    // An owner that has been replaced would still give its old count.
+    Supplier<CompletableFuture<List<Long>>> counts =
+        () ->
+            backend.refreshCatalog().thenCompose(_ -> backend.writeCounts(reading.bound().table()));
+    return counts
+        .get()
+        .handle((before, failure) ->
+            failure != null
+                ? Watch.NONE
+                : () -> counts.get().handle((now, _) -> before.equals(now)));
   }
 
   private CompletableFuture<Effect> firstEffect(Updates first) {
@@ -91,35 +112,93 @@ final class SecondReading {
         ErrorCode.SERIALIZATION_FAILURE, "rows that the statement had read changed while it ran");
   }
 
-  private CompletableFuture<Effect> confirmed(Updates first, Effect found) {
-    if (!(found.correction() instanceof Correction.Listed fixed) || fixed.edits().isEmpty()) {
-      return completedFuture(found);
+  private Effect checked(
+      Effect effect, Watch watch, Supplier<CompletableFuture<Boolean>> isStillChosen) {
+    return effect.checkedBy(() -> {
+      checks++;
+      return watch
+          .isUnwritten()
+          .thenCompose(isUnwritten -> isUnwritten ? completedFuture(true) : isStillChosen.get())
+          .thenAccept(passes -> {
+            if (!passes) {
+              throw overtaken();
+            }
+          });
+    });
+  }
+
+  private CompletableFuture<Effect> confirmed(
+      @Nullable Listing earlier, Listing found, Watch watch) {
+    if (found.isEmpty()) {
+      return completedFuture(found.effect());
     }
-    Set<Correction.Edit> rows = rowsOf(fixed);
+    return watch
+        .isUnwritten()
+        .thenCompose(isUnwritten ->
+            isUnwritten ? completedFuture(checkedList(found, watch)) : listAgain(earlier, found));
+  }
+
+  private CompletableFuture<Effect> listAgain(@Nullable Listing earlier, Listing found) {
+    comparedLists++;
+    return watch(found.reading())
+        .thenCompose(watch ->
+            listingAfter(found)
+                .thenCompose(next -> {
+                  Listing agreed = agreed(found, next);
+                  if (agreed != null) {
+                    return completedFuture(checkedList(agreed, watch));
+                  }
+                  return earlier != null
+                          && comparesOnlyValues(found)
+                          && found.all(row -> earlier.has(row, found) || next.repeats(row))
+                      ? completedFuture(found.effect())
+                      : confirmed(/* earlier= */ found, /* found= */ next, watch);
+                }));
+  }
+
+  /**
+   * An UPDATE of each series' latest row would never pass a last check beside a collector. So an
+   * UPDATE that reads its own table finally goes without: each row must only have had its present
+   * values before the reading that chose it, or be chosen by the next reading too.
+   */
+  private boolean comparesOnlyValues(Listing found) {
+    return comparedLists > MOST_COMPARISONS && found.updatesWhatItReads();
+  }
+
+  private Effect checkedList(Listing found, Watch watch) {
+    return comparesOnlyValues(found)
+        ? found.effect()
+        : checked(found.effect(), watch, () -> listingAfter(found).thenApply(found::isPartOf));
+  }
+
+  private static CompletableFuture<Listing> listingAfter(Listing found) {
+    Effect before = found.effect();
     return again(
-        first,
-        second ->
-            second
-                .listed()
-                .thenCompose(listed -> {
-                  Effect effect = listed.followedBy(found.afterwards());
-                  if (!(effect.correction() instanceof Correction.Listed now)
-                      || !effect.table().uniqueIndexes().equals(found.table().uniqueIndexes())) {
+        found.reading(),
+        next ->
+            next.listed()
+                .thenApply(effect -> {
+                  if (!effect.table().uniqueIndexes().equals(before.table().uniqueIndexes())) {
                     throw overtaken();
                   }
-                  Set<Correction.Edit> rowsNow = rowsOf(now);
-                  if (!rowsNow.containsAll(rows) && ++differingLists <= MOST_DIFFERING_LISTS) {
-                    return confirmed(second, effect);
-                  }
-                  if (rowsNow.equals(rows)) {
-                    return completedFuture(effect);
-                  }
-                  // Rows that were chosen before a block must not get values from after it,
-                  // and the edits that move rows to other keys cannot be parted.
-                  return versionsOf(first).equals(versionsOf(second)) && !second.changesKey()
-                      ? completedFuture(only(rows, now.withExpired(fixed.expired()), effect))
-                      : confirmed(second, effect);
+                  return new Listing(next, effect.followedBy(before.afterwards()));
                 }));
+  }
+
+  /** The rows that were found, with the values of the next listing. Null if that lacks one. */
+  private static @Nullable Listing agreed(Listing found, Listing next) {
+    if (!found.isPartOf(next)) {
+      return null;
+    }
+    if (next.isPartOf(found)) {
+      return next;
+    }
+    // Rows that were chosen before a block must not get values from after it,
+    // and the edits that move rows to other keys cannot be parted.
+    return versionsOf(found.reading()).equals(versionsOf(next.reading()))
+            && !next.reading().changesKey()
+        ? next.limitedTo(found)
+        : null;
   }
 
   private static Set<List<Long>> versionsOf(Updates reading) {
@@ -128,96 +207,17 @@ final class SecondReading {
         .collect(Collectors.toSet());
   }
 
-  private static Set<Correction.Edit> rowsOf(Correction.Listed listed) {
-    return listed.edits().stream().map(SecondReading::asRead).collect(Collectors.toSet());
-  }
-
-  private static Correction.Edit asRead(Correction.Edit edit) {
-    return new Correction.Edit(edit.tags(), edit.time(), edit.before(), null);
-  }
-
-  private static Effect only(Set<Correction.Edit> rows, Correction.Listed all, Effect effect) {
-    List<ValueType> types = effect.columns().stream().map(ResultColumn::type).toList();
-    List<Correction.Edit> edits = new ArrayList<>();
-    List<List<Constant>> returned = new ArrayList<>();
-    for (int i = 0; i < all.edits().size(); i++) {
-      if (rows.contains(asRead(all.edits().get(i)))) {
-        edits.add(all.edits().get(i));
-        returned.add(Edits.rowOf(types, effect.returned(), i));
-      }
-    }
-    var some =
-        new Correction.Listed(all.tagIds(), all.compared(), all.assigned(), edits, all.expired());
-    return new Effect(effect.table(), some, 0, effect.columns(), Edits.pageOf(types, returned))
-        .followedBy(effect.afterwards());
-  }
-
-  /** Fails unless the second reading would do the same to each row that the staged rule changes. */
-  private CompletableFuture<Boolean> check(
-      Updates first, Correction.ByRule staged, Updates second) {
-    checks++;
-    if (!(second.asRule() instanceof Correction.ByRule now)
-        || !now.assignments().equals(staged.assignments())) {
-      throw overtaken();
-    }
-    TableSchema table = first.bound().table();
-    List<Expression> changed = conditionsOf(now.where(), table);
-    changed.removeAll(conditionsOf(staged.where(), table));
-    CompletableFuture<Boolean> passed = completedFuture(true);
-    // One at a time, so that a condition on tags or time reads only the rows that fail it.
-    for (Expression condition : changed) {
-      passed = passed.thenCompose(_ -> requireOfAll(first, condition));
-    }
-    return passed;
-  }
-
-  private static CompletableFuture<Boolean> requireOfAll(Updates first, Expression condition) {
-    BoundUpdate bound = first.bound();
-    Expression holds = overRows(bound, condition);
-    Expression key = bound.valueOf(bound.table().rowKey().getLast());
-    Expression fails = Expressions.test(Operation.NOT, Expressions.orElse(holds, Constant.FALSE));
-    Node spared = Node.Top.limit(Nodes.where(bound.rows(), List.of(fails)), 1);
-    return Edits.rowsOf(
-            first.context().session(),
-            first.planOf(new Projection(spared, List.of(key))),
-            first.tables().named())
-        .handle((rows, failure) -> {
-          if (failure != null && !Replanning.isStale(failure)) {
-            throw TallowException.of(failure);
-          }
-          if (failure != null || !rows.isEmpty()) {
-            throw overtaken();
-          }
-          return true;
+  private static CompletableFuture<Boolean> isStillCovered(
+      Updates first, Correction.ByRule staged) {
+    return again(
+        first,
+        second -> {
+          Correction now = second.asRule();
+          return first
+              .context()
+              .session()
+              .backend()
+              .compute(() -> Implication.covers(now, staged, first.bound().table()));
         });
-  }
-
-  /** Columns are named by their ids in the table. */
-  private static List<Expression> conditionsOf(Correction.Where where, TableSchema table) {
-    List<Expression> all = new ArrayList<>();
-    for (ScanPlan.TagFilter filter : where.tagFilters()) {
-      all.add(
-          Expressions.in(
-              new Expression.Column(filter.columnId(), ValueType.TEXT),
-              filter.values().stream().sorted().map(Constant::of).toList()));
-    }
-    if (table.hasTime()) {
-      var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
-      all.add(
-          Expressions.test(
-              Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), where.minTime())));
-      all.add(
-          Expressions.test(
-              Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), where.maxTime())));
-    }
-    Stream.ofNullable(where.seriesFilter()).forEach(all::add);
-    Stream.ofNullable(where.rowFilter()).forEach(all::add);
-    return all;
-  }
-
-  private static Expression overRows(BoundUpdate bound, Expression value) {
-    return value instanceof Expression.Column column
-        ? bound.valueOf(bound.table().column(column.id()))
-        : value.mapChildren(child -> overRows(bound, child));
   }
 }

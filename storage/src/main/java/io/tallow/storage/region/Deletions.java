@@ -1,10 +1,10 @@
 package io.tallow.storage.region;
 
-import java.util.function.Consumer;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.tallow.model.scan.Correction;
+import java.util.LinkedHashSet;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.tallow.storage.region;
 
-import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.Correction;
 import java.util.BitSet;
 import java.util.function.IntPredicate;

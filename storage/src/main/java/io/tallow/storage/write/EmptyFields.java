@@ -1,11 +1,8 @@
 package io.tallow.storage.write;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import io.tallow.storage.region.Filling;
 import io.tallow.model.scan.RowLookup;
 import io.tallow.storage.region.Change;
+import io.tallow.storage.region.Filling;
 import io.tallow.storage.region.Region;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields that one batch's NULLs would clear. A write cannot clear, so the batch is taken only
@@ -85,10 +85,14 @@ final class EmptyFields {
 
   private boolean mayFill(Filling correction) {
     Set<RowLookup.Key> rows =
-        stored == null || corrections.stream().anyMatch(Filling::addsRows) ? byRow.keySet() : stored.found();
+        stored == null || corrections.stream().anyMatch(Filling::addsRows)
+            ? byRow.keySet()
+            : stored.found();
     return byRow.entrySet().stream()
         .filter(row -> rows.contains(row.getKey()))
-        .anyMatch(row -> row.getValue().stream().anyMatch(i -> correction.mayReach(row.getKey().time(), ids[i])));
+        .anyMatch(row ->
+            row.getValue().stream()
+                .anyMatch(i -> correction.mayReach(row.getKey().time(), ids[i])));
   }
 
   void close() {

@@ -160,7 +160,12 @@ public interface RegionStore {
    * @param full whether even the buckets that may get more rows are due
    */
   @Nullable Rewrite rollUp(
-      TableSchema schema, TableSchema shown, long nowNanos, long sealableBefore, boolean full);
+      TableSchema schema,
+      TableSchema shown,
+      long nowNanos,
+      long sealableBefore,
+      boolean full,
+      Executor workers);
 
   List<RollupProgress> progressOfRollups(TableSchema schema, long nowNanos);
 

@@ -34,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,6 +56,7 @@ final class RollupKeeper {
   private static final long RETRY_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private static final int MOST_RUNS = 24;
+  private static final int MOST_HALVINGS = 20;
   private static final int MOST_PIECES_IN_A_FLUSH = 8;
 
   /** A step that only seals must be worth its commit. */
@@ -73,6 +76,9 @@ final class RollupKeeper {
   private volatile @Nullable RunRewriter rewriter;
   private volatile @Nullable Reservation reading;
   private volatile boolean isStopped;
+
+  /** Steps shrink while they are being stopped, so that a slow view still gets on. */
+  private final AtomicInteger halvings = new AtomicInteger();
 
   RollupKeeper(
       ColumnarEngine.Resources resources,
@@ -127,6 +133,7 @@ final class RollupKeeper {
    * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore no earlier row can be written or corrected any more
    * @param full whether even the newest buckets are due
+   * @param workers compute the buckets
    */
   @Nullable Supplier<CompletableFuture<Manifest>> nextStep(
       Manifest manifest,
@@ -134,7 +141,8 @@ final class RollupKeeper {
       TableSchema shown,
       long nowNanos,
       long sealableBefore,
-      boolean full) {
+      boolean full,
+      Executor workers) {
     isStopped = false;
     if (nowNanos >= retryAt) {
       retryFailed();
@@ -162,7 +170,7 @@ final class RollupKeeper {
       TableSchema table =
           sparing(
               RollupQuery.tableOf(schema, schema.allRollups().get(i)), stored.keptFrom(), nowNanos);
-      var work = new Work(manifest, schema, stored, table, nowNanos).next(full);
+      var work = new Work(manifest, schema, stored, table, nowNanos, workers).next(full);
       if (work != null) {
         return () ->
             work.get()
@@ -207,8 +215,9 @@ final class RollupKeeper {
     CompletableFuture<StoredRollup> stored = completedFuture(due);
     for (int piece = 0; piece < MOST_PIECES_IN_A_FLUSH; piece++) {
       stored =
-          stored.thenCompose(
-              rollup -> new Work(manifest, schema, rollup, schema, nowNanos).refreshBlock(flushed));
+          stored.thenCompose(rollup ->
+              new Work(manifest, schema, rollup, schema, nowNanos, resources.workers())
+                  .refreshBlock(flushed));
     }
     return stored.handle(
         (rollup, failure) -> failure == null ? manifest.withRollupOfMinutes(rollup) : manifest);
@@ -261,13 +270,16 @@ final class RollupKeeper {
     private final StoredRollup stored;
     private final TableSchema table;
     private final long nowNanos;
+    private final Executor workers;
 
     Work(
         Manifest manifest,
         TableSchema schema,
         StoredRollup stored,
         TableSchema table,
-        long nowNanos) {
+        long nowNanos,
+        Executor workers) {
+      this.workers = workers;
       this.manifest = manifest;
       this.schema = schema;
       this.stored = stored;
@@ -312,7 +324,9 @@ final class RollupKeeper {
     }
 
     private CompletableFuture<StoredRollup> refresh(StaleBuckets due) {
-      return onWorker(allotment -> refreshOldest(due, allotment));
+      return onWorker(allotment -> refreshOldest(due, allotment))
+          .whenComplete((_, _) ->
+              halvings.updateAndGet(n -> Math.clamp(n + (isStopped ? 2L : -1L), 0, MOST_HALVINGS)));
     }
 
     private CompletableFuture<StoredRollup> onWorker(
@@ -322,15 +336,15 @@ final class RollupKeeper {
       if (isStopped) {
         stop();
       }
-      Allotment allotment = resources.allot(resources.workers(), memory);
+      Allotment allotment = resources.allot(workers, memory);
       return completedFuture(allotment)
-          .thenComposeAsync(step, resources.workers())
+          .thenComposeAsync(step, workers)
           .whenComplete((_, _) -> memory.close());
     }
 
     /** The oldest come first, since their rows are the next to expire. */
     private CompletableFuture<StoredRollup> refreshOldest(StaleBuckets due, Allotment allotment) {
-      if (!due.isOneBucket() && !due.fitsIn(mostRows(allotment))) {
+      if (!due.isOneBucket() && !due.fitsIn(mostRows(allotment) >> halvings.get())) {
         return refreshOldest(due.halves().getFirst(), allotment);
       }
       return store(due, allotment)

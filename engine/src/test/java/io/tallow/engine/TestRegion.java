@@ -109,7 +109,8 @@ final class TestRegion {
   }
 
   boolean rollUp(TableSchema schema, long now, boolean full) {
-    RegionStore.Rewrite step = store.rollUp(schema, schema, now, schema.oldestLiveTime(now), full);
+    RegionStore.Rewrite step =
+        store.rollUp(schema, schema, now, schema.oldestLiveTime(now), full, Runnable::run);
     if (step != null) {
       run(step, () -> {});
     }

@@ -7,8 +7,10 @@ import io.tallow.wire.fair.SpareTime;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +19,8 @@ import java.util.function.Function;
 
 /**
  * Compacts one region at a time, and only beside no flush, which writes may be waiting for. A
- * region is looked at soon after it has changed, and then ever more seldom while nothing is due.
+ * region is looked at soon after it has changed, and then ever more seldom while nothing is due. A
+ * slow {@link RollupStep} goes on beside the others, and holds up only its own database.
  */
 final class Compactor {
   private static final int FLUSH_AGES_PER_LOOK = 3;
@@ -39,6 +42,7 @@ final class Compactor {
   private final Map<Region, Look> looks = new HashMap<>();
   private final NavigableSet<Look> soonestFirst =
       new TreeSet<>(Comparator.comparingLong(Look::due).thenComparingLong(Look::number));
+  private final Set<Long> databasesInSlowSteps = new HashSet<>();
   private long lookCount;
   private boolean isRunning;
 
@@ -101,7 +105,10 @@ final class Compactor {
   private void look(Look look) {
     Region region = look.region;
     Rewriter rewriter = rewriters.apply(region);
-    if (region.state() != RegionState.SERVING || rewriter.isBusy()) {
+    long database = region.schema().databaseId();
+    if (region.state() != RegionState.SERVING
+        || rewriter.isBusy()
+        || databasesInSlowSteps.contains(database)) {
       plan(region, shortestRest());
       return;
     }
@@ -111,12 +118,19 @@ final class Compactor {
     region.folder().collectGarbage(region.store().liveObjects());
     long began = services.loop().nanoTime();
     long bytesBefore = region.folder().writtenBytes();
-    CompletableFuture<Boolean> compaction = rewriter.compactUnlessHeld();
+    CompletableFuture<Boolean> compaction =
+        rewriter.compactUnlessHeld(() -> {
+          databasesInSlowSteps.add(database);
+          goOnAfter(PAUSE);
+        });
     if (!compaction.isDone()) {
       isRunning = true;
       compaction.thenAccept(committed -> {
         // One merge often makes the next one due.
         plan(region, committed ? 0 : shortestRest());
+        if (databasesInSlowSteps.remove(database)) {
+          return;
+        }
         long bytes = region.folder().writtenBytes() - bytesBefore;
         long computed = Math.min(services.loop().nanoTime() - began, bytes * NANOS_PER_BYTE);
         goOnAfter(PAUSE.plus(spareTime.restAfterComputing(computed)));

@@ -49,7 +49,12 @@ final class Flusher {
           && region.tail().isDirty()
           && now >= restUntil
           && policy.isDue(region, now - since, patience)
-          && !rewriters.apply(region).isBusy();
+          && (!rewriters.apply(region).isBusy()
+              || (rewriters.apply(region).rollupStep().isSlow() && isPressing(now)));
+    }
+
+    boolean isPressing(long now) {
+      return policy.isUrgent(region) || policy.isLate(region, now - since);
     }
 
     /**
@@ -161,9 +166,7 @@ final class Flusher {
       if (next.isDue(now) && (policy.isUrgent(next.region) || takeTurn(next, now))) {
         running++;
         Rewriter rewriter = rewriters.apply(next.region);
-        boolean isPressing =
-            policy.isUrgent(next.region) || policy.isLate(next.region, now - next.since);
-        (isPressing ? rewriter.flushUnlessHeld() : rewriter.flushWithoutHurry())
+        (next.isPressing(now) ? rewriter.flushUnlessHeld() : rewriter.flushWithoutHurry())
             .thenAccept(committed -> ended(next, now, committed));
       }
     }

@@ -101,6 +101,7 @@ public final class Housekeeper {
       rewriters.remove(region);
       compactor.forget(region);
     } else if (region.state() == RegionState.SERVING) {
+      rewriterOf(region).rollupStep().stopIfInTheWay();
       if (compactor.wake(region)) {
         warmer.add(region);
       }

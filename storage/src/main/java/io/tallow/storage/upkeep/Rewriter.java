@@ -17,9 +17,11 @@ import io.tallow.wire.CoordinatorRequest.CommitManifest;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ public final class Rewriter {
   private CompletableFuture<Boolean> latest = CompletableFuture.completedFuture(true);
   private CompletableFuture<Boolean> flushingAhead = latest;
   private final Interruptions interruptions;
+  private final RollupStep rollupStep;
 
   /** Whether nothing waits for the rewrite under way, so that it can share others' Raft entries. */
   private boolean isUnhurried;
@@ -59,6 +62,11 @@ public final class Rewriter {
     this.region = region;
     expiry = new RegionExpiry(region, services.clock());
     interruptions = new Interruptions(services.loop(), () -> region.store().interruptRewrite());
+    rollupStep = new RollupStep(services.loop(), region);
+  }
+
+  RollupStep rollupStep() {
+    return rollupStep;
   }
 
   boolean isBusy() {
@@ -182,10 +190,21 @@ public final class Rewriter {
             region.schema(),
             now,
             region.sealedTimes().closeBefore(schema.oldestLiveTime(now)),
-            full);
+            full,
+            workersForViews());
+  }
+
+  /** Each database's are a tenant of their own, so that no flush waits for their threads. */
+  private Executor workersForViews() {
+    return services.workers().of(Job.upkeepOf(services.loop(), region.schema().databaseId()));
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
+    return compactUnlessHeld(() -> {});
+  }
+
+  /** Runs {@code whenSlow} if the work is a {@link RollupStep} that turns out to be slow. */
+  CompletableFuture<Boolean> compactUnlessHeld(Runnable whenSlow) {
     return inTurn(
         () -> {
           RegionStore.Rewrite compaction =
@@ -193,9 +212,11 @@ public final class Rewriter {
           RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
           // A client may be waiting for a rollup.
           isUnhurried &= compaction != null;
-          return due == null
-              ? discardAbandonedCorrection()
-              : interruptions.watch(ifPermitted(false, () -> run(due, null)));
+          if (due == null) {
+            return discardAbandonedCorrection();
+          }
+          var begun = interruptions.watch(ifPermitted(false, () -> run(due, null)));
+          return compaction == null ? rollupStep.watch(begun, whenSlow) : begun;
         },
         true);
   }
@@ -247,7 +268,8 @@ public final class Rewriter {
     long fewRegions = services.config().flushAge().dividedBy(TIME_FOR_UNHURRIED_REWRITE);
     isUnhurried = mayWait && !isBusy() && regions.all().size() <= fewRegions;
     latest =
-        latest
+        rollupStep
+            .giveWayUntil(latest)
             .thenCompose(_ ->
                 region.state() != RegionState.CLOSED
                     ? rewrite.get()

@@ -49,6 +49,11 @@ public final class Job {
     return unmetered(loop, UPKEEP);
   }
 
+  /** Upkeep whose cost one database decides. */
+  public static Job upkeepOf(Loop loop, long databaseId) {
+    return unmetered(loop, UPKEEP + databaseId);
+  }
+
   /** A job that no client can name, and whose memory has no limit. */
   public static Job unmetered(Loop loop, String tenant) {
     return new Job(loop, tenant, 0, new MemoryBudget("memory", Long.MAX_VALUE, ErrorCode.INTERNAL));

@@ -37,6 +37,7 @@ abstract class ColumnarResult extends ResultEncoder {
   /** Takes the page's rows from {@link #row} up to {@code end}, which are about so many bytes. */
   abstract void add(int end, long bytes);
 
+  /** Writes the end of the document, or the next part of that if it {@link #isEnding}. */
   abstract void finish();
 
   /** Whether so much work has been put off that a fill should end. */
@@ -79,7 +80,7 @@ abstract class ColumnarResult extends ResultEncoder {
         break;
       }
     }
-    if (isComplete()) {
+    if (isComplete() || isEnding()) {
       finish();
     }
   }

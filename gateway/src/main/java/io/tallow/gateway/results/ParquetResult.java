@@ -1,23 +1,12 @@
 package io.tallow.gateway.results;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tallow.model.bytes.Bytes;
 import io.tallow.sql.api.ResultColumn;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.ColumnOrder;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.TypeDefinedOrder;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,25 +19,26 @@ public final class ParquetResult extends ColumnarResult {
 
   public static final String CREATOR = "Tallow";
 
-  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  
   private static final int PAGE_ROWS = 20_000;
   private static final int OPEN_PAGES_BYTES = 2 << 20;
   private static final int GROUP_ROWS = 1 << 20;
   private static final int GROUP_BYTES = 4 << 20;
   private static final int DICTIONARIES_BYTES = 1 << 20;
-  private static final int FOOTER_BYTES_A_CHUNK = 600;
-  private static final int DEFERRED_BYTES = 8 << 20;
+  
+  private static final int FOOTER_PIECE_BYTES = 1 << 20;
+private static final int DEFERRED_BYTES = 8 << 20;
   private static final int MOST_PARTS = 16;
   private static final long VALUES_FOR_FULL_SIZES = 8 << 20;
   private static final int MOST_TIMES_SMALLER = 8;
 
-  private final FileMetaData footer = new FileMetaData(1, new ArrayList<>(), 0, new ArrayList<>());
+  private final ParquetFooter footer;
   private final List<ParquetChunk> chunks = new ArrayList<>();
 
   /** By how many times the sizes in bytes are cut, to fit a small gateway. */
   private final int smaller;
 
-  private long position = MAGIC.length;
+  private long position = ParquetFooter.MAGIC.length;
   private int groupRows;
   private int openRows;
   private long openBytes;
@@ -62,16 +52,8 @@ public final class ParquetResult extends ColumnarResult {
             Math.ceilDiv(VALUES_FOR_FULL_SIZES, Math.max(1, mostValuesHeld)),
             1,
             MOST_TIMES_SMALLER);
-    footer.setCreated_by(CREATOR);
-    footer.addToSchema(new SchemaElement("result").setNum_children(columns.size()));
-    for (ResultColumn column : columns) {
-      footer.addToSchema(ParquetTypes.elementOf(column));
-      footer.addToColumn_orders(ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()));
-    }
-    if (note != null) {
-      footer.addToKey_value_metadata(new KeyValue(NOTE).setValue(note));
-    }
-    put(MAGIC);
+    footer = new ParquetFooter(columns, note);
+put(ParquetFooter.MAGIC);
   }
 
   @Override
@@ -144,28 +126,22 @@ public final class ParquetResult extends ColumnarResult {
       group.total_byte_size += written.total_uncompressed_size;
       position += written.total_compressed_size;
     }
-    footer.addToRow_groups(group);
-    footer.num_rows += groupRows;
+    footer.add(group);
     groupRows = 0;
     chunks.clear();
   }
 
   @Override
   void finish() {
-    var bytes = new ByteArrayOutputStream();
     if (groupRows > 0) {
       endGroup();
     }
-    try {
-      Util.writeFileMetaData(footer, bytes);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    byte[] length = new byte[Integer.BYTES];
-    Bytes.putInt(length, 0, bytes.size());
-    put(bytes.toByteArray());
-    put(length);
-    put(MAGIC);
+    footer.writeTo(out, FOOTER_PIECE_BYTES);
+  }
+
+  @Override
+  boolean isEnding() {
+    return footer.isPartlyWritten();
   }
 
   /**
@@ -177,6 +153,6 @@ public final class ParquetResult extends ColumnarResult {
     return 3 * compressedBytes()
         + deferredBytes
         + chunks.stream().mapToLong(ParquetChunk::encoderBytes).sum()
-        + (long) FOOTER_BYTES_A_CHUNK * columns.size() * footer.getRow_groupsSize();
+        + footer.keptBytes();
   }
 }

@@ -21,7 +21,7 @@ public abstract class ResultEncoder {
 
   /**
    * Encodes rows until the page is used up, or this many bytes wait to be taken. After the last row
-   * it ends the document, and must not be called again.
+   * it ends the document. It must not be called once that {@link #isComplete}.
    */
   public abstract void fill(int enoughBytes);
 
@@ -38,7 +38,12 @@ public abstract class ResultEncoder {
   }
 
   public final boolean isComplete() {
-    return row == page.size() && page.last();
+    return row == page.size() && page.last() && !isEnding();
+  }
+
+  /** Whether the document's end has been begun, and needs another fill. */
+  boolean isEnding() {
+    return false;
   }
 
   public final int size() {

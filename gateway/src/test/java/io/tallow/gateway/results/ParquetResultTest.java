@@ -1,5 +1,6 @@
 package io.tallow.gateway.results;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.ErrorCode;
@@ -9,7 +10,6 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
-import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -18,16 +18,21 @@ class ParquetResultTest {
 
   @Test
   void aSmallGatewayKeepsMostOfItsMemoryForTheQuery() {
-    assertThat(mostBytesCharged(1 << 20)).isLessThan(16 << 20);
-    assertThat(mostBytesCharged(Long.MAX_VALUE)).isGreaterThan(24 << 20);
+    assertThat(mostBytesCharged(1 << 20, 1, ROWS)).isLessThan(16 << 20);
+    assertThat(mostBytesCharged(Long.MAX_VALUE, 1, ROWS)).isGreaterThan(24 << 20);
   }
 
-  private static long mostBytesCharged(long mostValuesHeld) {
+  @Test
+  void theFooterOfAWideResultStaysSmall() {
+    assertThat(mostBytesCharged(1 << 20, 1000, 12_000)).isLessThan(32 << 20);
+  }
+
+  private static long mostBytesCharged(long mostValuesHeld, int columns, int rows) {
     var budget = new MemoryBudget("memory", 1L << 30, ErrorCode.LIMIT_EXCEEDED);
     var file =
-        new ParquetResult(List.of(new ResultColumn("v", ValueType.DOUBLE)), null, mostValuesHeld);
-    Vector values = new Vector.Doubles(new Random(1).doubles(ROWS).toArray(), null, ROWS);
-    file.start(new Page(List.of(values), ROWS, true));
+        new ParquetResult(Collections.nCopies(columns, new ResultColumn("v", ValueType.DOUBLE)), null, mostValuesHeld);
+    Vector values = new Vector.Doubles(new Random(1).doubles(rows).toArray(), null, rows);
+    file.start(new Page(Collections.nCopies(columns, values), rows, true));
     try (var memory = budget.open("north")) {
       while (!file.isComplete()) {
         Scratch.during(

@@ -12,4 +12,4 @@
 
 **Test.** `aQuoteInACommentSaysNothingOfTheStringAbove` and `aCutStringSparesOneThatEndsInAnEqualsSign`.
 
-**Left.** After a cut line, a string that begins with a line break or a space is still misjudged if its last line ends like ` name=` or begins with `#`.
+**Later.** [A cut line could still swallow others](a-cut-line-swallowed-later-lines.md).

@@ -1,5 +1,6 @@
 package io.tallow.gateway.lineprotocol;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +23,11 @@ final class TextScanner {
       Pattern.compile(
           "(?:%s(?:%s\"|[^, \"]++))*+(?: *+[^ \"=]*+ *+|%1$s%2$s)".formatted(KEY, OPEN_STRING),
           Pattern.DOTALL);
+
+  private static final Pattern ENDS_IN_TIMESTAMP = Pattern.compile("(?:,.*[^ ])? ++-?\\d++ *+", Pattern.DOTALL);
+
+  /** Past this many quotes in a row that could each open or close, a string counts as whole. */
+  private static final int MOST_DOUBTFUL_QUOTES = 16;
 
   private final byte[] bytes;
   private final int length;
@@ -84,18 +90,51 @@ final class TextScanner {
   int closingQuote(int start) {
     int quote = nextQuote(start);
     boolean onLaterLine = quote > start && nextLineBreak(start, quote) < quote;
-    return onLaterLine && (!endsWell(quote) || opensString(quote)) ? -1 : quote;
+    return onLaterLine && (!endsWell(quote) || opensString(quote, start)) ? -1 : quote;
   }
 
   private boolean endsWell(int quote) {
-    int count = nextLineBreak(quote, length) - quote - 1;
-    return REST_OF_LINE.matcher(new String(bytes, quote + 1, count, ISO_8859_1)).matches();
+    return isFollowedBy(REST_OF_LINE, quote);
   }
 
-  /** Whether the quote after this one would be left over, unless this one starts a string. */
-  private boolean opensString(int quote) {
-    int next = followsFieldName(quote) ? nextQuote(quote + 1) : -1;
-    return next >= 0 && !followsFieldName(next) && endsWell(next) && !isInComment(next, quote);
+  private boolean isFollowedBy(Pattern rest, int quote) {
+    int count = nextLineBreak(quote, length) - quote - 1;
+    return rest.matcher(new String(bytes, quote + 1, count, ISO_8859_1)).matches();
+  }
+
+  /**
+   * Whether a quote that could close the string at {@code start} opens another. Supposing that it
+   * closes, the later quotes must pair up. It opens if one is left over that could close a string.
+   */
+  private boolean opensString(int quote, int start) {
+    int closing = quote;
+    for (int count = 0; count < MOST_DOUBTFUL_QUOTES && followsFieldName(closing); count += 2) {
+      int next = nextQuote(closing + 1);
+      if (next < 0 || !endsWell(next)) {
+        return false;
+      }
+      boolean isInComment = isInComment(next, closing);
+      if (!isInComment && !followsFieldName(next)) {
+        return closing == quote || startsLine(quote, start);
+      }
+      closing = isInComment ? -1 : nextQuote(next + 1);
+      if (closing < 0 || !endsWell(closing)) {
+        // A comment may hold a lone quote, and the later line may be the one that was cut.
+        return startsLine(quote, start);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a quote's line is too much like a line of its own to be the end of a text: it names the
+   * same table as the line at {@code start}, or has a timestamp only if the quote opens a string.
+   */
+  private boolean startsLine(int quote, int start) {
+    int first = startOfLine(start, 0);
+    int own = startOfLine(quote, start);
+    return Arrays.equals(bytes, first, endOfToken(first, false), bytes, own, endOfToken(own, false))
+        || (!isFollowedBy(ENDS_IN_TIMESTAMP, quote) && isFollowedBy(ENDS_IN_TIMESTAMP, nextQuote(quote + 1)));
   }
 
   /** A name stands between a space or a comma and one equals sign, which base64's end does not. */
@@ -117,6 +156,10 @@ final class TextScanner {
 
   /** Whether the position's line begins after {@code earliest}, and with a comment's mark. */
   private boolean isInComment(int position, int earliest) {
+    return bytes[startOfLine(position, earliest)] == '#';
+  }
+
+  private int startOfLine(int position, int earliest) {
     int start = position;
     while (start > earliest && bytes[start - 1] != '\n' && bytes[start - 1] != '\r') {
       start--;
@@ -124,7 +167,7 @@ final class TextScanner {
     while (bytes[start] == ' ') {
       start++;
     }
-    return bytes[start] == '#';
+    return start;
   }
 
   /** Gives {@code end} if there is none before it. */

@@ -1,5 +1,8 @@
 package io.tallow.gateway.lineprotocol;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.ArrayList;
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -159,6 +162,51 @@ class LineParserTest {
 
     assertThat(parsed.points()).isEqualTo(Parsed.of(good).points());
     assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m s=\"\n#4 is hot\" 6",
+        "m,k=y s=\"\n#4 is hot\"",
+        "m s=\" 17\n # below\" 6",
+        "other s=\"\n#4 is hot\",v=1 6",
+        "m s=\"\nlet x=\"",
+        "other s=\" \nlet x=\" 6",
+        "m s=\"\nlet x=\" 6\nm s=\"\nlet y=\" 7"
+      })
+  void aCutStringSparesOneThatEndsLikeACommentOrAField(String later) {
+    String good = "m v=1 5\n" + later + "\nm s=\"last\" 9\n";
+    Parsed parsed = Parsed.of("m,k=x s=\"cut off\n" + good);
+
+    assertThat(Parsed.of(good).refusals()).isEmpty();
+    assertThat(parsed.points()).isEqualTo(Parsed.of(good).points());
+    assertThat(parsed.refusals()).singleElement().asString().startsWith("1: ");
+  }
+
+  @Test
+  @ExpectedToFail(value = "this is also one valid line and a comment", withExceptions = AssertionError.class)
+  void aCutStringSparesOneOfAnotherTableWithoutATimestamp() {
+    assertThat(Parsed.of("m s=\"cut off\nother s=\"\n#4 is hot\"\n").refusals()).hasSize(1);
+  }
+
+  @Test
+  void wholeStringsOfSeveralLinesAreReadInAnyOrder() {
+    var random = new Random(1);
+    List<String> starts = List.of("", " ", " 17", "a");
+    List<String> ends = List.of("let x=", "m x=", "# 5", "AQ==", "b");
+    for (int round = 0; round < 5000; round++) {
+      var lines = new ArrayList<String>();
+      for (int count = random.nextInt(2, 6); count > 0; count--) {
+        lines.add("m s=\"%s\n%s\"%s\n".formatted(
+            starts.get(random.nextInt(starts.size())), ends.get(random.nextInt(ends.size())), random.nextBoolean() ? " 5" : ""));
+      }
+      String body = String.join("", lines);
+      assertThat(Parsed.of(body).points())
+          .as(body)
+          .hasSameSizeAs(lines)
+          .isEqualTo(lines.stream().flatMap(line -> Parsed.of(line).points().stream()).toList());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallow.transfer;
 
+import io.tallow.model.expression.ValueType;
 import static io.tallow.transfer.TransferException.quote;
 
 import java.util.ArrayList;
@@ -7,15 +8,16 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What an export says of each column, so that an import can make the same table. A kind is {@code
- * time}, a field's type, or {@code tag} or {@code first-tag} with a type unless that is text.
+ * What an export says of each column, so that an import can make the same table. A kind is a field's type, or a role: {@code time}, {@code tag} or {@code first-tag}. A type follows the role, unless it is the usual one.
  */
 final class ColumnKinds {
   static final String TIME = "time";
   static final String TAG = "tag";
   static final String FIRST_TAG = "first-tag";
 
-  private ColumnKinds() {}
+  private static final String TIME_OF_DAY = ValueType.TIME.sqlName();
+
+private ColumnKinds() {}
 
   static List<String> of(StoredTable table) {
     TableShape shape = table.shape();
@@ -30,7 +32,9 @@ final class ColumnKinds {
               + (type.equals("text") ? "" : " " + type));
     }
     for (TableColumn field : shape.fields()) {
-      kinds.add(field.name().equals(table.timeOfView()) ? TIME : ColumnTypes.nameOf(field));
+      String type = ColumnTypes.nameOf(field);
+      String asTime = field.type() == ValueType.TIMESTAMP ? TIME : TIME + " " + type;
+      kinds.add(field.name().equals(table.timeOfView()) ? asTime : type);
     }
     return kinds;
   }
@@ -47,8 +51,8 @@ final class ColumnKinds {
       String kind = kinds.get(position);
       String[] words = kind.split(" ", 2);
       String type = kind;
-      if (kind.equals(TIME)) {
-        type = "timestamptz";
+      if (words[0].equals(TIME) && !kind.equals(TIME_OF_DAY)) {
+type = words.length == 1 ? "timestamptz" : words[1];
         if (!options.noTime && (options.time == null || options.time.equals(name))) {
           options.time = name;
           options.newTimeName = name;

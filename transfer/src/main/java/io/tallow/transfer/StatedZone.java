@@ -27,7 +27,7 @@ final class StatedZone {
             .mapToObj(at ->
                 new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
             .toList();
-    inHeading = assumesUtc ? inHeading(header) : Optional.empty();
+    inHeading = assumesUtc ? inHeading(header, options.hasTypeLine) : Optional.empty();
     localTimes = new LocalTimes(options);
   }
 
@@ -62,13 +62,13 @@ final class StatedZone {
     }
   }
 
-  private static Optional<String> inHeading(CsvHeader header) {
+  private static Optional<String> inHeading(CsvHeader header, boolean hasTypeLine) {
     Stream<String> inCaptions =
         Stream.concat(Stream.of(header.line()), header.units().stream())
             .map(header.time()::text)
             .flatMap(text -> ZoneNames.inHeading(text).stream());
     List<Line> titles =
-        header.top().lines().stream()
+        header.top().lines().stream().skip(hasTypeLine ? 1 : 0)
             .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
             .toList();
     boolean saysUtc = ZoneNames.saysUtc(header.time().text(header.line()));

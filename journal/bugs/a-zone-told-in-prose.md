@@ -11,4 +11,4 @@
 **Wrong guess.** That a whole sentence with "clock" describes the times. `# Clock set by NTP, standard sensors` was then refused.
 
 **Left.** No search can be complete: `# Read off the dial in the control room` tells of local time without a word for a time or a place, and so can any language.
-The only complete rule is to ask for `--zone` under every title, which would refuse most loggers' files. `aZoneInFreeProseIsNotTakenForUtc` is expected to fail.
+The only complete rule is to ask for `--zone` under every title, which would refuse most loggers' files. A trial of it refused 15 of the tests' valid files. `aZoneInFreeProseIsNotTakenForUtc` is expected to fail.

@@ -1,14 +1,16 @@
 package io.tallow.transfer;
 
-import io.tallow.model.expression.ValueType;
 import static io.tallow.transfer.TransferException.quote;
 
+import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * What an export says of each column, so that an import can make the same table. A kind is a field's type, or a role: {@code time}, {@code tag} or {@code first-tag}. A type follows the role, unless it is the usual one.
+ * What an export says of each column, so that an import can make the same table. A kind is a
+ * field's type, or a role: {@code time}, {@code tag} or {@code first-tag}. A type follows the role,
+ * unless it is the usual one.
  */
 final class ColumnKinds {
   static final String TIME = "time";
@@ -17,7 +19,7 @@ final class ColumnKinds {
 
   private static final String TIME_OF_DAY = ValueType.TIME.sqlName();
 
-private ColumnKinds() {}
+  private ColumnKinds() {}
 
   static List<String> of(StoredTable table) {
     TableShape shape = table.shape();
@@ -52,7 +54,7 @@ private ColumnKinds() {}
       String[] words = kind.split(" ", 2);
       String type = kind;
       if (words[0].equals(TIME) && !kind.equals(TIME_OF_DAY)) {
-type = words.length == 1 ? "timestamptz" : words[1];
+        type = words.length == 1 ? "timestamptz" : words[1];
         if (!options.noTime && (options.time == null || options.time.equals(name))) {
           options.time = name;
           options.newTimeName = name;

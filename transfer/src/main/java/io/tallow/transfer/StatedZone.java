@@ -68,7 +68,8 @@ final class StatedZone {
             .map(header.time()::text)
             .flatMap(text -> ZoneNames.inHeading(text).stream());
     List<Line> titles =
-        header.top().lines().stream().skip(hasTypeLine ? 1 : 0)
+        header.top().lines().stream()
+            .skip(hasTypeLine ? 1 : 0)
             .filter(line -> line.number() < header.line().number() || isNoteAboveRows(header, line))
             .toList();
     boolean saysUtc = ZoneNames.saysUtc(header.time().text(header.line()));

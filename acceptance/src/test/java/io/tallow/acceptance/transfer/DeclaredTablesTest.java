@@ -80,9 +80,11 @@ class DeclaredTablesTest {
 
   @Test
   void aViewOfDaysImportsWithItsTimeOrWithoutAKey() throws IOException {
-    sql("CREATE VIEW days AS SELECT DATE '2027-01-31' AS day, 1.5 AS mwh FROM generate_series(1, 2)");
+    sql(
+        "CREATE VIEW days AS SELECT DATE '2027-01-31' AS day, 1.5 AS mwh FROM generate_series(1, 2)");
     Path file = export("days", "csv");
-    assertThatThrownBy(() -> load(file, "days_again")).hasMessageContaining("lines 3 and 4 are equal");
+    assertThatThrownBy(() -> load(file, "days_again"))
+        .hasMessageContaining("lines 3 and 4 are equal");
     load(file, "days_again", "--no-time");
     assertThat(dump("days_again")).isEqualTo(dump("days"));
   }

@@ -1,12 +1,12 @@
 package io.tallow.gateway.lineprotocol;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** Knows where names, tag values and strings end, and how they are escaped. */
@@ -24,7 +24,8 @@ final class TextScanner {
           "(?:%s(?:%s\"|[^, \"]++))*+(?: *+[^ \"=]*+ *+|%1$s%2$s)".formatted(KEY, OPEN_STRING),
           Pattern.DOTALL);
 
-  private static final Pattern ENDS_IN_TIMESTAMP = Pattern.compile("(?:,.*[^ ])? ++-?\\d++ *+", Pattern.DOTALL);
+  private static final Pattern ENDS_IN_TIMESTAMP =
+      Pattern.compile("(?:,.*[^ ])? ++-?\\d++ *+", Pattern.DOTALL);
 
   /** Past this many quotes in a row that could each open or close, a string counts as whole. */
   private static final int MOST_DOUBTFUL_QUOTES = 16;
@@ -134,7 +135,8 @@ final class TextScanner {
     int first = startOfLine(start, 0);
     int own = startOfLine(quote, start);
     return Arrays.equals(bytes, first, endOfToken(first, false), bytes, own, endOfToken(own, false))
-        || (!isFollowedBy(ENDS_IN_TIMESTAMP, quote) && isFollowedBy(ENDS_IN_TIMESTAMP, nextQuote(quote + 1)));
+        || (!isFollowedBy(ENDS_IN_TIMESTAMP, quote)
+            && isFollowedBy(ENDS_IN_TIMESTAMP, nextQuote(quote + 1)));
   }
 
   /** A name stands between a space or a comma and one equals sign, which base64's end does not. */

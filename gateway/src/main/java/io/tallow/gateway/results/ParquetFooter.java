@@ -1,23 +1,24 @@
 package io.tallow.gateway.results;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.github.luben.zstd.Zstd;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.Bytes;
+import io.tallow.sql.api.ResultColumn;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import io.tallow.model.bytes.ByteSink;
-import io.tallow.model.bytes.Bytes;
+import java.util.List;
+import java.util.Queue;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import io.tallow.sql.api.ResultColumn;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
-import com.github.luben.zstd.Zstd;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TList;
@@ -40,8 +41,6 @@ final class ParquetFooter {
   private interface Encoding {
     void writeTo(TProtocol thrift) throws TException;
   }
-
-  
 
   private final FileMetaData rest = new FileMetaData(1, new ArrayList<>(), 0, List.of());
   private final Queue<byte[]> groups = new ArrayDeque<>();
@@ -84,9 +83,13 @@ final class ParquetFooter {
   void writeTo(ByteSink out, int enoughBytes) {
     if (tail == null) {
       // The groups take the place of an empty list, which is the last of the required fields.
-      int list = encode(new FileMetaData(rest.version, rest.schema, rest.num_rows, List.of())::write).length - EMPTY_LIST_AND_END;
+      int list =
+          encode(new FileMetaData(rest.version, rest.schema, rest.num_rows, List.of())::write)
+                  .length
+              - EMPTY_LIST_AND_END;
       byte[] whole = encode(rest::write);
-      byte[] header = encode(thrift -> thrift.writeListBegin(new TList(THRIFT_STRUCT, groups.size())));
+      byte[] header =
+          encode(thrift -> thrift.writeListBegin(new TList(THRIFT_STRUCT, groups.size())));
       out.put(whole, 0, list);
       out.put(header, 0, header.length);
       tail = Arrays.copyOfRange(whole, list + 1, whole.length);
@@ -94,7 +97,7 @@ final class ParquetFooter {
     }
     while (!groups.isEmpty() && out.size() < enoughBytes) {
       byte[] group = Zstd.decompress(groups.remove());
-out.put(group, 0, group.length);
+      out.put(group, 0, group.length);
     }
     if (groups.isEmpty()) {
       byte[] size = new byte[Integer.BYTES];

@@ -1,6 +1,5 @@
 package io.tallow.gateway.results;
 
-
 import io.tallow.sql.api.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +18,14 @@ public final class ParquetResult extends ColumnarResult {
 
   public static final String CREATOR = "Tallow";
 
-  
   private static final int PAGE_ROWS = 20_000;
   private static final int OPEN_PAGES_BYTES = 2 << 20;
   private static final int GROUP_ROWS = 1 << 20;
   private static final int GROUP_BYTES = 4 << 20;
   private static final int DICTIONARIES_BYTES = 1 << 20;
-  
+
   private static final int FOOTER_PIECE_BYTES = 1 << 20;
-private static final int DEFERRED_BYTES = 8 << 20;
+  private static final int DEFERRED_BYTES = 8 << 20;
   private static final int MOST_PARTS = 16;
   private static final long VALUES_FOR_FULL_SIZES = 8 << 20;
   private static final int MOST_TIMES_SMALLER = 8;
@@ -53,7 +51,7 @@ private static final int DEFERRED_BYTES = 8 << 20;
             1,
             MOST_TIMES_SMALLER);
     footer = new ParquetFooter(columns, note);
-put(ParquetFooter.MAGIC);
+    put(ParquetFooter.MAGIC);
   }
 
   @Override

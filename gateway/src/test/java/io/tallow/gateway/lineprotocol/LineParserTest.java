@@ -1,18 +1,18 @@
 package io.tallow.gateway.lineprotocol;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.ArrayList;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.lineprotocol.Parsed.Point;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineParserTest {
   @Test
@@ -185,7 +185,9 @@ class LineParserTest {
   }
 
   @Test
-  @ExpectedToFail(value = "this is also one valid line and a comment", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "this is also one valid line and a comment",
+      withExceptions = AssertionError.class)
   void aCutStringSparesOneOfAnotherTableWithoutATimestamp() {
     assertThat(Parsed.of("m s=\"cut off\nother s=\"\n#4 is hot\"\n").refusals()).hasSize(1);
   }
@@ -198,8 +200,12 @@ class LineParserTest {
     for (int round = 0; round < 5000; round++) {
       var lines = new ArrayList<String>();
       for (int count = random.nextInt(2, 6); count > 0; count--) {
-        lines.add("m s=\"%s\n%s\"%s\n".formatted(
-            starts.get(random.nextInt(starts.size())), ends.get(random.nextInt(ends.size())), random.nextBoolean() ? " 5" : ""));
+        lines.add(
+            "m s=\"%s\n%s\"%s\n"
+                .formatted(
+                    starts.get(random.nextInt(starts.size())),
+                    ends.get(random.nextInt(ends.size())),
+                    random.nextBoolean() ? " 5" : ""));
       }
       String body = String.join("", lines);
       assertThat(Parsed.of(body).points())

@@ -1,6 +1,5 @@
 package io.tallow.gateway.results;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.ErrorCode;
@@ -10,6 +9,7 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
+import java.util.Collections;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,10 @@ class ParquetResultTest {
   private static long mostBytesCharged(long mostValuesHeld, int columns, int rows) {
     var budget = new MemoryBudget("memory", 1L << 30, ErrorCode.LIMIT_EXCEEDED);
     var file =
-        new ParquetResult(Collections.nCopies(columns, new ResultColumn("v", ValueType.DOUBLE)), null, mostValuesHeld);
+        new ParquetResult(
+            Collections.nCopies(columns, new ResultColumn("v", ValueType.DOUBLE)),
+            null,
+            mostValuesHeld);
     Vector values = new Vector.Doubles(new Random(1).doubles(rows).toArray(), null, rows);
     file.start(new Page(Collections.nCopies(columns, values), rows, true));
     try (var memory = budget.open("north")) {

@@ -65,6 +65,31 @@ final class BackupsUnderChangeTest {
   @TempDir Path folders;
 
   @Test
+  void aBlockThatAddsColumnsInTheLastPassIsWhollyLeftOut() {
+    Scene scene = new Scene(-2);
+    scene.holdInSecondPass("east");
+
+    scene.sql("ALTER TABLE t3 ADD COLUMN site TEXT; CREATE TABLE sites (site TEXT PRIMARY KEY)");
+    scene.finish();
+
+    scene.assertRestoresWhole();
+    assertThat(scene.client.decide("copy", "DESCRIBE sites").status()).isEqualTo(404);
+    assertThat(scene.sql("DESCRIBE copy.t3")).doesNotContain("site");
+  }
+
+  @Test
+  void aNewFieldDoesNotWaitBehindAChangeThatWaitsForASlowCopy() {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    scene.holdInSecondPass("east");
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofSeconds(20)));
+    var _ = scene.client.sql("east", "ALTER TABLE t3 SET (ttl = '100 years')");
+    stage.until("the change waits", () -> stage.isAt("alter_table", "commit"));
+
+    assertThat(stage.await(scene.client.write("east", "t3,k=a fresh=1")).error()).isEmpty();
+  }
+
+  @Test
   void aBackupHoldsEveryTableWhateverBecomesOfItMeanwhile() {
     IntStream.range(0, SEEDS).parallel().forEach(seed -> new Scene(seed).takeRandomDetours());
   }

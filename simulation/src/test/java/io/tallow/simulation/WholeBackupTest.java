@@ -135,6 +135,27 @@ final class WholeBackupTest {
     assertThat(sql("SELECT n, m FROM copy.t")).isEqualTo("[[1, 3]]");
   }
 
+  /** Its regions may hold a correction that was staged under the id of any of its ancestors. */
+  @Test
+  void aRestoredTableGetsAHigherIdThanItsSource() {
+    sql("CREATE TABLE wide (k TEXT PRIMARY KEY)");
+    sql("DROP TABLE wide PURGE");
+    sql("CREATE TABLE t (k TEXT PRIMARY KEY)");
+    finish(startBackup());
+    Stage other = new Stage(2);
+
+    assertThat(other.run(new Operation.Restore(DATABASE, folder.toString(), null)).failure())
+        .isNull();
+
+    assertThat(idOfTableIn(other)).isGreaterThan(idOfTableIn(stage));
+    assertThat(other.state().nextId()).isGreaterThan(idOfTableIn(other));
+  }
+
+  private static long idOfTableIn(Stage cluster) {
+    var catalog = cluster.state().catalog();
+    return catalog.findTable(catalog.database(DATABASE).id(), "t").id();
+  }
+
   @Test
   void aSchemaFromAnOlderFolderSkipsTheSerialValuesGivenSince() {
     sql("CREATE TABLE t (id SERIAL PRIMARY KEY, name TEXT)");

@@ -75,7 +75,7 @@ public final class Workspace implements Host<Task, Change> {
     state = copy.cluster();
     ledger = copy.ledger();
     liveness = new Liveness(term, state, config, clocks);
-    context = new Context(state, liveness, config, term.environment());
+    context = new Context(state, ledger, liveness, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =
         new EntryWriter(

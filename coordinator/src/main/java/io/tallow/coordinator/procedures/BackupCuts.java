@@ -3,8 +3,11 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.AlterAction;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
+import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
 import io.tallow.wire.RegionRequest;
@@ -33,10 +36,12 @@ final class BackupCuts {
   private static final Duration SHORTEST_FAILED_TRY = Duration.ofMillis(200);
 
   private final Context context;
+  private final Ledger<Task> ledger;
   private final Map<String, BackupCut> cuts = new LinkedHashMap<>();
 
-  BackupCuts(Context context) {
+  BackupCuts(Context context, Ledger<Task> ledger) {
     this.context = context;
+    this.ledger = ledger;
   }
 
   /** The job's cut, if it has one that can be completed. */
@@ -95,22 +100,43 @@ final class BackupCuts {
    */
   Outcome<Task, Change> beforeChanging(
       List<Long> tableIds, Supplier<Outcome<Task, Change>> commit) {
-    return beforeChanging(tableIds, now() + LONGEST_DELAY.toNanos(), commit);
+    return beforeChanging(tableIds, now(), commit);
   }
 
   private Outcome<Task, Change> beforeChanging(
-      List<Long> tableIds, long deadline, Supplier<Outcome<Task, Change>> commit) {
+      List<Long> tableIds, long since, Supplier<Outcome<Task, Change>> commit) {
     for (BackupCut cut : cuts.values()) {
       List<Region> regions = tableIds.stream().flatMap(cut::lackingRegionsOf).toList();
       if (regions.isEmpty()) {
         continue;
       }
-      if (now() - deadline < 0 && regions.stream().allMatch(cut::canExport)) {
-        return copy(cut, regions, () -> beforeChanging(tableIds, deadline, commit));
+      if (mayStillWait(regions.getFirst(), since) && regions.stream().allMatch(cut::canExport)) {
+        return copy(cut, regions, () -> beforeChanging(tableIds, since, commit));
       }
       cut.giveUp();
     }
     return commit.get();
+  }
+
+  /** The change holds its locks meanwhile, so a write that needs one leaves it a single try. */
+  private boolean mayStillWait(Region lacking, long since) {
+    long waited = now() - since;
+    if (waited < LONGEST_TRY.toNanos()) {
+      return true;
+    }
+    long databaseId = context.catalog().table(lacking.tableId()).schema().databaseId();
+    String database = context.catalog().database(databaseId).name();
+    return waited < LONGEST_DELAY.toNanos()
+        && ledger.unfinished().stream()
+            .noneMatch(other -> database.equals(other.tenant()) && isQueuedForAWrite(other.step()));
+  }
+
+  private static boolean isQueuedForAWrite(Task step) {
+    return step instanceof EnsureTable.Plan
+        || (step instanceof ChangeTables.Plan(SchemaChange.Block block)
+            && block.changes().size() == 1
+            && block.changes().getFirst() instanceof SchemaChange.AlterTable alter
+            && alter.actions().stream().anyMatch(AlterAction.ForgetExpired.class::isInstance));
   }
 
   private long now() {

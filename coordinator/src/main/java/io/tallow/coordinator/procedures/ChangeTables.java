@@ -232,7 +232,14 @@ sealed interface ChangeTables extends Task {
           : commit(context, plan);
     }
 
+    /**
+     * A cut takes in the columns that a table gains before its copy. Those of a block with other
+     * changes would be half of that block.
+     */
     private List<Long> reshaped(Context context) {
+      if (job.block().changes().size() > 1) {
+        return job.marked();
+      }
       return job.marked().stream()
           .filter(id -> context.catalog().table(id).mark() != RegionSpec.Mark.ADDITIVE)
           .toList();

@@ -18,6 +18,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
+import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
@@ -42,7 +43,7 @@ public final class Context {
   private final Environment environment;
   private final Heirs heirs;
   private final FolderCalls folders = new FolderCalls(this);
-  private final BackupCuts cuts = new BackupCuts(this);
+  private final BackupCuts cuts;
   private final RecentDrafts drafts = new RecentDrafts();
   private final FailureDomains domains;
   private final Strays strays;
@@ -54,7 +55,12 @@ public final class Context {
   private RegionSizes sizes = RegionSizes.UNKNOWN;
 
   public Context(
-      ClusterState state, Liveness liveness, CoordinatorConfig config, Environment environment) {
+      ClusterState state,
+      Ledger<Task> ledger,
+      Liveness liveness,
+      CoordinatorConfig config,
+      Environment environment) {
+    this.cuts = new BackupCuts(this, ledger);
     this.state = state;
     this.liveness = liveness;
     this.config = config;

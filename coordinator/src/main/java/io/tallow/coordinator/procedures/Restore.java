@@ -407,9 +407,9 @@ public sealed interface Restore extends Task {
 
     private Outcome<Task, Change> prepare(Context context, BackupIndex.TableCopy copy) {
       TableSchema source = copy.schema();
-      // Regions know a correction that was staged in the backup by its table's id.
-      long free = context.state().nextId();
-      long tableId = free == source.id() ? free + 1 : free;
+      // Regions know a correction that was staged in the backup by its table's id. The source
+      // may have inherited that correction, so ids must rise along a chain of restores.
+      long tableId = Math.max(context.state().nextId(), source.id() + 1);
       TableSchema schema =
           SchemaEditor.transplant(
               job.liftsTtl()

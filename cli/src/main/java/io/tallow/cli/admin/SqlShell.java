@@ -8,6 +8,7 @@ import io.tallow.sql.parse.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
@@ -21,9 +22,16 @@ final class SqlShell {
   private static final String HELP =
       "End statements with ';'. \\c NAME picks a database, \\d lists tables, \\d NAME describes one, \\q quits.";
 
+  private static final Pattern BEGIN = Pattern.compile("(?i)(begin|start)\\b");
+  private static final Pattern END =
+      Pattern.compile("(?is)(commit|end|rollback|abort)\\b(?!.*\\b(to|and\\s+chain)\\b)");
+
   private final TallowClient client;
   private final Output output;
   private @Nullable String database;
+
+  /** Each statement would commit by itself, though its user counts on being able to roll back. */
+  private boolean inRefusedTransaction;
 
   SqlShell(TallowClient client, @Nullable String database, Output output) {
     this.client = client;
@@ -88,7 +96,17 @@ final class SqlShell {
     }
   }
 
-  private void execute(String statement) {
+  void execute(String statement) {
+    if (inRefusedTransaction) {
+      inRefusedTransaction = !END.matcher(statement).lookingAt();
+      output
+          .out()
+          .println(
+              inRefusedTransaction
+                  ? "error: BEGIN was refused, so nothing runs until ROLLBACK or COMMIT"
+                  : "error: BEGIN was refused, and nothing has run since");
+      return;
+    }
     try {
       TypedText.requireDecoded(statement);
       long start = System.nanoTime();
@@ -97,6 +115,7 @@ final class SqlShell {
       show(rows, output);
       output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));
     } catch (IOException failure) {
+      inRefusedTransaction = BEGIN.matcher(statement).lookingAt();
       output.out().println("error: " + failure.getMessage());
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.security.Authenticator;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -42,11 +43,18 @@ final class DroppedTokenTest {
     assertThat(otherHasToken()).isFalse();
   }
 
+  /** A firewall that resets connections looks the same from outside. */
   @Test
-  void aGatewayThatHasStoppedIsNotAwaited() {
+  void aGatewayThatRefusesConnectionsIsNamedUntilItIsRemoved() {
     other.kill();
     stage.world.runFor(Duration.ofSeconds(1));
-    assertThat(post(DROP).status()).isEqualTo(200);
+    HttpPort.Reply reply = post(DROP);
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.body()).contains("is dropped", "gateway-2");
+
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.run(new Operation.RemoveNode("gateway-2")).failure()).isNull();
+    assertThat(post(DROP).body()).contains("there is no token");
   }
 
   @Test

@@ -68,6 +68,48 @@ final class LaggingGatewayTest {
     assertThat(stage.await(inserted).status()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER COLUMN level SET DEFAULT 3 | (k) VALUES ('a')",
+        "ADD UNIQUE (level) | (k, level) VALUES ('a', 1) ON CONFLICT (level) DO UPDATE SET level = EXCLUDED.level",
+        "ADD UNIQUE (level) | VALUES ('a', 1, 2) ON CONFLICT (level) DO NOTHING",
+        "ALTER COLUMN level DROP NOT NULL | VALUES ('a', NULL)",
+        "ALTER COLUMN level DROP NOT NULL | SELECT 'a', nullif(n, 1) FROM generate_series(1, 1) n",
+        "ALTER COLUMN level DROP NOT NULL | VALUES ('a', NULL) ON CONFLICT DO NOTHING",
+        "ALTER COLUMN level TYPE BIGINT | SELECT 'a', n + 5000000000 FROM generate_series(1, 1) n",
+        "ALTER COLUMN level TYPE BIGINT | SELECT 'a', n + 5000000000 FROM generate_series(1, 1) n ON CONFLICT DO NOTHING",
+        "ADD UNIQUE (level) | VALUES ('a', 1, 2) ON CONFLICT (level) DO UPDATE SET v = EXCLUDED.v"
+      })
+  void rowsAreJudgedByTheNewColumn(String change, String rows) {
+    run("CREATE TABLE events (k TEXT PRIMARY KEY, level INTEGER NOT NULL, v BIGINT)");
+    lagBehind("ALTER TABLE events " + change);
+    assertThat(
+            lagging.untilDecided(() -> lagging.sql(DATABASE, "INSERT INTO events " + rows)).error())
+        .isEmpty();
+  }
+
+  /** No stored row is looked up for a table without a key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"VALUES ('a')", "SELECT 'a'", "VALUES ('a') RETURNING level"})
+  void aNewDefaultFillsARowWithoutAKey(String rows) {
+    run("CREATE TABLE events (note TEXT, level INTEGER NOT NULL)");
+    lagBehind("ALTER TABLE events ALTER COLUMN level SET DEFAULT 3");
+    String insert = "INSERT INTO events (note) " + rows;
+    assertThat(lagging.untilDecided(() -> lagging.sql(DATABASE, insert)).error()).isEmpty();
+  }
+
+  @Test
+  void eachStatementOfALongMigrationHasItsOwnPatience() {
+    lagBehind("ALTER TABLE t ADD COLUMN more BIGINT");
+    String block =
+        IntStream.range(0, 15)
+            .mapToObj(n -> "ALTER TABLE t ADD COLUMN c" + n + " BIGINT")
+            .collect(joining(";"));
+    assertThat(stage.await(lagging.timed(DATABASE, block)).error()).isEmpty();
+  }
+
   @Test
   void aLoweredRateCountsTheFirstWrite() {
     lagBehind("ALTER DATABASE south SET (max_samples_per_second = 1)");

@@ -125,6 +125,35 @@ final class TextClient {
                     .whenComplete((_, _) -> backend.close())));
   }
 
+  /** Opens a connection, whose statements share a session. The client must have one gateway. */
+  Function<String, Answer> connect(String database) {
+    var opened = new CompletableFuture<Session>();
+    onGateway.accept(router ->
+        frontOf(router)
+            .backends()
+            .open(token)
+            .thenAccept(backend -> opened.complete(new Session(backend, database))));
+    Session session = world.await(opened);
+    return statement -> world.await(send(_ -> runIn(session, statement)));
+  }
+
+  private CompletableFuture<Answer> runIn(Session session, String statement) {
+    Session own = session.forStatement(statement);
+    return own.backend()
+        .step(() ->
+            engine
+                .parse(own, statement)
+                .thenCompose(all -> engine.execute(own, SqlEngine.only(all), List.of())))
+        .thenCompose(result -> read(result, result.first(), new ArrayList<>()))
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            session.transaction().fail();
+          }
+          session.transaction().endUnlessInBlock();
+          own.backend().close();
+        });
+  }
+
   /** Runs a statement as one step, in which time limits count, and gives no rows. */
   CompletableFuture<Answer> timed(String database, String statement) {
     return timed(database, statement, null);

@@ -146,6 +146,21 @@ final class UpgradeTest {
   }
 
   @Test
+  void aNewClusterTakesNoDatabaseBeforeItHasRisen() {
+    var world = new World(6);
+    var consensus = new IdealConsensus(world, new Invariant.Violations(world));
+    var cluster = new SimulatedCluster(world, consensus);
+    Machine late = cluster.machines(Role.COORDINATOR).getLast();
+    cluster.machines().stream().filter(each -> !each.equals(late)).forEach(cluster::bootIfDown);
+    world.schedule(Duration.ofSeconds(10), () -> cluster.bootIfDown(late));
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(new TextClient(world, cluster).decide(null, "CREATE DATABASE d").error()).isEmpty();
+
+    assertThat(cluster.committed().cluster().version()).isEqualTo(THIS.newest());
+  }
+
+  @Test
   void aNewClusterRisesEvenIfItsFirstLeaderDies() {
     var world = new World(6);
     var consensus = new IdealConsensus(world, new Invariant.Violations(world));

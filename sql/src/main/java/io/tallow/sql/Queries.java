@@ -305,8 +305,10 @@ final class Queries {
         tables -> {
           Context context = first.again();
           Planned made = planning.apply(context, tables);
-          return () ->
-              use.apply(new Ready(context, tables, made.plan(), made.columns(), made.use()));
+          return Replanning.confirmingRefusals(
+              first.session(),
+              tables,
+              () -> use.apply(new Ready(context, tables, made.plan(), made.columns(), made.use())));
         });
   }
 }

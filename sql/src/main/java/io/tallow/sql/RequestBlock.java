@@ -43,6 +43,7 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
       drafted =
           drafted
               .thenCompose(_ -> runner.apply(statement))
+              .thenRun(() -> session.backend().noteProgress())
               .whenComplete((_, _) -> session.endStatement());
     }
     return drafted

@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.client.Pause;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +78,28 @@ class LocksTest {
         "[[false, false, true]]");
     Jdbc.execute(first, release);
     gives(second, "SELECT pg_try_advisory_lock(7)", "[[true]]");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aGatewayAsksWithinSecondsWhetherASilentClientLives() throws Exception {
+    String address = cluster.postgresAddresses().getLast();
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    // An established socket of that port with a keep-alive timer, in hundredths of a second.
+    var timer = Pattern.compile(":%04X \\S+ 01 \\S+ 02:(\\S+)".formatted(port));
+    List<MatchResult> timers = List.of();
+    for (int tries = 0; timers.isEmpty() && tries < 100; tries++) {
+      Thread.sleep(100);
+      var sockets = new StringBuilder();
+      try (var tables = Files.newDirectoryStream(Path.of("/proc/net"), "{tcp,tcp6}")) {
+        for (Path table : tables) {
+          sockets.append(Files.readString(table));
+        }
+      }
+      timers = timer.matcher(sockets).results().toList();
+    }
+
+    assertThat(timers).isNotEmpty().allMatch(left -> Long.parseLong(left.group(1), 16) <= 2000);
   }
 
   @Test

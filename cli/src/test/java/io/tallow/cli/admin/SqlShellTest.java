@@ -9,6 +9,7 @@ import io.tallow.sql.parse.Script;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -20,7 +21,8 @@ class SqlShellTest {
   @Test
   void nothingOfARefusedTransactionIsSent() throws IOException {
     List<String> sent = new CopyOnWriteArrayList<>();
-    HttpServer gateway = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer gateway =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     gateway.createContext(
         "/",
         call -> {

@@ -7,8 +7,10 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Tagged;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.VersionReport;
 import java.util.HashSet;
@@ -49,7 +51,31 @@ final class ClusterVersion {
       case CoordinatorRequest.Register r -> admit(r.node(), r.versions(), r.heapBytes());
       case CoordinatorRequest.AcquireLease r -> admit(r.node(), r.versions(), r.heapBytes());
       case CoordinatorRequest.FetchCatalog r -> r.requireSpeaks(workspace.state().version());
+      case CoordinatorRequest.ChangeSchema _, AdminRequest.CreateToken _ -> {
+        requireFounded();
+        check(request);
+      }
+      case AdminRequest.StartOperation r
+          when r.operation() instanceof Operation.Restore
+              || r.operation() instanceof Operation.RestoreAll -> {
+        requireFounded();
+        check(request);
+      }
       default -> check(request);
+    }
+  }
+
+  /**
+   * A new cluster takes no database before it knows its version, since statements would follow the
+   * oldest version's rules until then.
+   */
+  private void requireFounded() {
+    ClusterState state = workspace.state();
+    if (state.isFounding()
+        && state.catalog().databases().isEmpty()
+        && !coordinatorsHave(state.version())) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, "the new cluster waits for all its coordinators to join");
     }
   }
 

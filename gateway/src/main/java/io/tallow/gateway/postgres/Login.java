@@ -7,6 +7,7 @@ import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.wire.netty.Sockets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,8 @@ final class Login implements Stage {
 
   private Conversation start(Backend backend) {
     channel.closeFuture().addListener(_ -> backend.close());
+    // Its locks would hold up other clients.
+    Sockets.closeWhenPeerVanishes(channel);
     // By the token alone, so that an operator can still reach a database that has all the places.
     connection.place().takeFor(backend.reserve(null).tenant());
     // The database need not exist: the client may be about to create it.

@@ -64,7 +64,11 @@ final class ClusterBackend implements Backend {
   private final EarlyTicket ticket;
 
   ClusterBackend(Backends shared, Principal principal) {
-    this(shared, principal, new LockLease(shared.router), new EarlyTicket(shared.router));
+    this(
+        shared,
+        principal,
+        new LockLease(shared.router, principal::hasToken),
+        new EarlyTicket(shared.router));
   }
 
   private ClusterBackend(
@@ -289,6 +293,11 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
+  public void noteProgress() {
+    statement().noteProgress();
+  }
+
+  @Override
   public void expectSchemaChange() {
     ticket.ask();
   }
@@ -322,7 +331,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public StagingLease leaseStagedName(String database) {
-    return new RenewedStagingLease(router, database);
+    return new RenewedStagingLease(router, principal, database);
   }
 
   @Override

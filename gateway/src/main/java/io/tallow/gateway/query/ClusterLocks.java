@@ -58,7 +58,7 @@ record ClusterLocks(
   }
 
   @Override
-  public CompletableFuture<?> keepOnly(List<SessionLock> locks) {
+  public CompletableFuture<Boolean> keepOnly(List<SessionLock> locks) {
     return lease.keepOnly(locks);
   }
 }

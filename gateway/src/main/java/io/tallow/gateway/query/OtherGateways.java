@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,18 +59,19 @@ public final class OtherGateways {
 
   /** While the coordinators are away, it asks the gateways that they last listed. */
   <R> CompletableFuture<Answers<R>> ask(GatewayRequest<R> request) {
-    return list().thenCompose(_ -> askKnown(request));
+    return list().thenCompose(_ -> askKnown(request, OtherGateways::isRefusal));
   }
 
   /**
    * Has every gateway that the leader lists bring its catalog up to an index. Gives the names of
-   * those that have neither confirmed it nor are known to have stopped.
+   * those that have not confirmed it. A refused connection proves no stop, since a firewall can
+   * refuse for a gateway that still serves its clients.
    */
   public CompletableFuture<List<String>> behind(long catalogIndex) {
     return router
         .ask(LIST_GATEWAYS, LIMIT)
         .thenAccept(this::learn)
-        .thenCompose(_ -> askKnown(new GatewayRequest.ReachCatalog(catalogIndex)))
+        .thenCompose(_ -> askKnown(new GatewayRequest.ReachCatalog(catalogIndex), _ -> false))
         .thenApply(Answers::silent);
   }
 
@@ -124,7 +126,12 @@ public final class OtherGateways {
             .toList();
   }
 
-  private <R> CompletableFuture<Answers<R>> askKnown(GatewayRequest<R> request) {
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED;
+  }
+
+  private <R> CompletableFuture<Answers<R>> askKnown(
+      GatewayRequest<R> request, Predicate<Throwable> meansStopped) {
     if (known == null) {
       return CompletableFuture.completedFuture(new Answers<>(List.of(), null, List.of()));
     }
@@ -137,8 +144,7 @@ public final class OtherGateways {
                         .whenComplete((answer, failure) -> {
                           if (failure == null) {
                             answers.given().add(answer);
-                          } else if (!(failure instanceof CallFailure call
-                              && call.kind() == CallFailure.Kind.REFUSED)) {
+                          } else if (!meansStopped.test(failure)) {
                             answers.silent().add(gateway.node());
                           }
                         }))

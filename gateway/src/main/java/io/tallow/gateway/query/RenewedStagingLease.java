@@ -1,6 +1,7 @@
 package io.tallow.gateway.query;
 
 import io.tallow.gateway.routing.Router;
+import io.tallow.gateway.security.Principal;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.draft.StagedName;
 import io.tallow.sql.api.StagingLease;
@@ -13,11 +14,13 @@ final class RenewedStagingLease implements StagingLease {
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
   private final Router router;
+  private final Principal principal;
   private final String database;
   private final String name;
   private Loop.Timer next;
 
-  RenewedStagingLease(Router router, String database) {
+  RenewedStagingLease(Router router, Principal principal, String database) {
+    this.principal = principal;
     this.router = router;
     this.database = database;
     name = StagedName.of(router.randomKey());
@@ -25,7 +28,9 @@ final class RenewedStagingLease implements StagingLease {
   }
 
   private void renew() {
-    var _ = router.ask(new CoordinatorRequest.KeepStaged(name), PERIOD);
+    if (principal.hasToken()) {
+      var _ = router.ask(new CoordinatorRequest.KeepStaged(name), PERIOD);
+    }
     next = router.loop().schedule(PERIOD, this::renew);
   }
 

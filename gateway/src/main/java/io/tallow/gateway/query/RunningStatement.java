@@ -188,8 +188,7 @@ final class RunningStatement {
   /** Works for one page. The time that the client takes between pages is not the statement's. */
   <T> CompletableFuture<T> step(Supplier<CompletableFuture<T>> work) {
     stepStart = loop.nanoTime();
-    awaitedNanos = 0;
-    renewPatience();
+    noteProgress();
     setTimer();
     return new Step<>(work).begin();
   }
@@ -373,6 +372,12 @@ final class RunningStatement {
       stepStart = loop.nanoTime();
       setTimer();
     }
+  }
+
+  /** Forgets the waits so far. */
+  void noteProgress() {
+    awaitedNanos = 0;
+    renewPatience();
   }
 
   void renewPatience() {

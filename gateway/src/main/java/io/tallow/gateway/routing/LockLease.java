@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.SessionLock;
+import io.tallow.model.TallowException;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.LockHolder;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +22,18 @@ public final class LockLease {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private final Router router;
+  private final BooleanSupplier entitled;
   private @Nullable LockHolder holder;
   private Loop.@Nullable Timer renewal;
   private boolean hasHeld;
 
-  public LockLease(Router router) {
+  /** When patience ends for the oldest request since the leader's last answer. */
+  private @Nullable Deadline silence;
+
+  /** It lets the locks expire once the connection is no longer {@code entitled} to any. */
+  public LockLease(Router router, BooleanSupplier entitled) {
     this.router = router;
+    this.entitled = entitled;
   }
 
   /**
@@ -43,22 +51,42 @@ public final class LockLease {
           new LockHolder(
               router.loop().random().nextLong() | 1, router.self().name(), token, 0, List.of());
       hasHeld = false;
+      silence = null;
       renewal = router.loop().schedule(PERIOD, this::renew);
     }
     return send(changed(holder, locks), wait);
   }
 
-  /** Gives up all other locks, and any wait. If the leader cannot be told now, it learns later. */
-  public CompletableFuture<?> keepOnly(List<SessionLock> locks) {
+  /**
+   * Gives up all other locks, and any wait. If the leader cannot be told now, it learns later.
+   * Gives false unless the leader confirms that the connection had kept its locks until then.
+   */
+  public CompletableFuture<Boolean> keepOnly(List<SessionLock> locks) {
     if (holder == null) {
-      return completedFuture(this);
+      return completedFuture(true);
     }
-    CompletableFuture<?> told = send(changed(holder, locks), PERIOD).handle((_, _) -> this);
+    LockHolder rest = changed(holder, locks);
+    Deadline patience = beginSilence();
+    CompletableFuture<LockHolder.Outcome> told = send(rest, PERIOD);
     if (locks.isEmpty()) {
       requireNonNull(renewal).cancel();
       holder = null;
+      if (hasHeld) {
+        repeatUntilReleased(rest, told);
+      }
     }
-    return told;
+    return patience
+        .bound(told, "no coordinator answered in time")
+        .handle((outcome, failure) -> failure == null && outcome != LockHolder.Outcome.LOST);
+  }
+
+  /** Each new leader gives a holder its full time again, so expiry alone might never come. */
+  private void repeatUntilReleased(LockHolder ended, CompletableFuture<LockHolder.Outcome> told) {
+    told.whenComplete((outcome, failure) -> {
+      if (failure == null ? outcome == LockHolder.Outcome.WAITING : isUnanswered(failure)) {
+        router.loop().schedule(PERIOD, () -> repeatUntilReleased(ended, ask(ended, true, PERIOD)));
+      }
+    });
   }
 
   private LockHolder changed(LockHolder old, List<SessionLock> locks) {
@@ -70,10 +98,30 @@ public final class LockLease {
   }
 
   private CompletableFuture<LockHolder.Outcome> send(LockHolder wanted, Duration wait) {
+    beginSilence();
+    return ask(wanted, hasHeld, wait)
+        .whenComplete((_, failure) -> {
+          if (failure == null || !isUnanswered(failure)) {
+            silence = null;
+          }
+        });
+  }
+
+  private Deadline beginSilence() {
+    if (silence == null) {
+      silence = Deadline.after(router.loop(), Router.PATIENCE);
+    }
+    return silence;
+  }
+
+  private static boolean isUnanswered(Throwable failure) {
+    return TallowException.of(failure).code().isTemporary();
+  }
+
+  private CompletableFuture<LockHolder.Outcome> ask(
+      LockHolder wanted, boolean held, Duration wait) {
     return router
-        .ask(
-            new CoordinatorRequest.SetLocks(wanted, hasHeld, (int) wait.toMillis()),
-            Router.PATIENCE)
+        .ask(new CoordinatorRequest.SetLocks(wanted, held, (int) wait.toMillis()), Router.PATIENCE)
         .thenApply(LockHolder.Answer::outcome);
   }
 
@@ -83,7 +131,9 @@ public final class LockLease {
   }
 
   private void renew() {
-    var _ = send(requireNonNull(holder), PERIOD);
+    if (entitled.getAsBoolean()) {
+      var _ = send(requireNonNull(holder), PERIOD);
+    }
     renewal = router.loop().schedule(PERIOD, this::renew);
   }
 }

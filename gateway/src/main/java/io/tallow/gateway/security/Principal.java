@@ -72,6 +72,11 @@ public final class Principal {
     return name;
   }
 
+  /** False once the token has been dropped, by itself or with its database. */
+  public boolean hasToken() {
+    return tokenHash == null || catalog.get().tokensByHash().containsKey(tokenHash);
+  }
+
   /** Throws UNAUTHENTICATED once the token or its database has been dropped. */
   public void requireValid() {
     ownDatabase();

@@ -124,6 +124,9 @@ public interface Backend {
     throw new UnsupportedOperationException("this cluster takes no blocks");
   }
 
+  /** Says that one of a request's several statements has succeeded, so the next may wait anew. */
+  default void noteProgress() {}
+
   /** Says that a single schema change will be sent as soon as it is bound. */
   default void expectSchemaChange() {}
 

@@ -167,6 +167,11 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
+  public void noteProgress() {
+    cluster.noteProgress();
+  }
+
+  @Override
   public void expectSchemaChange() {
     cluster.expectSchemaChange();
   }

@@ -34,7 +34,13 @@ public final class HeldLocks {
   private final Map<SessionLock, Integer> ofSession = new LinkedHashMap<>();
 
   private final SequencedSet<SessionLock> ofTransaction = new LinkedHashSet<>();
-  private CompletableFuture<?> released = completedFuture(null);
+  private CompletableFuture<Boolean> released = completedFuture(true);
+
+  /**
+   * False if the transaction has unlocked a lock that it may have lost. Its changes may then name
+   * no holder, so the leader cannot refuse them (S21).
+   */
+  private CompletableFuture<Boolean> heldUntilUnlocked = completedFuture(true);
 
   HeldLocks(Backend connection) {
     this.connection = connection;
@@ -124,7 +130,19 @@ public final class HeldLocks {
 
   /** Fails if the cluster has taken the locks away. */
   CompletableFuture<?> confirm(Backend statement) {
+    requireNoKnownLoss();
     return isEmpty() ? completedFuture(this) : statement.locks().take(all(), Duration.ZERO);
+  }
+
+  /** Throws if the transaction has worked under locks that were gone when it unlocked them. */
+  void requireNoKnownLoss() {
+    if (!heldUntilUnlocked.getNow(true)) {
+      throw SessionLock.lost();
+    }
+  }
+
+  void forgetLoss() {
+    heldUntilUnlocked = completedFuture(true);
   }
 
   /** Gives false if the session does not hold the lock. */
@@ -133,7 +151,7 @@ public final class HeldLocks {
       return completedFuture(false);
     }
     ofSession.computeIfPresent(lock, (_, count) -> count == 1 ? null : count - 1);
-    return release().thenApply(_ -> true);
+    return releaseUnlocked().thenApply(_ -> true);
   }
 
   public CompletableFuture<?> unlockAllOfSession() {
@@ -141,7 +159,7 @@ public final class HeldLocks {
       return released;
     }
     ofSession.clear();
-    return release();
+    return releaseUnlocked();
   }
 
   /** Releases those that the transaction took after it had so many. */
@@ -160,7 +178,13 @@ public final class HeldLocks {
     return released;
   }
 
-  private CompletableFuture<?> release() {
+  private CompletableFuture<?> releaseUnlocked() {
+    heldUntilUnlocked = heldUntilUnlocked.thenCombine(release(), Boolean::logicalAnd);
+    released = heldUntilUnlocked;
+    return released;
+  }
+
+  private CompletableFuture<Boolean> release() {
     released = connection.locks().keepOnly(all());
     return released;
   }

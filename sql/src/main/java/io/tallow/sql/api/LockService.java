@@ -13,6 +13,9 @@ public interface LockService {
    */
   CompletableFuture<Boolean> take(List<SessionLock> locks, Duration wait);
 
-  /** Gives up all other locks, and any queued request. It never fails. */
-  CompletableFuture<?> keepOnly(List<SessionLock> locks);
+  /**
+   * Gives up all other locks, and any queued request. It never fails, but gives false if the
+   * connection may have lost its locks before.
+   */
+  CompletableFuture<Boolean> keepOnly(List<SessionLock> locks);
 }

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import io.tallow.sql.syntax.Statement;
@@ -125,6 +127,7 @@ public final class Transaction {
       return completedFuture(this);
     }
     committing = true;
+    locks.requireNoKnownLoss();
     return block
         .commit(statement, idempotencyKey, state == State.IN_BLOCK)
         .whenComplete((_, failure) -> noteChanges(1, failure))
@@ -167,6 +170,9 @@ public final class Transaction {
           ErrorCode.READ_ONLY,
           "cannot change rows, tables or databases in a read-only transaction");
     }
+    if (statement instanceof Definition || statement instanceof Modification) {
+      locks.requireNoKnownLoss();
+    }
     queried |= !(statement instanceof SessionCommand);
   }
 
@@ -203,6 +209,11 @@ public final class Transaction {
   /** Whether any statement has changed something, or may have. */
   public boolean hasChanges() {
     return !changes.equals(Changes.NONE);
+  }
+
+  /** Rises whenever a statement changes something, or may have. */
+  public long changeCount() {
+    return changes.made + changes.inDoubt;
   }
 
   public void noteDoubt(int statements) {
@@ -334,6 +345,7 @@ public final class Transaction {
     savepoints.clear();
     block.clear();
     var _ = releaseLocks();
+    locks.forgetLoss();
     defines &= implicitBlock;
     committing = false;
     changes = Changes.NONE;

@@ -11,6 +11,7 @@ import io.tallow.sql.api.Session;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.syntax.TableName;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs a statement against one version of each table, and wholly again if one was stale (S5). */
 public final class Replanning<T> {
   private static final int MOST_ATTEMPTS = 20;
+  private static final Set<ErrorCode> REFUSALS_BY_COLUMNS =
+      Set.of(ErrorCode.NOT_NULL_VIOLATION, ErrorCode.OUT_OF_RANGE, ErrorCode.TEXT_TOO_LONG);
 
   /** Binding and then running, kept apart because their errors are treated differently. */
   public interface Work<T> {
@@ -40,7 +43,9 @@ public final class Replanning<T> {
 
   public static <T> CompletableFuture<T> run(
       Session session, TableName name, Backend.Access access, Work<T> work) {
-    return run(session, tables -> work.bind(tables.stored(name, access)));
+    return run(
+        session,
+        tables -> confirmingRefusals(session, tables, work.bind(tables.stored(name, access))));
   }
 
   public static <T> CompletableFuture<T> run(Session session, WorkOnTables<T> work) {
@@ -84,5 +89,23 @@ public final class Replanning<T> {
       return tables.confirm(refusal).thenCompose(CompletableFuture::failedFuture);
     }
     return bound.get();
+  }
+
+  /**
+   * Has a region confirm the tables' versions before work fails for a value that their columns
+   * refuse. Work that has had an effect by then fails as it is, since it must not start again.
+   */
+  public static <T> Supplier<CompletableFuture<T>> confirmingRefusals(
+      Session session, Tables tables, Supplier<CompletableFuture<T>> work) {
+    long changes = session.transaction().changeCount();
+    return () ->
+        CompletableFuture.completedFuture(work)
+            .thenCompose(Supplier::get)
+            .exceptionallyCompose(failure ->
+                TallowException.unwrap(failure) instanceof TallowException refusal
+                        && REFUSALS_BY_COLUMNS.contains(refusal.code())
+                        && session.transaction().changeCount() == changes
+                    ? tables.confirm(refusal).thenCompose(CompletableFuture::failedFuture)
+                    : failedFuture(failure));
   }
 }

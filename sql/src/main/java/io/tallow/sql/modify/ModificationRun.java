@@ -65,7 +65,8 @@ final class ModificationRun {
           }
           case Modification.Upsert upsert -> {
             var bound = new Upserts(context.again(), limits, tables, upsert);
-            yield () -> bound.run(key, this::finish);
+            yield Replanning.confirmingRefusals(
+                session, tables, () -> bound.run(key, this::finish));
           }
         };
     if (!(statement instanceof Modification.Update update && update.assignments().isEmpty())) {

@@ -224,7 +224,7 @@ final class Outbound extends Link {
 
   private void connect(InetAddress host) {
     ChannelFuture connecting =
-        Sockets.client(loop)
+        Sockets.client(loop, traffic)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

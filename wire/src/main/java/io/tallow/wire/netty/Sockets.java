@@ -18,6 +18,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** Picks epoll where it exists and NIO elsewhere, and sets the options of sockets between nodes. */
 public final class Sockets {
@@ -30,6 +32,14 @@ public final class Sockets {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_500;
 
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 4_000;
+
+  /** Sooner than the half minute after which firewalls and tunnels may forget an idle path. */
+  private static final int IDLE_SECONDS = 20;
+
+  private static final int PROBE_SECONDS = 5;
+
+  /** Their pauses double from 0.2 s, so these take 25 s. */
+  private static final int MOST_RETRANSMISSIONS = 7;
 
   private static final int BACKLOG = 4096;
 
@@ -51,11 +61,31 @@ public final class Sockets {
         .childOption(ChannelOption.ALLOCATOR, loop.buffers);
   }
 
+  /** Closes a client's connection within about 40 s of the loss of its host, and not in hours. */
+  public static void closeWhenPeerVanishes(Channel connection) {
+    if (!(connection instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return;
+    }
+    socket.config().setTcpKeepIdle(IDLE_SECONDS).setTcpKeepIntvl(PROBE_SECONDS).setTcpKeepCnt(4);
+    // Keep-alive rests while data is unacknowledged, and TCP_USER_TIMEOUT would hit slow readers.
+    Runnable check =
+        () -> {
+          if (socket.tcpInfo().retransmits() >= MOST_RETRANSMISSIONS) {
+            socket.close();
+          }
+        };
+    Future<?> checks =
+        socket
+            .eventLoop()
+            .scheduleWithFixedDelay(check, PROBE_SECONDS, PROBE_SECONDS, TimeUnit.SECONDS);
+    socket.closeFuture().addListener(_ -> checks.cancel(false));
+  }
+
   static IoHandlerFactory ioHandlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Bootstrap client(NettyLoop loop) {
+  static Bootstrap client(NettyLoop loop, Traffic traffic) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop.eventLoop())
@@ -63,6 +93,12 @@ public final class Sockets {
             .option(ChannelOption.ALLOCATOR, loop.buffers)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     options().forEach(bootstrap::option);
+    if (EPOLL && traffic == Traffic.BULK) {
+      // No pings travel here, so only a probe shows a waiting caller that the other end is gone.
+      bootstrap
+          .option(EpollChannelOption.TCP_KEEPIDLE, 1)
+          .option(EpollChannelOption.TCP_KEEPINTVL, 1);
+    }
     return bootstrap;
   }
 
@@ -92,8 +128,7 @@ public final class Sockets {
         new WriteBufferWaterMark(MAX_QUEUED_BYTES * 3 / 4, MAX_QUEUED_BYTES));
     if (EPOLL) {
       put(options, EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-      // Sooner than the half minute after which firewalls and tunnels may forget an idle path.
-      put(options, EpollChannelOption.TCP_KEEPIDLE, 20);
+      put(options, EpollChannelOption.TCP_KEEPIDLE, IDLE_SECONDS);
       put(options, EpollChannelOption.TCP_KEEPINTVL, 2);
     }
     return options;

@@ -4,9 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorsTest extends InDatabase {
   private static final String NUMBERS = " FOR SELECT n FROM generate_series(1, 3000000) n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DECLARE c CURSOR FOR %s; TRUNCATE t",
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR %s; TRUNCATE t; INSERT INTO t VALUES (now(), 'b', 0); COMMIT",
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR %s; COMMIT; BEGIN; TRUNCATE t"
+      })
+  void aCursorKeepsTheRowsThatItsSessionTruncatesLater(String statements) throws SQLException {
+    run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))");
+    run("INSERT INTO t SELECT to_timestamp(n), 'a', n FROM generate_series(1, 600000) n");
+    run(statements.formatted("SELECT * FROM t"));
+    try (var move = connection.createStatement()) {
+      assertThat(move.executeUpdate("MOVE ALL IN c")).isEqualTo(600_000);
+    }
+  }
 
   @Test
   void aCursorMovesForwardAcrossPages() throws SQLException {

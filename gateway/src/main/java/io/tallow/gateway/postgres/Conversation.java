@@ -217,7 +217,8 @@ final class Conversation implements Stage, Seniority.Sender {
     if (!transaction.hasSavepoints()) {
       registry.endTransaction(false);
     }
-    replies.error(failure, leftOut + transaction.fail());
+    boolean isUndone = !transaction.hasChanges();
+    replies.error(failure, leftOut + transaction.fail(), isUndone);
   }
 
   /** Comes before whatever could see the rows, and whenever the client waits for its replies. */

@@ -342,6 +342,9 @@ final class Portal {
               .thenApply(result -> {
                 checkFormats(result.columns());
                 page = result.first();
+                if (!page.last()) {
+                  own.pinTables();
+                }
                 columns = result.columns();
                 return result;
               });

@@ -151,15 +151,25 @@ final class Replies {
     }
   }
 
-  /** The note follows the message. */
-  void error(Throwable failure, String note) {
-    if (TallowException.unwrap(failure) instanceof Prepared.ResultChanged) {
-      // Drivers know this code and routine, and prepare the statement again by themselves.
+  /**
+   * The note follows the message.
+   *
+   * @param isUndone whether the failed transaction has left no change behind
+   */
+  void error(Throwable failure, String note, boolean isUndone) {
+    if (!(TallowException.unwrap(failure) instanceof Prepared.ResultChanged)) {
+      report("ERROR", TallowException.of(failure), note, null);
+    } else if (isUndone) {
+      // Drivers know this text or routine, and by themselves send all since the last Sync again.
       var changed =
           new TallowException(ErrorCode.NOT_SUPPORTED, "cached plan must not change result type");
       report("ERROR", changed, note, "RevalidateCachedQuery");
     } else {
-      report("ERROR", TallowException.of(failure), note, null);
+      var changed =
+          new TallowException(
+              ErrorCode.NOT_SUPPORTED,
+              "the columns of the statement's result have changed, so it must be prepared again");
+      report("ERROR", changed, note, null);
     }
   }
 

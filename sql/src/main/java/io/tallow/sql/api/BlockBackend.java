@@ -21,7 +21,9 @@ import io.tallow.model.scan.ScanResult;
 import io.tallow.model.scan.ScanResults;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,9 +32,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as a statement within a block sees it: with the block's tables and rows. */
 final class BlockBackend extends ForwardingBackend {
+  /** Where the rows of a drafted table are at one moment. */
+  private record Contents(
+      String name,
+      @Nullable TableSchema origin,
+      boolean startsEmpty,
+      @Nullable String staged,
+      List<CarriedRows> carried) {
+    static Contents of(DraftTable table, List<CarriedRows> carried) {
+      return new Contents(
+          table.schema().name(), table.origin(), table.startsEmpty(), table.staged(), carried);
+    }
+  }
+
   private final Transaction transaction;
   private final Block block;
   private @Nullable WaitingRows overlay;
+
+  /** By id, the tables that the block had touched when a result of several pages began. */
+  private @Nullable Map<Long, Contents> pinned;
 
   BlockBackend(Backend cluster, Transaction transaction) {
     super(cluster);
@@ -59,15 +77,38 @@ final class BlockBackend extends ForwardingBackend {
     return stored == null ? 1 : cluster.regionCount(stored);
   }
 
-  /** The real table that has a drafted one's rows, or null while it has none. */
+  void pinTables() {
+    pinned = new HashMap<>();
+    if (block.isEmpty()) {
+      return;
+    }
+    for (DraftTable table : requireNonNull(block.draftOf(block.database().id())).touched()) {
+      pinned.put(table.schema().id(), Contents.of(table, List.copyOf(table.rows())));
+    }
+  }
+
+  /** Null if the block has not touched the table. */
+  private @Nullable Contents contentsOf(TableSchema table) {
+    if (pinned != null) {
+      return pinned.get(table.id());
+    }
+    DraftTable drafted = block.touched(table);
+    return drafted == null ? null : Contents.of(drafted, drafted.rows());
+  }
+
   private @Nullable TableSchema storedAs(DraftTable table) {
+    return storedAs(Contents.of(table, table.rows()));
+  }
+
+  /** The real table that has a drafted one's rows, or null while it has none. */
+  private @Nullable TableSchema storedAs(Contents table) {
     String name = table.staged();
     if (name == null) {
       return table.startsEmpty() ? null : table.origin();
     }
     TableSchema staged = cluster.table(block.database(), name);
     if (staged == null) {
-      throw SeenTable.conflict("the rows for \"" + table.schema().name() + "\" were discarded");
+      throw SeenTable.conflict("the rows for \"" + table.name() + "\" were discarded");
     }
     return staged;
   }
@@ -80,7 +121,7 @@ final class BlockBackend extends ForwardingBackend {
   @Override
   public CompletableFuture<List<ScanResult>> scan(
       TableSchema table, ScanPlan plan, @Nullable ColumnUse use) {
-    DraftTable drafted = block.touched(table);
+    Contents drafted = contentsOf(table);
     if (drafted == null) {
       return cluster.scan(table, plan, use);
     }
@@ -121,8 +162,8 @@ final class BlockBackend extends ForwardingBackend {
   }
 
   List<CarriedRows> carriedRows(TableSchema table) {
-    DraftTable drafted = block.touched(table);
-    return drafted == null ? List.of() : drafted.rows();
+    Contents drafted = contentsOf(table);
+    return drafted == null ? List.of() : drafted.carried();
   }
 
   boolean hasOverlay() {

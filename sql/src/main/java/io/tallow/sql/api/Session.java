@@ -170,6 +170,11 @@ public final class Session {
         : backend;
   }
 
+  /** Has the rest of this statement's result ignore what its session's blocks do from now on. */
+  public void pinTables() {
+    inBlock().pinTables();
+  }
+
   private BlockBackend inBlock() {
     if (inBlock == null) {
       inBlock = new BlockBackend(backend, transaction);

@@ -6,8 +6,12 @@ import io.tallow.model.version.Since;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -272,9 +276,13 @@ public record TableSchema(
   public List<Column> visibleColumns() {
     for (Column column : columns) {
       if (column.isHidden()) {
+        Map<Integer, Column> byId = new HashMap<>();
+        columns.forEach(each -> byId.put(each.id(), each));
         return columns.stream()
             .filter(each -> !each.isHidden())
-            .sorted(Comparator.comparingInt(this::placeOf))
+            .sorted(
+                Comparator.comparingInt(
+                    each -> placeOf(each, id -> Objects.requireNonNull(byId.get(id)))))
             .toList();
       }
     }
@@ -282,17 +290,21 @@ public record TableSchema(
   }
 
   /** A field that has changed its type keeps the place of its former self. */
-  private int placeOf(Column column) {
-    Column hidden = fallbackOf(column);
-    return hidden == null ? column.id() : Math.min(column.id(), placeOf(hidden));
+  private static int placeOf(Column column, IntFunction<Column> byId) {
+    Column hidden = fallbackOf(column, byId);
+    return hidden == null ? column.id() : Math.min(column.id(), placeOf(hidden, byId));
   }
 
   /** The hidden column that is read where a row has no value for this one, if there is one. */
   public @Nullable Column fallbackOf(Column column) {
+    return fallbackOf(column, this::column);
+  }
+
+  private static @Nullable Column fallbackOf(Column column, IntFunction<Column> byId) {
     Declaration.Fallback fallback = column.declaration().fallback();
     return fallback == null || fallback.source() == Declaration.Fallback.Source.CONSTANT
         ? null
-        : column(fallback.columnId());
+        : byId.apply(fallback.columnId());
   }
 
   public Column column(int columnId) {

@@ -73,10 +73,10 @@ final class LiteralRows {
     if (table == null) {
       return mustBeText.isEmpty();
     }
+    List<Column> columns = mustBeText.isEmpty() ? List.of() : table.visibleColumns();
     return !table.generatesValues()
         && mustBeText.stream()
-            .allMatch(
-                position -> isText(table.visibleColumns(), insert.into().columns(), position));
+            .allMatch(position -> isText(columns, insert.into().columns(), position));
   }
 
   private static boolean isText(List<Column> all, List<Name> named, int position) {

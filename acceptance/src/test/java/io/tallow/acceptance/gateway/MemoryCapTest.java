@@ -246,6 +246,20 @@ class MemoryCapTest {
   }
 
   @Test
+  void anUpdateOfManyColumnsBesideManyDefaults() throws IOException {
+    String fields =
+        IntStream.range(0, 1000)
+            .mapToObj("c%d TEXT, d%<d BIGINT DEFAULT 0"::formatted)
+            .collect(Collectors.joining(", "));
+    client.execute("greedy", "CREATE TABLE many (k BIGINT PRIMARY KEY, " + fields + ")");
+    client.execute("greedy", "INSERT INTO many (k) VALUES (1)");
+    String set =
+        IntStream.range(0, 1000).mapToObj("c%d = 'x'"::formatted).collect(Collectors.joining(", "));
+
+    assertThat(client.sql("greedy", "UPDATE many SET " + set).text()).contains("UPDATE 1");
+  }
+
+  @Test
   void manyCancelsInEachOfManyRows() throws IOException {
     String select =
         "SELECT " + "pg_cancel_backend(1), ".repeat(100) + "1 FROM generate_series(1, 1000)";

@@ -248,7 +248,8 @@ public final class Targets {
   }
 
   static Column named(TableSchema table, Name name) {
-    Column column = name.find(table.visibleColumns(), Column::name);
+    Column column =
+        name.find(table.columns().stream().filter(each -> !each.isHidden()).toList(), Column::name);
     if (column == null) {
       throw new TallowException(
           ErrorCode.UNKNOWN_COLUMN,

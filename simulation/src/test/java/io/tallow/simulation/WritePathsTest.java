@@ -1,0 +1,265 @@
+package io.tallow.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.simulation.TextClient.Answer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import io.tallow.wire.Operation;
+
+/**
+ * Writes random rows in every way that a client can, among changes of the TTL and the default,
+ * repeats under a key, undone drops and a restore. The table and its view must equal a plain model.
+ */
+final class WritePathsTest {
+  private enum Way {
+    LINES,
+    INSERT,
+    INSERT_SELECT,
+    PLAIN_UPSERT,
+    READING_UPSERT,
+    BLOCK,
+    RELOAD
+  }
+
+  private record Key(String tag, int daysOld) {}
+
+  @TempDir Path backups;
+
+  @Test
+  void everyWayOfWritingAgreesWithTheModel() {
+    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-60"), seed -> new Run(seed).check(backups.resolve("seed" + seed)))).isEmpty();
+  }
+
+  private static final class Run {
+    private static final String DATABASE = "south";
+    private static final int STEPS = 25;
+
+    private final Stage stage;
+    private final TextClient client;
+
+    /** Apart from the world's, so that a seed keeps its statements when the nodes change. */
+    private final Random random;
+
+    private final Instant start;
+    private final boolean hasView;
+
+    /** Whether a shorter TTL only hides rows, and a drop can be undone. */
+    private final boolean hasWindow;
+
+    private final List<String> sent = new ArrayList<>();
+    private final List<Runnable> repeats = new ArrayList<>();
+    private final Map<Key, Map<String, Long>> rows = new HashMap<>();
+    private final Map<Key, Map<String, Long>> expired = new HashMap<>();
+    private Long byDefault;
+    private int ttlDays;
+    private int shortestTtlDays;
+    private long values;
+
+    Run(long seed) {
+      stage = new Stage(seed);
+      stage.stopLoad();
+      client = new TextClient(stage.world, stage.cluster);
+      random = new Random(new Random(seed).nextLong());
+      start = Instant.EPOCH.plusNanos(stage.world.wallNanos()).truncatedTo(ChronoUnit.HOURS);
+      hasView = random.nextBoolean();
+      hasWindow = random.nextBoolean();
+      byDefault = random.nextBoolean() ? null : -1L;
+      ttlDays = anyTtl();
+      shortestTtlDays = ttlDays;
+    }
+
+    int check(Path backup) {
+      run("CREATE DATABASE south WITH (regions = 2, undrop_window = '%s'%s)".formatted(hasWindow ? "1 day" : "none", random.nextBoolean() ? ", max_series = 100" : ""));
+      run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%d days')"
+          .formatted(random.nextBoolean() ? " NOT NULL" : "", byDefault == null ? "" : " DEFAULT " + byDefault, ttlDays));
+      if (hasView) {
+        run("CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
+      }
+      for (int i = 0; i < STEPS; i++) {
+        step();
+        compare(DATABASE);
+      }
+      assertThat(stage.run(new Operation.Backup(DATABASE, backup.toString())).failure()).isNull();
+      assertThat(stage.run(new Operation.Restore("copy", backup.toString(), null)).failure()).as("%s", sent).isNull();
+      compare("copy");
+      return sent.size();
+    }
+
+    private void step() {
+      switch (random.nextInt(14)) {
+        case 0, 1 -> setTtl(anyTtl());
+        case 2 -> {
+          sent.add("a minute passes");
+          stage.world.runFor(Duration.ofMinutes(1));
+        }
+        case 3 -> {
+          if (hasWindow) {
+            run(pick(List.of("DROP TABLE t CASCADE", "TRUNCATE t", "DELETE FROM t")));
+            run("UNDROP TABLE t");
+          }
+        }
+        case 4 -> {
+          if (!hasView) {
+            byDefault = -++values;
+            run("ALTER TABLE t ALTER b SET DEFAULT " + byDefault);
+          }
+        }
+        case 5 -> {
+          if (!repeats.isEmpty()) {
+            pick(repeats).run();
+          }
+        }
+        case 6 -> {
+          String tag = anyTag();
+          run("DELETE FROM t WHERE k = '" + tag + "'");
+          List.of(rows, expired).forEach(each -> each.keySet().removeIf(key -> key.tag().equals(tag)));
+        }
+        default -> write(pick(List.of(Way.values())));
+      }
+    }
+
+    private void setTtl(int days) {
+      run("ALTER TABLE t SET (ttl = '" + days + " days')");
+      ttlDays = days;
+      shortestTtlDays = Math.min(shortestTtlDays, days);
+      if (!hasWindow) {
+        List.copyOf(rows.keySet()).stream().filter(key -> key.daysOld() > days).forEach(key -> expired.put(key, rows.remove(key)));
+      }
+    }
+
+    private void write(Way way) {
+      int daysOld = pick(List.of(0, 0, 15, 25, 35));
+      List<Key> keys = List.of(anyTag(), anyTag()).stream().distinct().map(tag -> new Key(tag, daysOld)).toList();
+      Map<String, Long> fields = new LinkedHashMap<>(Map.of("a", ++values));
+      for (String field : List.of("b", "c")) {
+        if (random.nextBoolean()) {
+          fields.put(field, way != Way.LINES && random.nextBoolean() ? null : (Long) (++values));
+        }
+      }
+      Answer answer = way == Way.LINES ? sendLines(keys, fields) : send(statement(way, keys, fields), way.compareTo(Way.READING_UPSERT) >= 0);
+      // Only an upsert's NULL clears a stored value.
+      boolean clears = sent.getLast().contains("ON CONFLICT");
+
+      // A view may keep a time closed that has once expired.
+      if (daysOld > ttlDays || daysOld < shortestTtlDays || !hasView) {
+        assertThat(answer.status() / 100).as("%s after %s", answer.error(), history()).isEqualTo(daysOld < ttlDays ? 2 : 4);
+      }
+      if (answer.succeeded()) {
+        if (way == Way.RELOAD) {
+          rows.clear();
+          expired.clear();
+        }
+        for (Key key : keys) {
+          Map<String, Long> stored = new HashMap<>(fields);
+          stored.values().removeIf(value -> value == null && !clears && rows.containsKey(key));
+          rows.computeIfAbsent(key, _ -> newRow()).putAll(stored);
+        }
+      }
+    }
+
+    private Map<String, Long> newRow() {
+      Map<String, Long> row = new HashMap<>();
+      row.put("b", byDefault);
+      return row;
+    }
+
+    private Answer sendLines(List<Key> keys, Map<String, Long> fields) {
+      String given = fields.entrySet().stream().map(field -> field + "i").collect(joining(","));
+      String lines = keys.stream().map(key -> "t,k=%s %s %d".formatted(key.tag(), given, nanosOf(key))).collect(joining("\n"));
+      sent.add(lines);
+      return client.untilDecided(() -> client.write(DATABASE, lines));
+    }
+
+    private String statement(Way way, List<Key> keys, Map<String, Long> fields) {
+      String given = fields.values().stream().map(value -> value + "::bigint").collect(joining(", "));
+      String list = keys.stream().map(key -> "(TIMESTAMPTZ '%s', '%s', %s)".formatted(timeOf(key), key.tag(), given)).collect(joining(", ", "VALUES ", ""));
+      String into = "INSERT INTO t (time, k, " + String.join(", ", fields.keySet()) + ") ";
+      String upsert = into + list + fields.keySet().stream().map(field -> field + " = EXCLUDED." + field).collect(joining(", ", " ON CONFLICT (k, time) DO UPDATE SET ", ""));
+      return switch (way) {
+        case LINES -> throw new IllegalArgumentException("lines are no statement");
+        case INSERT -> into + list;
+        case INSERT_SELECT -> into + "SELECT * FROM (" + list + ") given";
+        case PLAIN_UPSERT -> upsert;
+        case READING_UPSERT -> upsert + " WHERE t.a < EXCLUDED.a";
+        case BLOCK -> "ALTER TABLE t ADD unused" + values + " TEXT; " + pick(List.of(into + list, upsert));
+        case RELOAD -> "TRUNCATE t; " + pick(List.of(into + list, upsert));
+      };
+    }
+
+    private void run(String statement) {
+      assertThat(send(statement, true).error()).as(this::history).isEmpty();
+    }
+
+    /** A plain write is promised to be stored again when it is repeated, and anything else once. */
+    private Answer send(String statement, boolean takesEffectOnce) {
+      String key = "statement " + sent.size();
+      Answer answer = sendUnder(key, statement);
+      if (takesEffectOnce && answer.succeeded()) {
+        repeats.add(() -> assertThat(sendUnder(key, statement).error()).as(this::history).isEmpty());
+      }
+      return answer;
+    }
+
+    private Answer sendUnder(String key, String statement) {
+      sent.add(key + ": " + statement);
+      return client.untilDecided(() -> client.sql(DATABASE, statement, key, () -> completedFuture(null)));
+    }
+
+    private void compare(String database) {
+      Map<Key, Map<String, Long>> visible = new HashMap<>(rows);
+      visible.keySet().removeIf(key -> key.daysOld() > ttlDays);
+      compare(database, "t", visible);
+      if (hasView) {
+        Map<Key, Map<String, Long>> counted = new HashMap<>(expired);
+        counted.putAll(rows);
+        compare(database, "v", counted);
+      }
+    }
+
+    private void compare(String database, String table, Map<Key, Map<String, Long>> model) {
+      Answer answer = client.decide(database, "SELECT time, k, a, b, c FROM " + table);
+      assertThat(answer.error()).as(this::history).isEmpty();
+      List<List<Object>> expected = new ArrayList<>();
+      model.forEach((key, row) -> expected.add(Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), row.get("c"))));
+      assertThat(answer.rows().rows()).as(() -> database + "." + table + " after " + history()).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private String history() {
+      return String.join("\n", sent);
+    }
+
+    private Instant timeOf(Key key) {
+      return start.minus(Duration.ofDays(key.daysOld()));
+    }
+
+    private long nanosOf(Key key) {
+      return ChronoUnit.NANOS.between(Instant.EPOCH, timeOf(key));
+    }
+
+    private int anyTtl() {
+      return pick(List.of(10, 20, 30, 40, 40));
+    }
+
+    private String anyTag() {
+      return pick(List.of("p", "q", "r", "s"));
+    }
+
+    private <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}

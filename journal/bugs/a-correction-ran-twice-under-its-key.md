@@ -15,3 +15,5 @@ and stores its last piece as it does the others, since a conflict there used to 
 **Rejected.** Having every upsert take its key as a plain `INSERT` does. A gateway's death would then leave a small upsert in doubt, though its procedure knows the outcome.
 
 **Cost.** Keyed corrections share the 10,000 spent keys of a database with its drops. A keyed statement that makes itself a block asks the leader once more.
+
+**What failed.** At first a correction that was rolled back kept its statement from starting again as a block, as it must beside a new `UNIQUE`. `StatementPairsTest` found that.

@@ -67,4 +67,16 @@ final class UniqueKeysTest extends SqlStage {
       assertThat(count("parts")).isOne();
     }
   }
+
+  @Test
+  void twoClientsCanMoveARowToTheSameKey() {
+    run("CREATE TABLE plain (id BIGINT PRIMARY KEY, n BIGINT)", "INSERT INTO plain VALUES (0, 0)");
+    for (int id = 0; id < 100; id++) {
+      String move = "UPDATE plain SET id = %d WHERE id = %d".formatted(id + 1, id);
+      var first = client.sql(DATABASE, move);
+      stage.world.runFor(Duration.ofMillis(id));
+      assertThat(stage.await(client.sql(DATABASE, move)).error()).isEmpty();
+      assertThat(stage.await(first).error()).isEmpty();
+    }
+  }
 }

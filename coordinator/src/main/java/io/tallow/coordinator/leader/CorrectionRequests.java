@@ -26,7 +26,7 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
     Tenancies.requireSame(workspace.state().catalog(), database, request.databaseId());
     var key = new ProcedureKey(workspace, database, request.databaseId(), request.idempotencyKey());
     Long known = key.correction();
-    if (known != null && !isVoid(known)) {
+    if (known != null) {
       if (request.isClientsKey() && key.isInherited(known)) {
         throw Tenancies.repeatAfterDrop();
       }
@@ -37,10 +37,7 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
       if (earlier != null) {
         return earlier;
       }
-      // A void try spent the key too, but its result still shows that it did nothing.
-      if (known == null) {
-        key.requireUnspent();
-      }
+      key.requireUnspent();
     }
     CorrectionOrder order = request.order();
     if (order == null) {
@@ -85,13 +82,7 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
     return new CoordinatorRequest.Corrected(true, true, result.count() - 1);
   }
 
-  /** It left no trace, and failed for a reason that passes. */
-  private boolean isVoid(long id) {
-    Result result = workspace.ledger().result(id);
-    return result != null
-        && result.failure() != null
-        && ErrorCode.valueOf(result.failure().code()).isTemporary();
-  }
+  
 
   private long submit(Submission<Task> submission, String tenant, @Nullable Author author) {
     Tenancies.requireNoDrop(workspace.ledger(), tenant);

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.model.ErrorCode;
+import io.tallow.procedure.Result;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
@@ -33,8 +35,16 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     return workspace.ledger().idOf(ofSchemaChange());
   }
 
+  /** The latest correction under the key, unless it is void. */
   @Nullable Long correction() {
-    return workspace.ledger().idOf(ofCorrection());
+    return hasVoidCorrection() ? null : workspace.ledger().idOf(ofCorrection());
+  }
+
+  /** A void one left no trace, and failed for a reason that passes. */
+  private boolean hasVoidCorrection() {
+    Long id = workspace.ledger().idOf(ofCorrection());
+    Result result = id == null ? null : workspace.ledger().result(id);
+    return result != null && result.failure() != null && ErrorCode.valueOf(result.failure().code()).isTemporary();
   }
 
   /** Whether a procedure acted within an earlier database of the present one's name. */
@@ -48,8 +58,11 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
     return databaseId == Token.ALL_DATABASES;
   }
 
+  /** A void correction has spent the key too, but its statement may start again by either path. */
   void requireUnspent() {
-    workspace.state().spentKeys().requireUnused(asSpent());
+    if (!hasVoidCorrection()) {
+      workspace.state().spentKeys().requireUnused(asSpent());
+    }
   }
 
   /** Has every repeat refused that no longer finds the procedure's result (S18). */

@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,15 +50,24 @@ record KeyChanges(Session session, TableSchema table, List<Column> assigned) {
     Set<RowKey> newKeys = new LinkedHashSet<>(moved.keySet());
     newKeys.removeAll(updates.keySet());
     return Edits.existing(session, table, newKeys)
-        .thenApply(taken -> {
-          if (!taken.isEmpty()) {
-            throw Constraints.duplicateIn(table.keyName());
-          }
+        .thenCompose(taken -> taken.isEmpty() ? completedFuture(taken) : refuse(updates))
+.thenApply(_ -> {
           List<Correction.Edit> edits = new ArrayList<>();
           updates.forEach(
               (key, edit) -> edits.add(Edits.edit(table, key, edit.before(), moved.get(key))));
           newKeys.forEach(key -> edits.add(Edits.edit(table, key, null, moved.get(key))));
           return Edits.of(table, fields, fields, edits);
         });
+  }
+
+  /** A taken key is a duplicate, unless another client has just moved the same row there. */
+  private <T> CompletableFuture<T> refuse(Map<RowKey, Correction.Edit> updates) {
+    Set<RowKey> read = new LinkedHashSet<>(updates.keySet());
+    read.removeIf(key -> requireNonNull(updates.get(key)).before() == null);
+    var locks = new RowLocks(session, table);
+    CompletableFuture<?> locked = locks.apply() ? locks.requireForChange(read) : completedFuture(read);
+    return locked.thenCompose(_ -> Edits.existing(session, table, read)).thenApply(left -> {
+      throw left.equals(read) ? Constraints.duplicateIn(table.keyName()) : RowLocks.readTooEarly();
+    });
   }
 }

@@ -71,7 +71,7 @@ record RowLocks(Session session, TableSchema table) {
         });
   }
 
-  private static TallowException readTooEarly() {
+  static TallowException readTooEarly() {
     return new TallowException(
         ErrorCode.SERIALIZATION_FAILURE, "rows were read before they were locked");
   }

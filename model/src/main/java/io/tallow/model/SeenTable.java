@@ -1,6 +1,11 @@
 package io.tallow.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.tallow.model.TableChange.Kind;
 import io.tallow.model.version.Since;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +21,35 @@ public record SeenTable(String name, long id, long version) {
         : new SeenTable(name, table.id(), table.version());
   }
 
-  /** New columns and rows are no conflict, since collectors add them all the time. */
+  /**
+   * New columns and rows are no conflict, since collectors add them all the time. Nor are the
+   * database's limits, which judge each statement as it runs.
+   */
   public void requireStill(@Nullable TableSchema now) {
     boolean holds =
-        now == null ? id == 0 : now.id() == id && now.holds(version, Reliance.WRITE, null);
+        now == null
+            ? id == 0
+            : now.id() == id
+                && (now.holds(version, Reliance.WRITE, null)
+                    || hasChangedOnlyBy(
+                        now,
+                        kind -> kind == Kind.LIMITS || Reliance.WRITE.survives(List.of(kind))));
     if (!holds) {
       throw conflict(
           "\"" + name + "\" was " + (id == 0 ? "made" : "changed") + " by another client");
     }
+  }
+
+  /** False too if the table no longer records all its changes since it was seen. */
+  public boolean hasChangedOnlyBy(TableSchema now, Predicate<Kind> isHarmless) {
+    List<TableChange> changes = requireNonNullElse(now.changes(), List.of());
+    long steps = now.version() - version;
+    return steps >= 0
+        && steps <= changes.size()
+        && changes.stream()
+            .limit(steps)
+            .flatMap(change -> change.kinds().stream())
+            .allMatch(isHarmless);
   }
 
   public static TallowException conflict(String cause) {

@@ -39,7 +39,10 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     ROWS_ADDED,
     /** As by TRUNCATE, or by UNDROP into the table. */
     ROWS_REPLACED,
-    /** Something that no row depends on, such as a comment or an index that is not unique. */
+    /**
+     * Something that no row depends on, such as a comment, an index that is not unique, or the end
+     * of a writer's turn.
+     */
     DESCRIPTION,
     /** A default, NOT NULL or UNIQUE, which a write must follow whatever columns it names. */
     CONSTRAINTS,

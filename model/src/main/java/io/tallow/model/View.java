@@ -91,6 +91,10 @@ public record View(
                     ? new Source(old.writtenAs(), newName, old.columns())
                     : old)
             .toList();
-    return new View(query, zone, outputs, renamed, typesAsDeclared, materialized);
+    return withSources(renamed);
+  }
+
+  public View withSources(List<Source> others) {
+    return new View(query, zone, outputs, others, typesAsDeclared, materialized);
   }
 }

@@ -134,7 +134,8 @@ final class SampleDatabase {
     return decided;
   }
 
-  private void attempt(TextClient client, String text, String key, CompletableFuture<Answer> decided) {
+  private void attempt(
+      TextClient client, String text, String key, CompletableFuture<Answer> decided) {
     var sent =
         Character.isLowerCase(text.charAt(0))
             ? client.write(name, text)
@@ -150,7 +151,8 @@ final class SampleDatabase {
 
   /** All that a client can see, in a form that is the same for databases made at other times. */
   List<String> contents(TextClient client) {
-    String tables = "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' UNION SELECT matviewname, 'VIEW' FROM pg_matviews";
+    String tables =
+        "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' UNION SELECT matviewname, 'VIEW' FROM pg_matviews";
     if (read(client, "SELECT 1 FROM pg_database WHERE datname = '$db'").isEmpty()) {
       return List.of();
     }
@@ -158,11 +160,14 @@ final class SampleDatabase {
     DEFINITIONS.forEach(query -> read(client, query).forEach(row -> lines.add(row.toString())));
     for (List<Object> table : read(client, tables)) {
       if (table.contains("BASE TABLE")) {
-        lines.add(read(client, "SHOW CREATE TABLE " + table.getFirst()).toString().replace("\n", ""));
+        lines.add(
+            read(client, "SHOW CREATE TABLE " + table.getFirst()).toString().replace("\n", ""));
       }
       Answer rows = world.await(send(client, "SELECT * FROM " + table.getFirst()));
       assertThat(rows.error()).as("reading %s", table).isEmpty();
-      rows.rows().rows().forEach(row -> lines.add(table + " " + row.stream().map(this::relative).toList()));
+      rows.rows()
+          .rows()
+          .forEach(row -> lines.add(table + " " + row.stream().map(this::relative).toList()));
     }
     return lines.stream().sorted().toList();
   }

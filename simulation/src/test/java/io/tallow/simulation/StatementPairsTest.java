@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.AlterAction;
@@ -9,6 +8,7 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,45 +18,59 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import io.tallow.wire.Role;
 
 /**
  * Stops one statement at each of its steps, and runs another meanwhile. The two must end as some
  * serial order would, also once the oldest row has expired, and leave nothing stuck.
  *
- * <p>A seed picks the pair. With n {@link SampleDatabase#STATEMENTS}, any n² seeds in a row pick all pairs.
+ * <p>A seed picks the pair. With n {@link SampleDatabase#STATEMENTS}, any n² seeds in a row pick
+ * all pairs.
  */
 final class StatementPairsTest {
   private static final Duration STOP = Duration.ofMillis(400);
   private static final int PAUSES = 4;
 
   /** A statement may fail in this way beside any other, if it leaves no trace. */
-  private static final Pattern CONFLICT = Pattern.compile("could not serialize|changed while the view was being made");
+  private static final Pattern CONFLICT =
+      Pattern.compile("could not serialize|changed while the view was being made");
 
   @Test
   void aPairEndsAsSomeSerialOrderWould() {
-    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-106"), seed -> new Pair(seed, true).check())).isEmpty();
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-106"), seed -> new Pair(seed, true).check()))
+        .isEmpty();
   }
 
   @Test
   void soDoesAPairBeforeVersion5IsOn() {
-    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check())).isEmpty();
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check()))
+        .isEmpty();
   }
 
   @Test
   void theStatementsMakeEveryKindOfChange() {
     Pair pair = new Pair(1, true);
     // The first changes nothing, and the leader sends itself the second.
-    Set<Class<?>> seen = new HashSet<>(Set.of(SchemaChange.Refusal.class, AlterAction.ForgetExpired.class));
-    pair.stage.world.links().observeWith((_, request, _, _) -> {
-      if (request instanceof CoordinatorRequest.ChangeSchema asked) {
-        note(asked.change(), seen);
-      }
-    });
+    Set<Class<?>> seen =
+        new HashSet<>(Set.of(SchemaChange.Refusal.class, AlterAction.ForgetExpired.class));
+    pair.stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof CoordinatorRequest.ChangeSchema asked) {
+            note(asked.change(), seen);
+          }
+        });
     for (String statement : SampleDatabase.STATEMENTS) {
       Answer answer = pair.stage.await(pair.newDatabase().send(pair.first.client(), statement));
-      assertThat(answer.succeeded()).as("%s: %s", statement, answer).isEqualTo(!statement.equals("UNDROP TABLE t"));
+      assertThat(answer.succeeded())
+          .as("%s: %s", statement, answer)
+          .isEqualTo(!statement.equals("UNDROP TABLE t"));
     }
     assertThat(seen)
         .contains(SchemaChange.class.getPermittedSubclasses())
@@ -67,7 +81,8 @@ final class StatementPairsTest {
     seen.add(change.getClass());
     switch (change) {
       case SchemaChange.Block block -> block.changes().forEach(each -> note(each, seen));
-      case SchemaChange.AlterTable alter -> alter.actions().forEach(each -> seen.add(each.getClass()));
+      case SchemaChange.AlterTable alter ->
+          alter.actions().forEach(each -> seen.add(each.getClass()));
       default -> {}
     }
   }
@@ -102,13 +117,22 @@ final class StatementPairsTest {
 
     Pair(long seed, boolean hasVersion5) {
       this.hasVersion5 = hasVersion5;
-      stage = new Stage(seed, null, cluster -> {
-        if (!hasVersion5) {
-          cluster.machines(Role.COORDINATOR).forEach(each -> cluster.install(each, new VersionRange(2, 4)));
-        }
-      });
+      stage =
+          new Stage(
+              seed,
+              null,
+              cluster -> {
+                if (!hasVersion5) {
+                  cluster
+                      .machines(Role.COORDINATOR)
+                      .forEach(each -> cluster.install(each, new VersionRange(2, 4)));
+                }
+              });
       if (!hasVersion5) {
-        stage.cluster.machines(Role.COORDINATOR).forEach(each -> stage.cluster.restartAs(each, VersionRange.OF_THIS_BUILD));
+        stage
+            .cluster
+            .machines(Role.COORDINATOR)
+            .forEach(each -> stage.cluster.restartAs(each, VersionRange.OF_THIS_BUILD));
       }
       stage.stopLoad();
       int count = SampleDatabase.STATEMENTS.size();
@@ -119,11 +143,15 @@ final class StatementPairsTest {
     }
 
     private Sender sender(String name, long statement, Machine gateway) {
-      return new Sender(name, SampleDatabase.STATEMENTS.get((int) statement), new TextClient(stage.world, stage.cluster, gateway));
+      return new Sender(
+          name,
+          SampleDatabase.STATEMENTS.get((int) statement),
+          new TextClient(stage.world, stage.cluster, gateway));
     }
 
     SampleDatabase newDatabase() {
-      SampleDatabase database = new SampleDatabase(stage.world, first.client(), "database" + databases++, hasVersion5);
+      SampleDatabase database =
+          new SampleDatabase(stage.world, first.client(), "database" + databases++, hasVersion5);
       awaitQuiet();
       return database;
     }
@@ -154,7 +182,8 @@ final class StatementPairsTest {
         race("at " + step, send -> stopAt(step, send));
       }
       for (int i = 0; i < PAUSES; i++) {
-        Duration after = Duration.ofNanos((long) (nanos * (i + stage.world.random().nextDouble()) / PAUSES));
+        Duration after =
+            Duration.ofNanos((long) (nanos * (i + stage.world.random().nextDouble()) / PAUSES));
         race("with its gateway paused after " + after, send -> pauseAfter(after, send));
       }
       return databases;
@@ -164,7 +193,11 @@ final class StatementPairsTest {
     private Runnable stopAt(String step, Runnable send) {
       hold(step, true);
       send.run();
-      stage.world.runUntil(() -> stage.ledger().unfinished().stream().anyMatch(each -> each.step().name().equals(step)), STOP);
+      stage.world.runUntil(
+          () ->
+              stage.ledger().unfinished().stream()
+                  .anyMatch(each -> each.step().name().equals(step)),
+          STOP);
       return () -> hold(step, false);
     }
 
@@ -182,7 +215,9 @@ final class StatementPairsTest {
     private void race(String where, Function<Runnable, Runnable> stop) {
       SampleDatabase database = newDatabase();
       CompletableFuture<Answer> one = new CompletableFuture<>();
-      Runnable goOn = stop.apply(() -> database.send(first.client(), first.statement()).thenAccept(one::complete));
+      Runnable goOn =
+          stop.apply(
+              () -> database.send(first.client(), first.statement()).thenAccept(one::complete));
       CompletableFuture<Answer> other = database.send(second.client(), second.statement());
       stage.world.runUntil(other::isDone, STOP);
       goOn.run();
@@ -200,10 +235,17 @@ final class StatementPairsTest {
         allowed.addAll(alone);
       }
       assertThat(allowed.contains(outcome))
-          .withFailMessage(() -> "%s gave %s. Against each serial order: %s".formatted(
-              what,
-              answers.stream().map(answer -> answer.status() + " " + answer.error()).toList(),
-              allowed.stream().map(each -> "\n  has " + outcome.beyond(each) + ", lacks " + each.beyond(outcome)).toList()))
+          .withFailMessage(() ->
+              "%s gave %s. Against each serial order: %s"
+                  .formatted(
+                      what,
+                      answers.stream()
+                          .map(answer -> answer.status() + " " + answer.error())
+                          .toList(),
+                      allowed.stream()
+                          .map(each ->
+                              "\n  has " + outcome.beyond(each) + ", lacks " + each.beyond(outcome))
+                          .toList()))
           .isTrue();
     }
 
@@ -224,19 +266,25 @@ final class StatementPairsTest {
       List<String> replies = new ArrayList<>();
       for (int i = 0; i < answers.size(); i++) {
         if (answers.get(i).succeeded()) {
-          replies.add(senders.get(i).name() + " returned " + answers.get(i).rows().rows().stream().map(List::toString).sorted().toList());
+          replies.add(
+              senders.get(i).name()
+                  + " returned "
+                  + answers.get(i).rows().rows().stream().map(List::toString).sorted().toList());
         }
       }
       List<String> contents = database.contents(second.client());
       stage.world.runFor(SampleDatabase.LIFE_OF_OLD_ROW.plusSeconds(1));
       stage.settle();
-      var outcome = new Outcome(replies.stream().sorted().toList(), contents, database.contents(first.client()));
+      var outcome =
+          new Outcome(
+              replies.stream().sorted().toList(), contents, database.contents(first.client()));
       drop(database);
       return outcome;
     }
 
     private void drop(SampleDatabase database) {
-      assertThat(stage.await(database.send(first.client(), "DROP DATABASE IF EXISTS $db")).error()).isEmpty();
+      assertThat(stage.await(database.send(first.client(), "DROP DATABASE IF EXISTS $db")).error())
+          .isEmpty();
     }
 
     private void awaitQuiet() {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.Operation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.tallow.wire.Operation;
 
 /**
  * Writes random rows in every way that a client can, among changes of the TTL and the default,
@@ -41,7 +41,11 @@ final class WritePathsTest {
 
   @Test
   void everyWayOfWritingAgreesWithTheModel() {
-    assertThat(SimulationTest.failuresOf(SimulationTest.seeds("1-60"), seed -> new Run(seed).check(backups.resolve("seed" + seed)))).isEmpty();
+    assertThat(
+            SimulationTest.failuresOf(
+                SimulationTest.seeds("1-60"),
+                seed -> new Run(seed).check(backups.resolve("seed" + seed))))
+        .isEmpty();
   }
 
   private static final class Run {
@@ -83,18 +87,28 @@ final class WritePathsTest {
     }
 
     int check(Path backup) {
-      run("CREATE DATABASE south WITH (regions = 2, undrop_window = '%s'%s)".formatted(hasWindow ? "1 day" : "none", random.nextBoolean() ? ", max_series = 100" : ""));
-      run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%d days')"
-          .formatted(random.nextBoolean() ? " NOT NULL" : "", byDefault == null ? "" : " DEFAULT " + byDefault, ttlDays));
+      run(
+          "CREATE DATABASE south WITH (regions = 2, undrop_window = '%s'%s)"
+              .formatted(
+                  hasWindow ? "1 day" : "none", random.nextBoolean() ? ", max_series = 100" : ""));
+      run(
+          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%d days')"
+              .formatted(
+                  random.nextBoolean() ? " NOT NULL" : "",
+                  byDefault == null ? "" : " DEFAULT " + byDefault,
+                  ttlDays));
       if (hasView) {
-        run("CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
+        run(
+            "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
       }
       for (int i = 0; i < STEPS; i++) {
         step();
         compare(DATABASE);
       }
       assertThat(stage.run(new Operation.Backup(DATABASE, backup.toString())).failure()).isNull();
-      assertThat(stage.run(new Operation.Restore("copy", backup.toString(), null)).failure()).as("%s", sent).isNull();
+      assertThat(stage.run(new Operation.Restore("copy", backup.toString(), null)).failure())
+          .as("%s", sent)
+          .isNull();
       compare("copy");
       return sent.size();
     }
@@ -114,7 +128,7 @@ final class WritePathsTest {
         }
         case 4 -> {
           if (!hasView) {
-            byDefault = -++values;
+            byDefault = - ++values;
             run("ALTER TABLE t ALTER b SET DEFAULT " + byDefault);
           }
         }
@@ -126,7 +140,8 @@ final class WritePathsTest {
         case 6 -> {
           String tag = anyTag();
           run("DELETE FROM t WHERE k = '" + tag + "'");
-          List.of(rows, expired).forEach(each -> each.keySet().removeIf(key -> key.tag().equals(tag)));
+          List.of(rows, expired)
+              .forEach(each -> each.keySet().removeIf(key -> key.tag().equals(tag)));
         }
         default -> write(pick(List.of(Way.values())));
       }
@@ -137,26 +152,38 @@ final class WritePathsTest {
       ttlDays = days;
       shortestTtlDays = Math.min(shortestTtlDays, days);
       if (!hasWindow) {
-        List.copyOf(rows.keySet()).stream().filter(key -> key.daysOld() > days).forEach(key -> expired.put(key, rows.remove(key)));
+        List.copyOf(rows.keySet()).stream()
+            .filter(key -> key.daysOld() > days)
+            .forEach(key -> expired.put(key, rows.remove(key)));
       }
     }
 
     private void write(Way way) {
       int daysOld = pick(List.of(0, 0, 15, 25, 35));
-      List<Key> keys = List.of(anyTag(), anyTag()).stream().distinct().map(tag -> new Key(tag, daysOld)).toList();
+      List<Key> keys =
+          List.of(anyTag(), anyTag()).stream()
+              .distinct()
+              .map(tag -> new Key(tag, daysOld))
+              .toList();
       Map<String, Long> fields = new LinkedHashMap<>(Map.of("a", ++values));
       for (String field : List.of("b", "c")) {
         if (random.nextBoolean()) {
-          fields.put(field, way != Way.LINES && random.nextBoolean() ? null : (Long) (++values));
+          fields.put(
+              field, way != Way.LINES && random.nextBoolean() ? null : Long.valueOf(++values));
         }
       }
-      Answer answer = way == Way.LINES ? sendLines(keys, fields) : send(statement(way, keys, fields), way.compareTo(Way.READING_UPSERT) >= 0);
+      Answer answer =
+          way == Way.LINES
+              ? sendLines(keys, fields)
+              : send(statement(way, keys, fields), way.compareTo(Way.READING_UPSERT) >= 0);
       // Only an upsert's NULL clears a stored value.
       boolean clears = sent.getLast().contains("ON CONFLICT");
 
       // A view may keep a time closed that has once expired.
       if (daysOld > ttlDays || daysOld < shortestTtlDays || !hasView) {
-        assertThat(answer.status() / 100).as("%s after %s", answer.error(), history()).isEqualTo(daysOld < ttlDays ? 2 : 4);
+        assertThat(answer.status() / 100)
+            .as("%s after %s", answer.error(), history())
+            .isEqualTo(daysOld < ttlDays ? 2 : 4);
       }
       if (answer.succeeded()) {
         if (way == Way.RELOAD) {
@@ -179,23 +206,36 @@ final class WritePathsTest {
 
     private Answer sendLines(List<Key> keys, Map<String, Long> fields) {
       String given = fields.entrySet().stream().map(field -> field + "i").collect(joining(","));
-      String lines = keys.stream().map(key -> "t,k=%s %s %d".formatted(key.tag(), given, nanosOf(key))).collect(joining("\n"));
+      String lines =
+          keys.stream()
+              .map(key -> "t,k=%s %s %d".formatted(key.tag(), given, nanosOf(key)))
+              .collect(joining("\n"));
       sent.add(lines);
       return client.untilDecided(() -> client.write(DATABASE, lines));
     }
 
     private String statement(Way way, List<Key> keys, Map<String, Long> fields) {
-      String given = fields.values().stream().map(value -> value + "::bigint").collect(joining(", "));
-      String list = keys.stream().map(key -> "(TIMESTAMPTZ '%s', '%s', %s)".formatted(timeOf(key), key.tag(), given)).collect(joining(", ", "VALUES ", ""));
+      String given =
+          fields.values().stream().map(value -> value + "::bigint").collect(joining(", "));
+      String list =
+          keys.stream()
+              .map(key -> "(TIMESTAMPTZ '%s', '%s', %s)".formatted(timeOf(key), key.tag(), given))
+              .collect(joining(", ", "VALUES ", ""));
       String into = "INSERT INTO t (time, k, " + String.join(", ", fields.keySet()) + ") ";
-      String upsert = into + list + fields.keySet().stream().map(field -> field + " = EXCLUDED." + field).collect(joining(", ", " ON CONFLICT (k, time) DO UPDATE SET ", ""));
+      String upsert =
+          into
+              + list
+              + fields.keySet().stream()
+                  .map(field -> field + " = EXCLUDED." + field)
+                  .collect(joining(", ", " ON CONFLICT (k, time) DO UPDATE SET ", ""));
       return switch (way) {
         case LINES -> throw new IllegalArgumentException("lines are no statement");
         case INSERT -> into + list;
         case INSERT_SELECT -> into + "SELECT * FROM (" + list + ") given";
         case PLAIN_UPSERT -> upsert;
         case READING_UPSERT -> upsert + " WHERE t.a < EXCLUDED.a";
-        case BLOCK -> "ALTER TABLE t ADD unused" + values + " TEXT; " + pick(List.of(into + list, upsert));
+        case BLOCK ->
+            "ALTER TABLE t ADD unused" + values + " TEXT; " + pick(List.of(into + list, upsert));
         case RELOAD -> "TRUNCATE t; " + pick(List.of(into + list, upsert));
       };
     }
@@ -209,14 +249,16 @@ final class WritePathsTest {
       String key = "statement " + sent.size();
       Answer answer = sendUnder(key, statement);
       if (takesEffectOnce && answer.succeeded()) {
-        repeats.add(() -> assertThat(sendUnder(key, statement).error()).as(this::history).isEmpty());
+        repeats.add(
+            () -> assertThat(sendUnder(key, statement).error()).as(this::history).isEmpty());
       }
       return answer;
     }
 
     private Answer sendUnder(String key, String statement) {
       sent.add(key + ": " + statement);
-      return client.untilDecided(() -> client.sql(DATABASE, statement, key, () -> completedFuture(null)));
+      return client.untilDecided(
+          () -> client.sql(DATABASE, statement, key, () -> completedFuture(null)));
     }
 
     private void compare(String database) {
@@ -234,8 +276,12 @@ final class WritePathsTest {
       Answer answer = client.decide(database, "SELECT time, k, a, b, c FROM " + table);
       assertThat(answer.error()).as(this::history).isEmpty();
       List<List<Object>> expected = new ArrayList<>();
-      model.forEach((key, row) -> expected.add(Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), row.get("c"))));
-      assertThat(answer.rows().rows()).as(() -> database + "." + table + " after " + history()).containsExactlyInAnyOrderElementsOf(expected);
+      model.forEach((key, row) ->
+          expected.add(
+              Arrays.asList(nanosOf(key), key.tag(), row.get("a"), row.get("b"), row.get("c"))));
+      assertThat(answer.rows().rows())
+          .as(() -> database + "." + table + " after " + history())
+          .containsExactlyInAnyOrderElementsOf(expected);
     }
 
     private String history() {

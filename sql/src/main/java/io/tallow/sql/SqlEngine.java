@@ -222,7 +222,9 @@ public final class SqlEngine {
                     new Targets(table, into, Integer.MAX_VALUE, Context.clock(session));
                 return Replanning.confirmed(session, table, targets.use(), targets);
               })
-          .thenApply(targets -> new Load(session, into.table(), targets, List.of()));
+          .thenCompose(targets ->
+              beforeEarlyReply(session)
+                  .thenApply(_ -> new Load(session, into.table(), targets, List.of())));
     });
   }
 
@@ -282,6 +284,34 @@ public final class SqlEngine {
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
     session.transaction().admit(statement);
+    return mayReplyEarly(statement) && !session.transaction().block().isEmpty()
+        ? beforeEarlyReply(session)
+            .thenCompose(_ -> dispatch(session, statement, arguments, idempotencyKey))
+        : dispatch(session, statement, arguments, idempotencyKey);
+  }
+
+  /** Whether it can send the replies to the statements that came with it before their commit. */
+  private static boolean mayReplyEarly(Statement statement) {
+    return statement instanceof SessionCommand.Begin
+        || statement instanceof Query
+        || statement instanceof Statement.LockingQuery
+        || statement instanceof Statement.CopyOut
+        || (statement instanceof Modification change && !change.returning().isEmpty());
+  }
+
+  /** A client that has heard of a TRUNCATE may write rows, which its commit must not remove. */
+  private static CompletableFuture<?> beforeEarlyReply(Session session) {
+    Transaction transaction = session.transaction();
+    return transaction.state() != Transaction.State.IDLE || transaction.block().isEmpty()
+        ? completedFuture(session)
+        : transaction.block().watchRemovedRows(session.backend());
+  }
+
+  private CompletableFuture<Result> dispatch(
+      Session session,
+      Statement statement,
+      List<Argument> arguments,
+      @Nullable String idempotencyKey) {
     return switch (Modifications.withUniqueIndexes(session, statement)) {
       case Query query -> run(Context.running(session, arguments), query);
       case Statement.Explain explain ->
@@ -322,13 +352,7 @@ public final class SqlEngine {
               .transaction()
               .commitExplicitly(session.backend())
               .thenCompose(_ -> command(session, commit));
-      // The statements before it join the transaction, and are answered before its commit.
-      case SessionCommand.Begin begin when !session.transaction().block().isEmpty() ->
-          session
-              .transaction()
-              .block()
-              .watchRemovedRows(session.backend())
-              .thenCompose(_ -> command(session, begin));
+
       case SessionCommand command -> command(session, command);
     };
   }

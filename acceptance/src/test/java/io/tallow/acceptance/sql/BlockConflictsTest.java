@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,5 +48,48 @@ class BlockConflictsTest extends InDatabase {
       refuse("COMMIT", "40001", "may have written");
       expect("SELECT n FROM t", "[[1]]");
     }
+  }
+
+  @Test
+  void aLineCannotReachAStagedTable() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    run("BEGIN; TRUNCATE t; INSERT INTO t VALUES ('2026-01-01', 1)");
+    String staged =
+        cluster
+            .http()
+            .execute(
+                database,
+                "SELECT table_name FROM system.regions WHERE database = '%s' AND table_name <> 't'"
+                    .formatted(database))
+            .text(0, 0);
+
+    assertThatThrownBy(() -> cluster.http().store(database, staged + " n=2i"))
+        .hasMessageContaining("reserved");
+    run("COMMIT");
+    expect("SELECT n FROM t", "[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO farms (mw) VALUES (2) | BEGIN; UPDATE farms SET mw = 5 WHERE id = 1; COMMIT | sum(mw) = 7 FROM farms",
+        "INSERT INTO farms (mw) VALUES (2) | BEGIN; SELECT * FROM farms FOR SHARE; COMMIT | sum(mw) = 3 FROM farms",
+        "UPDATE farms SET mw = 6 | ALTER DATABASE %s SET (max_series = 100000) | sum(mw) = 6 FROM farms",
+        "DELETE FROM farms; SAVEPOINT s; ALTER TABLE t ADD x INT; ROLLBACK TO s | ALTER TABLE t RENAME n TO m | count(*) = 0 FROM farms",
+        "ALTER TABLE t ADD y INT DEFAULT 7; CREATE VIEW v AS SELECT y FROM t | ALTER TABLE t ADD z TEXT | y = 7 FROM v"
+      })
+  void whatABlockDoesNotRelyOnIsNoConflict(String own, String beside, String check)
+      throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (now(), 1)");
+    run("CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT UNIQUE, mw INT)");
+    run("INSERT INTO farms (mw) VALUES (1)");
+    run("BEGIN; " + own);
+    try (var other = cluster.connect(database);
+        var statement = other.createStatement()) {
+      statement.execute(beside.replace("%s", database));
+    }
+    run("COMMIT");
+    expect("SELECT " + check, "[[true]]");
   }
 }

@@ -132,4 +132,16 @@ class InsertSelectTest extends InDatabase {
                 .header("Tallow-Repeat"))
         .hasValue("safe");
   }
+
+  @Test
+  void severalRowsOfValuesMayHaveSubqueries() throws SQLException {
+    run("CREATE TABLE parts (id SERIAL PRIMARY KEY, day DATE, n BIGINT DEFAULT 9)");
+    run("INSERT INTO parts VALUES (DEFAULT, '2026-01-01', (SELECT 7)), (DEFAULT, NULL, DEFAULT)");
+    expect(
+        "INSERT INTO parts VALUES (2, NULL, 0), (3, '2026-01-02', (SELECT sum(n) FROM parts)) ON CONFLICT DO NOTHING RETURNING id",
+        "[[3]]");
+    expect(
+        "SELECT id, day::text, n FROM parts ORDER BY id",
+        "[[1, 2026-01-01, 7], [2, null, 9], [3, 2026-01-02, 16]]");
+  }
 }

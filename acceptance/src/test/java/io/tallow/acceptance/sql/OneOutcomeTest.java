@@ -90,6 +90,20 @@ class OneOutcomeTest extends InDatabase {
   }
 
   @Test
+  void aTruncateBeforeACopyRemovesNoLaterRow() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    try (Socket socket = logIn()) {
+      send(socket, "Q", "TRUNCATE t; COPY t FROM STDIN\0");
+      repliesUntil(socket, 'G');
+      cluster.http().store(database, "t n=1i");
+      send(socket, "d", "2026-01-01\t2\n");
+      send(socket, "c", "");
+      assertThat(repliesUntil(socket, 'Z')).isEqualTo("EZ");
+    }
+    expect("SELECT n FROM t", "[[1]]");
+  }
+
+  @Test
   void describingAChangeDoesNotMakeIt() throws Exception {
     makeTable();
     try (Socket socket = logIn()) {

@@ -82,8 +82,6 @@ record CorrectionRequests(Workspace workspace, LockManager locks) {
     return new CoordinatorRequest.Corrected(true, true, result.count() - 1);
   }
 
-  
-
   private long submit(Submission<Task> submission, String tenant, @Nullable Author author) {
     Tenancies.requireNoDrop(workspace.ledger(), tenant);
     long bytes = submission.firstStep().bytes();

@@ -1,10 +1,10 @@
 package io.tallow.coordinator.leader;
 
-import io.tallow.model.ErrorCode;
-import io.tallow.procedure.Result;
 import io.tallow.coordinator.procedures.CatalogLimits;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.model.ErrorCode;
+import io.tallow.procedure.Result;
 import io.tallow.wire.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,9 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
   private boolean hasVoidCorrection() {
     Long id = workspace.ledger().idOf(ofCorrection());
     Result result = id == null ? null : workspace.ledger().result(id);
-    return result != null && result.failure() != null && ErrorCode.valueOf(result.failure().code()).isTemporary();
+    return result != null
+        && result.failure() != null
+        && ErrorCode.valueOf(result.failure().code()).isTemporary();
   }
 
   /** Whether a procedure acted within an earlier database of the present one's name. */

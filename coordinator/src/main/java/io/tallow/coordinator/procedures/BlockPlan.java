@@ -98,6 +98,9 @@ final class BlockPlan {
     }
     if (!table.rows().isEmpty()) {
       besides.add(Kind.ROWS_ADDED);
+      if (table.takesTurn()) {
+        besides.add(Kind.DESCRIPTION);
+      }
     }
     TableSchema definition = table.schema();
     if (staged != null) {

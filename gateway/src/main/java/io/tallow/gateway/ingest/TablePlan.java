@@ -16,6 +16,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.draft.StagedName;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
@@ -77,6 +78,9 @@ public final class TablePlan {
 
   /** Finds the column for a value, or gives null if there is none yet. */
   public @Nullable Column find(String column, ColumnRole role, ColumnType type) {
+    if (StagedName.is(name)) {
+      throw new BadLine("the name '" + name + "' is reserved");
+    }
     if (!takesLines && table != null) {
       throw refuse(
           table.schema().isView()

@@ -7,6 +7,7 @@ import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.SeenTable;
+import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.Collection;
@@ -93,19 +94,21 @@ public final class CatalogDraft {
     return change;
   }
 
-  private int firstNewId(TableSchema table) {
+  /** The least id that a column can have which the block has added. */
+  int firstNewId(TableSchema table) {
     DraftTable drafted = touched(table.id());
     TableSchema origin = drafted == null ? table : drafted.origin();
     return origin == null ? 0 : origin.nextColumnId();
   }
 
-  /** Every block that writes to a table gives it a new version. */
+  /** Every block that writes in its turn records a change of its table's description. */
   private void requireInTurn(SeenTable asSeen) {
     DraftTable table = touched.get(asSeen.id());
     if (table != null
         && !table.rows.isEmpty()
         && table.takesTurn
-        && table.schema.version() != asSeen.version()) {
+        && !asSeen.hasChangedOnlyBy(
+            requireNonNull(table.origin()), kind -> kind != TableChange.Kind.DESCRIPTION)) {
       throw SeenTable.conflict("another client wrote to \"" + asSeen.name() + "\"");
     }
   }

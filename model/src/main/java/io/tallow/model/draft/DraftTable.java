@@ -62,6 +62,11 @@ public final class DraftTable {
     return needsAnchor;
   }
 
+  /** Whether the block has the table's turn, as a write to a serial or a unique column must. */
+  public boolean takesTurn() {
+    return takesTurn;
+  }
+
   /** The name of the staged table that has its rows, if it started empty and has got some. */
   public @Nullable String staged() {
     return staged;

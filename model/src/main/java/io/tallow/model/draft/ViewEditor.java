@@ -1,5 +1,6 @@
 package io.tallow.model.draft;
 
+import io.tallow.model.Column;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -7,7 +8,9 @@ import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,12 @@ record ViewEditor(CatalogDraft draft, Views views) {
 
   void create(SchemaChange.CreateView request) {
     String name = request.name();
-    View view = request.view();
+    View view =
+        request.view().materialized()
+            ? request.view()
+            : request
+                .view()
+                .withSources(request.view().sources().stream().map(this::renumbered).toList());
     Checks.checkName("view", name);
     Checks.checkCount("characters in a view", view.query().length(), LONGEST_QUERY);
     Checks.checkCount("columns in a view", view.outputs().size(), TableSchema.MOST_COLUMNS);
@@ -57,6 +65,27 @@ record ViewEditor(CatalogDraft draft, Views views) {
     }
     draft.redefine(old, Views.replaced(old, view));
     draft.touch(old).needsAnchor = true;
+  }
+
+  /** The block's own columns get later ids when another client adds a column before the commit. */
+  private View.Source renumbered(View.Source source) {
+    TableSchema table = draft.find(source.table());
+    if (table == null || table.isView()) {
+      return source;
+    }
+    int firstNewId = draft.firstNewId(table);
+    Map<String, Integer> own =
+        table.columns().stream()
+            .filter(column -> column.id() >= firstNewId)
+            .collect(Collectors.toMap(Column::name, Column::id));
+    return new View.Source(
+        source.writtenAs(),
+        source.table(),
+        source.columns().stream()
+            .map(input ->
+                new View.Input(
+                    own.getOrDefault(input.name(), input.id()), input.name(), input.used()))
+            .toList());
   }
 
   void rename(SchemaChange.RenameView request) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public final class Block {
   private static final int BYTES_PER_CORRECTED_VALUE = 32;
 
   /** How far the block had got at a savepoint. */
-  record Position(int changes, long stagedWrites) {}
+  record Position(int changes, long stagedWrites, int seenNames) {}
 
   /** A change, with what it and all before it count against the limits. */
   private record Entry(SchemaChange change, int definitions, long rowBytes, long memory) {}
@@ -78,6 +79,7 @@ public final class Block {
   /** The texts that {@code system.changes} will show, each with the number of changes after it. */
   private final SequencedMap<String, Integer> statements = new LinkedHashMap<>();
 
+  /** In the order in which the block first used their names. */
   private List<SeenTable> seen = List.of();
 
   /** A lone statement is decided only when its turn comes. */
@@ -175,7 +177,10 @@ public final class Block {
     memory = memory == null ? connection.reserve(of.name()) : memory;
     memory.charge(Math.max(0, entry.memory() - memory.held()));
     entries.add(entry);
-    seen = changed.seen();
+    SequencedMap<String, SeenTable> byName = new LinkedHashMap<>();
+    Stream.concat(seen.stream(), changed.seen().stream())
+        .forEach(each -> byName.put(each.name(), each));
+    seen = List.copyOf(byName.values());
     draft = changed;
   }
 
@@ -365,7 +370,7 @@ public final class Block {
   }
 
   Position position() {
-    return new Position(entries.size(), staged.writes());
+    return new Position(entries.size(), staged.writes(), isEmpty() ? 0 : seen.size());
   }
 
   /** Returns false, and changes nothing, if rows were staged since for a table that stays. */
@@ -374,6 +379,7 @@ public final class Block {
       return false;
     }
     entries.subList(position.changes(), entries.size()).clear();
+    seen = List.copyOf(seen.subList(0, position.seenNames()));
     statements.values().removeIf(changes -> changes > position.changes());
     draft = null;
     if (isEmpty()) {

@@ -6,8 +6,12 @@ import io.tallow.model.expression.Expression;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.syntax.Into;
+import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,22 +23,43 @@ import java.util.List;
 public record InsertSelect(Relation rows, Targets targets, List<TableSchema> read) {
   public static InsertSelect bind(
       Context context, Tables tables, ColumnIds ids, Statement.InsertQuery insert) {
+    if (insert.query().body() instanceof Body.Values listed
+        && insert.query().equals(Query.of(listed))) {
+      return ofValues(context, tables, ids, insert.into(), listed.rows());
+    }
     Relation given = QueryBinder.bind(context, tables, ids, insert.query());
     List<TableSchema> read = tables.named();
     TableSchema table = tables.stored(insert.into().table(), Backend.Access.WRITE);
     Targets targets =
         new Targets(table, insert.into(), given.columns().size(), context.startTime());
-    if (given.columns().size() != targets.columns().size()) {
-      throw Errors.syntax(
-          "INSERT has %d values for %d columns"
-              .formatted(given.columns().size(), targets.columns().size()));
-    }
     Binder binder = new Binder(context, Relation.oneRow(), "INSERT");
-    List<Expression> values = new ArrayList<>();
-    for (Relation.Named column : given.columns()) {
-      values.add(Targets.assign(binder, column.syntax(), targets.columns().get(values.size())));
-    }
+    List<Expression> values =
+        assign(
+            binder, given.columns().stream().<Syntax>map(Relation.Named::syntax).toList(), targets);
     return new InsertSelect(Relation.of(given.node(), given.names(), values), targets, read);
+  }
+
+  /** Each value takes its type from its column, and not from the other rows. */
+  private static InsertSelect ofValues(
+      Context context, Tables tables, ColumnIds ids, Into into, List<List<Syntax>> rows) {
+    TableSchema table = tables.stored(into.table(), Backend.Access.WRITE);
+    var targets = new Targets(table, into, rows.getFirst().size(), context.startTime());
+    Relation given =
+        new SetOperations(new Scope(context, tables, ids, null, Relation.oneRow(), null))
+            .values(binder -> rows.stream().map(row -> assign(binder, row, targets)).toList());
+    return new InsertSelect(given, targets, tables.named());
+  }
+
+  private static List<Expression> assign(Binder binder, List<Syntax> row, Targets targets) {
+    if (row.size() != targets.columns().size()) {
+      throw Errors.syntax(
+          "INSERT has %d values for %d columns".formatted(row.size(), targets.columns().size()));
+    }
+    List<Expression> values = new ArrayList<>();
+    for (Syntax value : row) {
+      values.add(Targets.assign(binder, value, targets.columns().get(values.size())));
+    }
+    return values;
   }
 
   /** Refuses what is wrong with the values that are known before the query runs. */

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -110,8 +111,13 @@ record SetOperations(Scope scope) {
   }
 
   Relation bind(Body.Values values) {
+    return values(binder -> unified(binder, values.rows(), "VALUES"));
+  }
+
+  /** A list of rows, which the function must bind so that each column has one type. */
+  Relation values(Function<Binder, List<List<Expression>>> binding) {
     Clause clause = new Clause(scope.inner(Relation.oneRow()));
-    List<List<Expression>> rows = unified(clause.binder("VALUES"), values.rows(), "VALUES");
+    List<List<Expression>> rows = binding.apply(clause.binder("VALUES"));
     List<String> names =
         IntStream.rangeClosed(1, rows.getFirst().size()).mapToObj(i -> "column" + i).toList();
     List<Column> columns = scope.ids().like(rows.getFirst());

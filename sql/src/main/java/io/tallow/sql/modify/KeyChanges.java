@@ -1,8 +1,8 @@
 package io.tallow.sql.modify;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
@@ -51,7 +51,7 @@ record KeyChanges(Session session, TableSchema table, List<Column> assigned) {
     newKeys.removeAll(updates.keySet());
     return Edits.existing(session, table, newKeys)
         .thenCompose(taken -> taken.isEmpty() ? completedFuture(taken) : refuse(updates))
-.thenApply(_ -> {
+        .thenApply(_ -> {
           List<Correction.Edit> edits = new ArrayList<>();
           updates.forEach(
               (key, edit) -> edits.add(Edits.edit(table, key, edit.before(), moved.get(key))));
@@ -65,9 +65,14 @@ record KeyChanges(Session session, TableSchema table, List<Column> assigned) {
     Set<RowKey> read = new LinkedHashSet<>(updates.keySet());
     read.removeIf(key -> requireNonNull(updates.get(key)).before() == null);
     var locks = new RowLocks(session, table);
-    CompletableFuture<?> locked = locks.apply() ? locks.requireForChange(read) : completedFuture(read);
-    return locked.thenCompose(_ -> Edits.existing(session, table, read)).thenApply(left -> {
-      throw left.equals(read) ? Constraints.duplicateIn(table.keyName()) : RowLocks.readTooEarly();
-    });
+    CompletableFuture<?> locked =
+        locks.apply() ? locks.requireForChange(read) : completedFuture(read);
+    return locked
+        .thenCompose(_ -> Edits.existing(session, table, read))
+        .thenApply(left -> {
+          throw left.equals(read)
+              ? Constraints.duplicateIn(table.keyName())
+              : RowLocks.readTooEarly();
+        });
   }
 }

@@ -151,6 +151,7 @@ record Updates(
             locks.requireForChange(rows.stream().map(row -> RowKey.of(key, row::get)).toList()));
   }
 
+  /** Only a leader of 0.5.0 reports this count. A later one counts again as it commits. */
   private CompletableFuture<Effect> emptying() {
     TableSchema table = bound.table();
     var count =

@@ -49,6 +49,8 @@ final class InsertParser {
           }
         }
         query = Query.of(Body.Select.ofAll(row, null));
+      } else if (rows.size() > 1 && tookQuery(start)) {
+        query = Query.of(new Body.Values(rows));
       }
     } else if (queries.atQuery()) {
       query = Parser.query(tokens);
@@ -60,7 +62,7 @@ final class InsertParser {
     int given =
         !columns.isEmpty()
             ? columns.size()
-            : query == null ? rows.getFirst().size() : widthOf(query);
+            : query == null || rows.size() > 1 ? rows.getFirst().size() : widthOf(query);
     Into.OnConflict merge =
         conflict == null || !returning.isEmpty() ? null : asMerge(conflict, alias, columns, given);
     Into into = new Into(table, columns, merge);

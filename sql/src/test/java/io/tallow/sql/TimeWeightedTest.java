@@ -40,6 +40,7 @@ class TimeWeightedTest {
           integral(power, time) @ AND farm = 'absent' @ null
           duration_where(power > 100, time), duration_where(power > 900, time) @ `` @ 01:50:00|00:00:00
           duration_where(power >= 0, time) @ AND power IS NOT NULL GROUP BY power ORDER BY power @ 00:10:00 01:50:00
+          integral(power * CASE WHEN extract(hour FROM time) < 9 THEN 2 ELSE 1 END, time, INTERVAL '1 minute', 'locf') FILTER (WHERE power >= 0) @ `` @ 31000
           counter_increase(power, time), counter_increase(energy, time) @ `` @ 200|0
           time_weighted_avg(power, time, 'locf') FILTER (WHERE power > 0) @ `` @ 200
           time_weighted_avg(power, time) OVER (ORDER BY time) @ `` @ 0 100
@@ -145,7 +146,13 @@ class TimeWeightedTest {
           fleet, LATERAL (VALUES (time::date)) v (day) WHERE day = '2024-07-01' @ time >= start
           fleet WHERE (SELECT works FROM (VALUES (current_date, true)) days (day, works) WHERE day = time::date) @ time >= start
           (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time IS NULL OR h.time < END) s @ time >= start
-          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h ON h.time = f.time WHERE coalesce(h.power, -1) >= 0) s @ no plain end
+          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h ON h.time = f.time WHERE coalesce(h.power, -1) >= 0) s @ time >= start
+          fleet WHERE time IN (SELECT time FROM fleet WHERE time < START) AND time < END @ time >= start
+          fleet f WHERE NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND time >= START) @ time >= start
+          fleet f, LATERAL (SELECT FROM fleet WHERE time = f.time AND time < START LIMIT 1) h @ time >= start
+          (SELECT DISTINCT f.*, h.power AS other FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s WHERE other >= 0 @ no plain end
+          (SELECT f.* FROM fleet f ASOF JOIN (SELECT * FROM fleet WHERE time < START) p ON p.time >= f.time) s @ no plain end
+          (SELECT * FROM fleet EXCEPT SELECT * FROM fleet WHERE time >= START) s @ no plain end
           (SELECT f.* FROM fleet f ASOF JOIN fleet p ON p.time <= f.time WHERE p.time < END) s @ no plain end
           (SELECT *, row_number() OVER (ORDER BY time) AS n FROM fleet) s WHERE n <= 2 @ no plain end
           (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n > 2 @ no plain end

@@ -1,5 +1,6 @@
 package io.tallow.acceptance.sql;
 
+import static io.tallow.acceptance.sql.MinuteModel.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -10,34 +11,43 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares random time-series queries with a model that goes through the rows minute by minute.
- * Each query reads its rows through some wrapping, and is itself wrapped, which must change
- * nothing.
+ * Compares random time-series queries with {@link MinuteModel}. Each query reads its rows through
+ * some wrapping, and is itself wrapped, which must change nothing. {@code -Dtallow.seed} gives
+ * other rows and queries, and {@code -Dtallow.queries} more.
  */
 class WrappedQueriesTest extends InDatabase {
   private static final Instant START = Instant.parse("2025-01-06T00:00:00Z");
-  private static final int MINUTES = 600;
-  private static final int QUERIES = 240;
+  private static final long SEED = Long.getLong("tallow.seed", 8);
+  private static final int QUERIES = Integer.getInteger("tallow.queries", 240);
+  private static final Pattern RANGE = Pattern.compile("RANGE(?:\\((.*?)\\))?");
+  private static final String HALF_HOUR = "time_bucket_gapfill('30 minutes', time, %s, %s)";
+  private static final String STATES =
+      "INSERT INTO states VALUES (0, 'off'), (1, 'idle'), (2, 'on')";
   private static final String COLUMNS = "time, farm, turbine, power, status";
 
-  private record Row(int minute, String farm, String turbine, Integer power, int status) {}
-
   /**
-   * Gives the fleet's rows, later by some minutes. RANGE stands for conditions on the fleet's time.
+   * Gives the fleet's rows, later by some minutes. RANGE stands for conditions on the fleet's time,
+   * and RANGE(x) for the same conditions on x.
+   *
+   * @param hidesRange whether a time-weighted aggregate may refuse it, though never get it wrong
    */
-  private record Source(String sql, int shift) {
+  private record Source(String sql, int shift, boolean hidesRange) {
     Source(String sql) {
-      this(sql, 0);
+      this(sql, 0, false);
+    }
+
+    static Source hidingRange(String sql) {
+      return new Source(sql, 0, true);
     }
   }
 
@@ -62,23 +72,30 @@ class WrappedQueriesTest extends InDatabase {
           new Source("SELECT * FROM minutes WHERE RANGE"),
           new Source(
               "SELECT time + INTERVAL '2 hours' AS time, farm, turbine, power, status FROM fleet WHERE RANGE",
-              120));
+              120,
+              false),
+          new Source("SELECT * FROM large_fleet WHERE turbine LIKE 't%' AND RANGE"),
+          new Source("SELECT COLUMNS FROM fleet JOIN large_assets USING (turbine) WHERE RANGE"),
+          new Source(
+              "SELECT a.* FROM fleet a LEFT JOIN fleet b USING (farm, turbine, time) WHERE RANGE(b.time)"),
+          new Source(
+              "SELECT a.* FROM fleet a LEFT JOIN (SELECT * FROM fleet WHERE RANGE) b USING (farm, turbine, time) WHERE b.status >= 0"),
+          new Source(
+              "SELECT COLUMNS FROM (SELECT *, 'none' AS state FROM fleet WHERE farm = 'b' UNION ALL SELECT *, status::text FROM fleet WHERE farm <> 'b') u WHERE RANGE"),
+          new Source(
+              "SELECT * FROM (SELECT * FROM fleet WHERE time < SEAM UNION ALL SELECT * FROM fleet WHERE time >= SEAM) u WHERE RANGE"),
+          Source.hidingRange(
+              "SELECT COLUMNS FROM (SELECT DISTINCT *, date_trunc('minute', time) AS minute FROM fleet) d WHERE RANGE(minute)"),
+          Source.hidingRange(
+              "SELECT COLUMNS FROM (SELECT *, max(time) OVER (PARTITION BY time) AS same FROM fleet) w WHERE RANGE(same)"));
 
-  private final Random random = new Random(8);
-  private final List<Row> rows = new ArrayList<>();
+  private final Random random = new Random(SEED);
+  private final MinuteModel model = new MinuteModel(random);
   private final List<String> differences = new ArrayList<>();
   private int views;
 
   @BeforeEach
   void addRows() throws SQLException {
-    for (String series : List.of("a t1 40", "a t2 12", "b t1 6", "b t3 2", "c t4 1")) {
-      String[] parts = series.split(" ", -1);
-      for (int minute :
-          random.ints(0, MINUTES).distinct().limit(Integer.parseInt(parts[2])).sorted().toArray()) {
-        Integer power = random.nextInt(5) == 0 ? null : random.nextInt(100);
-        rows.add(new Row(minute, parts[0], parts[1], power, random.nextInt(3)));
-      }
-    }
     for (String statement :
         List.of(
             "SET TIME ZONE 'UTC'",
@@ -86,12 +103,19 @@ class WrappedQueriesTest extends InDatabase {
             "CREATE TABLE assets (turbine TEXT PRIMARY KEY, one FLOAT8)",
             "INSERT INTO assets SELECT 't' || n, 1 FROM generate_series(1, 5) n",
             "CREATE TABLE states (status BIGINT PRIMARY KEY, name TEXT)",
-            "INSERT INTO states VALUES (0, 'off'), (1, 'idle'), (2, 'on')",
-            rows.stream()
+            STATES,
+            model.rows.stream()
                 .map(row ->
                     "(%s, '%s', '%s', %s, %d)"
-                        .formatted(at(row.minute), row.farm, row.turbine, row.power, row.status))
+                        .formatted(
+                            at(row.minute()), row.farm(), row.turbine(), row.power(), row.status()))
                 .collect(Collectors.joining(", ", "INSERT INTO fleet VALUES ", "")),
+            // These are too large to be read first, or to be sent to the storage nodes.
+            "CREATE TABLE large_fleet (LIKE fleet INCLUDING ALL)",
+            "INSERT INTO large_fleet SELECT * FROM fleet UNION ALL SELECT %s + n * INTERVAL '0.6 s', 'a', 'x' || n %% 9, n, 0 FROM generate_series(1, 60000) n"
+                .formatted(at(0)),
+            "CREATE TABLE large_assets (added TIMESTAMPTZ PRIMARY KEY, turbine TEXT, one FLOAT8)",
+            "INSERT INTO large_assets SELECT to_timestamp(n), 't' || n, 1 FROM generate_series(1, 110000) n",
             "CREATE MATERIALIZED VIEW minutes AS SELECT date_bin('1 minute', time) AS time, farm, turbine, max(power) AS power, max(status) AS status FROM fleet GROUP BY 1, 2, 3")) {
       run(statement);
     }
@@ -99,7 +123,10 @@ class WrappedQueriesTest extends InDatabase {
 
   @AfterEach
   void allAgreed() {
-    assertThat(differences.stream().limit(6)).as("%d differ", differences.size()).isEmpty();
+    long failed = differences.stream().filter(each -> each.contains("failed: ")).count();
+    assertThat(differences.stream().limit(6))
+        .as("%d wrong and %d failed with seed %d", differences.size() - failed, failed, SEED)
+        .isEmpty();
   }
 
   @Test
@@ -109,7 +136,7 @@ class WrappedQueriesTest extends InDatabase {
       int from = random.nextInt(MINUTES);
       int to = from + 1 + random.nextInt(200);
       String method = pick("locf", "linear", "counter");
-      String key = pick("farm", "turbine", "status::text");
+      String key = pick("farm", "turbine", "status::text", HALF_HOUR);
       boolean isFiltered = random.nextBoolean();
       boolean isJoined = random.nextBoolean();
       boolean nullIsZero = random.nextBoolean();
@@ -119,66 +146,41 @@ class WrappedQueriesTest extends InDatabase {
           method.equals("counter")
               ? "counter_increase(%s, time)".formatted(value)
               : "integral(%s, time, INTERVAL '1 minute', '%s')".formatted(value, method);
-      Map<String, Double> expected = new HashMap<>();
-      Function<Row, String> keyOf =
-          row ->
-              key.equals("farm") ? row.farm : key.equals("turbine") ? row.turbine : "" + row.status;
-      within(from, to).forEach(row -> expected.put(keyOf.apply(row), null));
-      rows.stream()
-          .filter(row -> (nullIsZero || row.power != null) && !(isFiltered && row.status == 1))
-          .collect(Collectors.groupingBy(row -> row.farm + row.turbine))
-          .forEach((_, samples) -> weigh(samples, from, to, method, keyOf, expected));
-      check(
+      Map<String, Double> expected =
+          model.weighed(
+              row -> (nullIsZero || row.power() != null) && !(isFiltered && row.status() == 1),
+              from,
+              to,
+              method,
+              (row, minute) ->
+                  switch (key) {
+                    case "farm" -> row.farm();
+                    case "turbine" -> row.turbine();
+                    case HALF_HOUR -> "" + (minute / 30 * 30 + source.shift);
+                    default -> "" + row.status();
+                  });
+      String sql =
           "SELECT %s AS k, %s %s AS v %s FROM SOURCE %s WHERE RANGE GROUP BY 1"
               .formatted(
-                  key,
+                  key.formatted(at(from + source.shift), at(to + source.shift)),
                   aggregate,
                   isFiltered ? "FILTER (WHERE status <> 1)" : "",
                   pick("", "", ", count(*)"),
                   // Like a large table, LIKE keeps the join on the gateway.
                   isJoined
-                      ? "JOIN assets x (id, one) ON id " + pick("=", "LIKE") + " turbine"
-                      : ""),
-          key,
-          source,
-          from,
-          to,
-          expected);
-    }
-  }
-
-  private static void weigh(
-      List<Row> samples,
-      int from,
-      int to,
-      String method,
-      Function<Row, String> keyOf,
-      Map<String, Double> totals) {
-    for (int i = 0; i < samples.size(); i++) {
-      Row sample = samples.get(i);
-      Row next = i + 1 < samples.size() ? samples.get(i + 1) : null;
-      double rise = i == 0 ? 0 : powerOf(sample) - powerOf(samples.get(i - 1));
-      int end = next != null ? next.minute : method.equals("linear") ? sample.minute + 1 : to;
-      for (int minute = Math.max(from, sample.minute); minute < Math.min(to, end); minute++) {
-        double amount =
-            switch (method) {
-              case "locf" -> powerOf(sample);
-              case "counter" -> minute > sample.minute ? 0 : rise < 0 ? powerOf(sample) : rise;
-              default ->
-                  next == null
-                      ? 0
-                      : powerOf(sample)
-                          + (powerOf(next) - powerOf(sample))
-                              * (minute + 0.5 - sample.minute)
-                              / (next.minute - sample.minute);
-            };
-        totals.merge(keyOf.apply(sample), amount, Double::sum);
+                      ? pick(
+                          "JOIN assets x (id, one) ON id = turbine",
+                          "JOIN assets x (id, one) ON id LIKE turbine",
+                          "JOIN large_assets x (added, id, one) ON id = turbine")
+                      : "");
+      if (key.equals(HALF_HOUR)) {
+        for (int start = from / 30 * 30; start < to; start += 30) {
+          expected.putIfAbsent("" + (start + source.shift), null);
+        }
+        sql = "SELECT %s::text AS k, v FROM (%s) w".formatted(minuteOf("k"), sql);
       }
+      check(sql, key.equals(HALF_HOUR) ? null : key, source, from, to, expected);
     }
-  }
-
-  private static double powerOf(Row row) {
-    return row.power == null ? 0 : row.power;
   }
 
   @Test
@@ -186,36 +188,37 @@ class WrappedQueriesTest extends InDatabase {
     for (int query = 0; query < QUERIES / 2; query++) {
       Source source = SOURCES.get(query % SOURCES.size());
       int from = random.nextInt(MINUTES);
-      int width = 30 + random.nextInt(90);
       int sign = random.nextBoolean() ? 1 : -1;
+      int nearBy = sign * (random.nextBoolean() ? 0 : random.nextInt(1, 20));
+      int farBy = sign * (30 + random.nextInt(90));
       String time = pick("time", "time", "time::text::timestamptz");
-      String near = "at %s %s".formatted(sign < 0 ? "<=" : ">=", time);
+      String near =
+          "at %s %s%s"
+              .formatted(sign < 0 ? "<=" : ">=", time, nearBy == 0 ? "" : " + " + minutes(nearBy));
       String far =
-          "at %s %s + %s"
+          "at %s %s"
               .formatted(
                   sign < 0 ? ">=" : "<=",
-                  time,
-                  pick("INTERVAL '# minutes'", "CASE WHEN farm < 'x' THEN INTERVAL '# minutes' END")
-                      .replace("#", "" + sign * width));
+                  pick(time + " + #", time + " + CASE WHEN farm < 'x' THEN # END", "far")
+                      .replace("#", minutes(farBy)));
       Map<String, Double> expected = new HashMap<>();
-      within(from, from + 200)
+      model
+          .within(from, from + 200)
           .forEach(left -> {
-            int minute = left.minute + source.shift;
+            int minute = left.minute() + source.shift;
             expected.put(
-                left.farm + left.turbine + minute,
-                rows.stream()
-                    .filter(row -> (row.farm + row.turbine).equals("at1"))
-                    .filter(row ->
-                        sign * (row.minute - minute) >= 0 && sign * (row.minute - minute) <= width)
-                    .min(Comparator.comparingInt(row -> Math.abs(row.minute - minute)))
-                    .map(row -> (double) row.minute)
-                    .orElse(null));
+                left.farm() + left.turbine() + minute,
+                model.nearest(minute + nearBy, minute + farBy));
           });
       check(
-          "SELECT farm || turbine || %s AS k, %s AS v FROM SOURCE ASOF LEFT JOIN (SELECT time AS at FROM fleet WHERE farm = 'a' AND turbine = 't1') p ON %s WHERE RANGE"
+          "SELECT farm || turbine || %s AS k, %s AS v FROM %s ASOF LEFT JOIN (SELECT time AS at FROM %s WHERE farm = 'a' AND turbine = 't1') p ON %s WHERE RANGE"
               .formatted(
                   minuteOf("time"),
                   minuteOf("at"),
+                  far.endsWith("far") || random.nextBoolean()
+                      ? "(SELECT *, time + %s AS far FROM SOURCE) l".formatted(minutes(farBy))
+                      : "SOURCE",
+                  pick("fleet", "large_fleet"),
                   pick(near + " AND " + far, far + " AND " + near)),
           null,
           source,
@@ -233,29 +236,36 @@ class WrappedQueriesTest extends InDatabase {
       int to = from + 1 + random.nextInt(200);
       int shownFrom = from + random.nextInt(-50, 50);
       int shownTo = to + random.nextInt(-50, 50);
-      boolean holds = random.nextBoolean();
+      String fill = pick("", "locf", "interpolate");
+      String place =
+          pick(
+              "# WHERE",
+              "# WHERE",
+              "# JOIN assets x (id, one) ON id = turbine AND",
+              "(VALUES ('a'), ('b'), ('c')) x (id) LEFT JOIN # ON id = farm AND");
+      boolean keepsSilent = place.contains("LEFT");
       Map<String, Double> expected = new HashMap<>();
-      within(Math.max(from, shownFrom), Math.min(to, shownTo))
-          .collect(Collectors.groupingBy(Row::farm))
-          .forEach((farm, shown) -> {
-            Double value = null;
-            for (int bucket = from / 30; bucket * 30 < to; bucket++) {
-              int wanted = bucket;
-              value =
-                  shown.stream()
-                      .filter(row -> row.minute / 30 == wanted && row.power != null)
-                      .map(WrappedQueriesTest::powerOf)
-                      .reduce(Double::sum)
-                      .orElse(holds ? value : null);
-              expected.put(farm + (bucket * 30 + source.shift), value);
-            }
-          });
+      for (String farm : List.of("a", "b", "c")) {
+        List<MinuteModel.Row> shown =
+            model
+                .within(Math.max(from, shownFrom), Math.min(to, shownTo))
+                .filter(row -> row.farm().equals(farm))
+                .toList();
+        for (int bucket = from / 30;
+            bucket * 30 < to && (keepsSilent || !shown.isEmpty());
+            bucket++) {
+          expected.put(
+              farm + (bucket * 30 + source.shift), MinuteModel.filled(shown, bucket, fill));
+        }
+      }
       check(
-          "SELECT farm || %s AS k, v FROM (SELECT farm, time_bucket_gapfill('30 minutes', time) AS b, %s AS v FROM (SELECT * FROM SOURCE WHERE RANGE) shown WHERE %s GROUP BY 1, 2) g"
+          "SELECT name || %s AS k, v FROM (SELECT %s AS name, time_bucket_gapfill('30 minutes', time) AS b, %s(sum(power)) AS v FROM %s %s GROUP BY 1, 2) g"
               .formatted(
                   minuteOf("b"),
-                  holds ? "locf(sum(power))" : "sum(power)",
-                  range(from + source.shift, to + source.shift)),
+                  keepsSilent ? "id" : "farm",
+                  fill,
+                  place.replace("#", "(SELECT * FROM SOURCE WHERE RANGE) shown"),
+                  range("time", from + source.shift, to + source.shift)),
           null,
           source,
           shownFrom,
@@ -270,15 +280,19 @@ class WrappedQueriesTest extends InDatabase {
       throws SQLException {
     boolean isRangeInside = random.nextBoolean();
     String input =
-        source
-            .sql
-            .replace("COLUMNS", COLUMNS)
-            .replace("RANGE", isRangeInside ? range(from, to) : "true");
+        RANGE
+            .matcher(
+                source.sql.replace("COLUMNS", COLUMNS).replace("SEAM", at(random.nextInt(MINUTES))))
+            .replaceAll(found ->
+                isRangeInside
+                    ? range(Objects.requireNonNullElse(found.group(1), "time"), from, to)
+                    : "true");
     String sql =
         reading(
             input,
             query.replace(
-                "RANGE", isRangeInside ? "true" : range(from + source.shift, to + source.shift)));
+                "RANGE",
+                isRangeInside ? "true" : range("time", from + source.shift, to + source.shift)));
     String chosen = expected.keySet().stream().sorted().findFirst().orElse("");
     int outside = random.nextInt(6);
     if (outside < 3) {
@@ -302,7 +316,11 @@ class WrappedQueriesTest extends InDatabase {
     boolean isInBlock = random.nextInt(5) == 0;
     if (isInBlock) {
       run("BEGIN");
-      run("ALTER TABLE fleet ADD note TEXT");
+      run(
+          pick(
+              "ALTER TABLE fleet ADD note TEXT",
+              "UPDATE assets SET one = 1",
+              "TRUNCATE states; " + STATES));
     }
     List<String> wanted = new ArrayList<>();
     new TreeMap<>(expected).forEach((key, value) -> wanted.add(line(key, value)));
@@ -313,10 +331,12 @@ class WrappedQueriesTest extends InDatabase {
               .map(row -> line(row.get(0), row.get(1)))
               .toList();
       if (!found.equals(wanted)) {
-        differences.add("%s%ngave %s%nfor  %s%n".formatted(sql, found, wanted));
+        differences.add("%s%nover %s%ngave %s%nfor  %s%n".formatted(sql, input, found, wanted));
       }
     } catch (SQLException failure) {
-      differences.add("%s%nfailed: %s%n".formatted(sql, failure.getMessage()));
+      if (!(source.hidesRange && isRangeInside && failure.getMessage().contains("time >= start"))) {
+        differences.add("%s%nover %s%nfailed: %s%n".formatted(sql, input, failure.getMessage()));
+      }
     }
     if (isInBlock) {
       run("ROLLBACK");
@@ -324,11 +344,15 @@ class WrappedQueriesTest extends InDatabase {
   }
 
   /** Puts a query in the place of SOURCE: as a subquery, a view, or a WITH that is used twice. */
-  private String reading(String inner, String outer) throws SQLException {
+  private String reading(String inner, String outer) {
     String name = "s" + views++;
     return switch (random.nextInt(5)) {
       case 0 -> {
-        run("CREATE VIEW %s AS %s".formatted(name, inner));
+        try {
+          run("CREATE VIEW %s AS %s".formatted(name, inner));
+        } catch (SQLException failure) {
+          differences.add("%s%nfailed: %s%n".formatted(inner, failure.getMessage()));
+        }
         yield outer.replace("SOURCE", name);
       }
       case 1, 2 ->
@@ -353,12 +377,12 @@ class WrappedQueriesTest extends InDatabase {
             : null);
   }
 
-  private Stream<Row> within(int from, int to) {
-    return rows.stream().filter(row -> row.minute >= from && row.minute < to);
+  private String range(String time, int from, int to) {
+    return "%s >= %s AND %s < %s".formatted(time, bound(from), time, bound(to));
   }
 
-  private String range(int from, int to) {
-    return "time >= %s AND time < %s".formatted(bound(from), bound(to));
+  private static String minutes(int count) {
+    return "INTERVAL '" + count + " minutes'";
   }
 
   private String bound(int minute) {

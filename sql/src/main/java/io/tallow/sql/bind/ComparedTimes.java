@@ -8,18 +8,14 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the times of other tables that a query compares with one table's exact time. */
 final class ComparedTimes {
   private final Node.Table table;
-  private final Map<Column, List<Expression>> sources = new HashMap<>();
   private final Set<Column> compared = new HashSet<>();
 
   private ComparedTimes(Node.Table table) {
@@ -29,11 +25,8 @@ final class ComparedTimes {
   /** Each is a table and one of its columns. */
   static List<Projection> in(Node rows, Node.Table table) {
     var search = new ComparedTimes(table);
-    Nodes.forEachSource(
-        rows,
-        (column, value) ->
-            search.sources.computeIfAbsent(column, _ -> new ArrayList<>()).add(value));
     var _ = Nodes.mapExpressions(rows, search::visit);
+    search.compared.addAll(Nodes.withSources(search.compared, rows));
     return search.columnsIn(rows).toList();
   }
 
@@ -44,18 +37,10 @@ final class ComparedTimes {
         && test.left().equals(table.time())
         && test.operation() != Operation.LESS
         && test.operation() != Operation.GREATER_OR_EQUAL) {
-      trace(test.right());
+      compared.addAll(Expressions.columns(List.of(test.right())));
     }
     value.children().forEach(this::visit);
     return value;
-  }
-
-  private void trace(Expression value) {
-    for (Column column : Expressions.columns(List.of(value))) {
-      if (compared.add(column)) {
-        sources.getOrDefault(column, List.of()).forEach(this::trace);
-      }
-    }
   }
 
   private Stream<Projection> columnsIn(Node node) {

@@ -36,10 +36,10 @@ final class FromBinder {
   private static Relation item(Scope scope, Scope lateral, From from, ListingConditions where) {
     return switch (from) {
       case From.Table(TableName name, boolean qualified) ->
-          table(scope, name, qualified, where.on(name)).as(name, List.of());
+          GapFilling.asSource(table(scope, name, qualified, where.on(name))).as(name, List.of());
       case From.Subquery inner -> {
         Relation rows = QueryBinder.bind(inner.lateral() ? lateral : scope, inner.query());
-        yield Relation.of(rows.node(), rows.names(), rows.values());
+        yield GapFilling.asSource(Relation.of(rows.node(), rows.names(), rows.values()));
       }
       case From.Function function ->
           function(lateral, function, new Name(function.call().name(), true));

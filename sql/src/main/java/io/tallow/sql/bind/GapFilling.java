@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Copies;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
@@ -104,6 +105,24 @@ final class GapFilling {
     }
   }
 
+  /**
+   * Marks where a view or a subquery starts, so that its joins count as no part of the next FROM.
+   */
+  static Relation asSource(Relation rows) {
+    return Nodes.any(
+            rows.node(),
+            step ->
+                step instanceof Node.Join join
+                    && join.conditions().stream().anyMatch(GapFilling::limitsTime))
+        ? rows.over(new Node.Compute(rows.node(), Map.of()))
+        : rows;
+  }
+
+  private static boolean limitsTime(Expression condition) {
+    Comparison test = Comparison.of(condition);
+    return test != null && !test.isEquality() && test.left().type().isTimestamp();
+  }
+
   /** What is demanded of every row that has a time. */
   private Demanded rangeIn(Node from, Expression time) {
     return switch (from) {
@@ -123,8 +142,8 @@ final class GapFilling {
             ? inner
             : new Demanded(TimeRange.ALL, own.intersect(inner.whole()));
       }
-      case Node.Compute compute ->
-          rangeIn(compute.input(), Expressions.replace(time, compute.values()));
+      case Node.Compute(Node input, var values) ->
+          new Demanded(TimeRange.ALL, rangeIn(input, Expressions.replace(time, values)).whole());
       case Node.Let let -> rangeIn(let.body(), time);
       case Node.Top top when top.keepsAll() -> rangeIn(top.input(), time);
       default -> new Demanded(TimeRange.ALL, TimeRange.ALL);

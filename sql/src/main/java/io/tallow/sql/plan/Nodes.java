@@ -6,6 +6,7 @@ import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -153,6 +154,19 @@ public final class Nodes {
    */
   public static void forEachSource(Node tree, BiConsumer<Column, Expression> action) {
     forEachSource(tree, new HashMap<>(), action);
+  }
+
+  /** Some columns, and all from which a tree computes them. */
+  public static Set<Column> withSources(Set<Column> columns, Node tree) {
+    List<Map.Entry<Column, Expression>> sources = new ArrayList<>();
+    forEachSource(tree, (column, value) -> sources.add(Map.entry(column, value)));
+    Set<Column> all = new HashSet<>(columns);
+    for (var each : sources.reversed()) {
+      if (all.contains(each.getKey())) {
+        Expressions.addColumns(each.getValue(), all);
+      }
+    }
+    return all;
   }
 
   private static void forEachSource(

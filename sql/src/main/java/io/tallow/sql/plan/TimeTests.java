@@ -134,11 +134,23 @@ final class TimeTests {
 
   /** Whether a test anywhere in an expression asks when a row is from. */
   boolean picksTimes(Expression value) {
-    return innermost(value, origins::containsKey).stream()
-        .anyMatch(test -> {
-          Expression nullable = Expressions.operandOf(Operation.IS_NULL, test);
-          return nullable == null ? isOfTimeAlone(test) : blanks(nullable);
-        });
+    return innermost(value, origins::containsKey).stream().anyMatch(this::decidesByTime);
+  }
+
+  /** Whether a condition is such a test, or joins one to others. */
+  private boolean decidesByTime(Expression condition) {
+    Expression nullable = Expressions.operandOf(Operation.IS_NULL, condition);
+    if (nullable != null) {
+      return blanks(nullable);
+    }
+    List<Expression> parts = conditionsIn(condition);
+    return parts.isEmpty()
+        ? isOfTimeAlone(condition)
+        : parts.stream().anyMatch(this::decidesByTime);
+  }
+
+  private static List<Expression> conditionsIn(Expression value) {
+    return value.children().stream().filter(each -> each.type() == ValueType.BOOLEAN).toList();
   }
 
   /** Whether a value is null at some times because of a test of the time, as under a FILTER. */
@@ -150,7 +162,9 @@ final class TimeTests {
       return blanks(arguments.getLast());
     }
     return arguments.stream().anyMatch(this::blanks)
-        || (operation == Operation.CASE && mayGiveNull(value) && picksTimes(value));
+        || (operation == Operation.CASE
+            && mayGiveNull(value)
+            && conditionsIn(value).stream().anyMatch(this::decidesByTime));
   }
 
   private static boolean mayGiveNull(Expression value) {

@@ -34,16 +34,21 @@ final class UnionRange {
 
   private final List<Branch> branches;
   private final List<Bound> bounds = new ArrayList<>();
-  private boolean endsUnevenly;
+  private final boolean startsUnevenly;
+  private final boolean endsUnevenly;
 
   UnionRange(List<Branch> branches) {
     this.branches = branches;
-    addCommonBounds(false);
-    addCommonBounds(true);
+    startsUnevenly = addCommonBounds(false);
+    endsUnevenly = addCommonBounds(true);
   }
 
   List<Bound> bounds() {
     return bounds;
+  }
+
+  boolean startsUnevenly() {
+    return startsUnevenly;
   }
 
   boolean endsUnevenly() {
@@ -61,7 +66,8 @@ final class UnionRange {
     return all.size() == 1 ? all.iterator().next() : Set.of(all);
   }
 
-  private void addCommonBounds(boolean ofEnd) {
+  /** Returns whether some branch has a bound on this side that another lacks. */
+  private boolean addCommonBounds(boolean ofEnd) {
     Map<Set<Object>, Set<Set<Edge>>> outerByChoice = new HashMap<>();
     Set<Edge> beforeSeams = new HashSet<>();
     for (Branch branch : branches) {
@@ -88,7 +94,7 @@ final class UnionRange {
     }
     branches.forEach(branch ->
         branch.bounds.stream().filter(each -> isCommon.test(each.edge())).forEach(bounds::add));
-    endsUnevenly |= ofEnd && outer.size() > 1;
+    return outer.size() > 1;
   }
 
   private boolean isSeam(Branch branch, Edge edge) {

@@ -68,7 +68,7 @@ final class WeighedRange {
   /** What is joined to the rows, each with whether it is a scalar subquery. */
   private final IdentityHashMap<Node, Boolean> partners = new IdentityHashMap<>();
 
-  /** Joins that add columns to the rows with the time, and hide none by themselves. */
+  /** Joins that add columns to the rows with the time, from rows that have no part in it. */
   private final List<Map.Entry<Node.Join, Depth>> lookups = new ArrayList<>();
 
   private final List<Node.Top> limits = new ArrayList<>();
@@ -318,6 +318,9 @@ final class WeighedRange {
           !isOnRight
               && !isOneRow(join.right())
               && !TimeTests.innermost(join.right(), times::contains).isEmpty();
+      if (kind == Node.Kind.INNER && !isOnRight) {
+        lookups.add(Map.entry(join.with(join.left(), join.right(), List.of()), depth));
+      }
       walk(join.left(), inner);
       walk(join.right(), inner);
       return;
@@ -331,14 +334,16 @@ final class WeighedRange {
     return new TimeTests(rows, Set.copyOf(Expressions.concat(times, otherTimes)), this::isOfSample);
   }
 
-  /** A lookup hides no row until a condition asks what it has found. */
+  /** An outer join or a subquery hides no row until a condition asks what it has found. */
   private TimeTests checkLookups() {
     TimeTests tests = timeTests();
+    Set<Column> tested = Nodes.withSources(Expressions.columns(conditions.keySet()), rows);
     for (var each : lookups) {
       Node.Join join = each.getKey();
-      Set<Column> asked = Expressions.columns(conditions.keySet());
+      Set<Column> asked = new HashSet<>(tested);
       asked.removeIf(Nodes.of(join).negate().or(Nodes.of(join.left())));
-      if (!asked.isEmpty()) {
+      boolean alwaysFinds = join.right() instanceof Node.Group group && group.keys().isEmpty();
+      if (!asked.isEmpty() || (join.kind() == Node.Kind.INNER && !alwaysFinds)) {
         TimeTests.innermost(join.with(Node.Side.LEFT, Node.ONE_ROW), tests::readsTime)
             .forEach(test -> checkLookup(join, test, asked, each.getValue()));
       }
@@ -356,13 +361,27 @@ final class WeighedRange {
     if (other != null && (excludes || join.kind().showsRight() || isStored(join.right(), other))) {
       hidesRows |= !excludes;
       otherTimes.add(other);
+      if (isLimitedIn(join.right(), other)) {
+        refuseUnlessGrouped(depth);
+      }
     } else if (!join.kind().showsRight()) {
       refuseUnlessGrouped(depth);
     } else if (join.kind() == Node.Kind.LEFT && join.conditions().contains(test)) {
       conditions.putIfAbsent(test, depth);
     } else if (written != null && written.isEquality()) {
+      hidesRows = true;
       otherTimes.addAll(asked);
+    } else {
+      Comparison reach = Comparison.across(test, times::contains);
+      hidesRows |= reach == null || reach.isBelow();
     }
+  }
+
+  /** Whether joined rows are picked by a test of their own time alone. */
+  private static boolean isLimitedIn(Node joined, Column time) {
+    Set<Column> own = Nodes.withSources(Set.of(time), joined);
+    var tests = new TimeTests(joined, own, column -> !own.contains(column));
+    return Nodes.any(joined, step -> Nodes.conditionsOf(step).stream().anyMatch(tests::picksTimes));
   }
 
   /** The column that a condition makes equal to the time itself. */
@@ -520,6 +539,8 @@ final class WeighedRange {
     bounds.addAll(range.bounds());
     choiceOfUnions.addAll(range.choice());
     endsUnevenly |= range.endsUnevenly();
+    // EXCEPT is a grouped union, and its rows end where those of its second branch start.
+    hidesRows |= depth == Depth.GROUPED && range.startsUnevenly();
     if (range.hasParts()) {
       ofUnionsInParts.addAll(union.columns());
     }

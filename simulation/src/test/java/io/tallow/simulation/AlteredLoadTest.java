@@ -21,13 +21,14 @@ final class AlteredLoadTest {
       delimiter = '|',
       textBlock =
           """
-          RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | true  | 503 | []
-          ADD COLUMN "power" BIGINT                               | true  | 503 | []
-          RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | false | 200 | [[null]]
-          ADD COLUMN wind BIGINT                                  | true  | 200 | [[817]]
+          RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | true  | 503 | "Power" | []
+          ADD COLUMN "power" BIGINT                               | true  | 503 | "Power" | []
+          RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | false | 503 | "Power" | []
+          RENAME COLUMN "Power" TO old, ADD COLUMN wind BIGINT    | false | 200 | old     | [[817]]
+          ADD COLUMN wind BIGINT                                  | true  | 200 | "Power" | [[817]]
           """)
   void itsRowsCountAsOlderThanAllChangesOrAsNewerThanAll(
-      String alteration, boolean truncates, int status, String rows) {
+      String alteration, boolean truncates, int status, String column, String rows) {
     stage.stopLoad();
     run("CREATE DATABASE south WITH (regions = 1)");
     run("CREATE TABLE t (time TIMESTAMPTZ, \"Power\" BIGINT, PRIMARY KEY (time))");
@@ -55,7 +56,7 @@ final class AlteredLoadTest {
     loader.resume();
 
     assertThat(stage.await(loaded).status()).isEqualTo(status);
-    assertThat(run("SELECT \"Power\" FROM t")).isEqualTo(rows);
+    assertThat(run("SELECT " + column + " FROM t")).isEqualTo(rows);
   }
 
   private String run(String statement) {

@@ -31,7 +31,7 @@ class LayoutTest {
           entry("storage", Set.of("model", "wire", "disk", "engine")),
           entry("gateway", Set.of("model", "wire", "sql")),
           entry("client", Set.of("model", "sql")),
-          entry("transfer", Set.of("model", "wire", "gateway", "client")),
+          entry("transfer", Set.of("model", "wire", "sql", "gateway", "client")),
           entry("check", Set.of("client")),
           entry("bench", Set.of("model", "wire", "client", "check")),
           entry(

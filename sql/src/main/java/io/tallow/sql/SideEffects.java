@@ -18,6 +18,7 @@ import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Query;
+import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -36,9 +37,14 @@ import org.jspecify.annotations.Nullable;
  * @param ofArguments the query with those texts in place of the calls
  * @param functions by the position of their column
  */
-record SideEffects(Query ofArguments, Map<Integer, String> functions) {
+public record SideEffects(Query ofArguments, Map<Integer, String> functions) {
   private static final String CANCEL = "pg_cancel_backend";
   private static final int MOST_CALLS = 1000;
+
+  /** Whether a text is a query with such calls, which a client must not repeat unasked. */
+  public static boolean areIn(List<Statement> text) {
+    return text.size() == 1 && text.getFirst() instanceof Query query && of(query) != null;
+  }
 
   /** Gives null for a query that makes no such call. */
   static @Nullable SideEffects of(Query query) {

@@ -145,6 +145,32 @@ class ConsoleChartTest extends ConsoleOnCluster {
         "const now = performance.now.bind(performance); performance.now = () => now() + 10000");
   }
 
+  @Test
+  void theLastHourOfAGroupedSubqueryEndsNowOrSaysThatItDoesNot() {
+    page.run(
+        "SELECT * FROM (SELECT date_bin(INTERVAL '1 minute', time) AS minute, avg(v) FROM stopped GROUP BY 1) m WHERE minute > now() - INTERVAL '1 hour'");
+    page.await(
+        "a remark",
+        () ->
+            page.text("#chart-remark")
+                .matches("No data in the last 2.*|The chart ends at its last row.*"));
+  }
+
+  @Test
+  void aChartOfLocalTimesSaysThatItEndsAtItsLastRow() {
+    page.run(
+        "SELECT time AT TIME ZONE 'Asia/Tokyo', v FROM stopped WHERE time > now() - INTERVAL '1 hour'");
+    page.awaitText("#chart-remark", "ends at its last row");
+  }
+
+  @Test
+  void rowsThatALimitCutsOffAreNoOutage() {
+    page.run(
+        "SELECT time, v FROM stopped WHERE time > now() - INTERVAL '1 hour' ORDER BY time LIMIT 5");
+    page.awaitText("#chart-remark", "ends at its last row");
+    assertThat(page.text("#chart-remark")).doesNotContain("No data");
+  }
+
   private Object minutesShown() {
     return page.script(
         "const {min, max} = chart.plot.scales.x; return Math.round((max - min) / 60)");

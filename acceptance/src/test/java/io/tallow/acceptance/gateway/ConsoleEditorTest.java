@@ -36,6 +36,37 @@ class ConsoleEditorTest extends ConsoleOnCluster {
   }
 
   @Test
+  void aLinkToAnotherDatabaseShowsNoResultOfThisOne() throws Exception {
+    root.execute(null, "CREATE DATABASE south WITH (regions = 1)");
+    try {
+      page.run("SELECT v FROM masts");
+      page.awaitText("#result", "7.5");
+      page.script("location.hash = '#sql?db=south&q=SELECT+v+FROM+masts&refresh=5'");
+      page.await("the result to go", () -> !page.text("#result").contains("7.5"));
+    } finally {
+      root.execute(null, "DROP DATABASE south");
+    }
+  }
+
+  @Test
+  void aCancelIsNoQueryToRunAgain() {
+    page.run("SELECT pg_cancel_backend(1)");
+    page.awaitText("#result", "false");
+    assertThat(page.find("#save-csv").isEnabled()).isFalse();
+  }
+
+  @Test
+  void aMaterializedViewShowsItsTtlAndCallsNoTimeAField() throws Exception {
+    root.execute(
+        "north",
+        "CREATE MATERIALIZED VIEW hours WITH (ttl = '9 days') AS SELECT date_trunc('hour', time), max(v) FROM masts GROUP BY 1");
+    page.open("Tables");
+    page.press("tables", "hours");
+    page.awaitText("#table", "kept for 9");
+    assertThat(page.text("#table")).contains("materialized").doesNotContain("field");
+  }
+
+  @Test
   void aStatementTypedOverARunningOneRunsInATabOfItsOwn() {
     page.run(SLOW);
     page.type("#statement", "SELECT 'prompt' AS answer" + Keys.chord(Keys.CONTROL, Keys.ENTER));

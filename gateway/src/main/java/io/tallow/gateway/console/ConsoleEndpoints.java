@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,7 +80,12 @@ public final class ConsoleEndpoints {
       List<String> databases, List<ListedTable> tables, boolean confirmed, String reads) {}
 
   private record ListedTable(
-      String name, long version, int regions, long ttlMillis, List<ListedColumn> columns) {}
+      String name,
+      long version,
+      int regions,
+      boolean materialized,
+      long ttlMillis,
+      List<ListedColumn> columns) {}
 
   private record ListedColumn(String name, String type, ColumnRole role) {}
 
@@ -142,11 +148,15 @@ public final class ConsoleEndpoints {
     if (chosen == null || !readable.contains(chosen)) {
       return new Listing(readable, List.of(), confirmed, reads(call.principal()));
     }
+    var tables = catalog.database(chosen).tables().values();
+    Map<String, Long> ttlsOfViews = new HashMap<>();
+    tables.forEach(table ->
+        table.schema().allRollups().forEach(view -> ttlsOfViews.put(view.name(), view.ttlNanos())));
     return new Listing(
         readable,
-        catalog.database(chosen).tables().values().stream()
+        tables.stream()
             .filter(table -> !StagedName.is(table.schema().name()))
-            .map(ConsoleEndpoints::listed)
+            .map(table -> listed(table, ttlsOfViews))
             .sorted(Comparator.comparing(ListedTable::name))
             .toList(),
         confirmed,
@@ -162,14 +172,15 @@ public final class ConsoleEndpoints {
     return own != null && principal.may(own, Access.READ) ? "own" : "nothing";
   }
 
-  private static ListedTable listed(TableView table) {
+  private static ListedTable listed(TableView table, Map<String, Long> ttlsOfViews) {
     TableSchema schema = table.schema();
     View view = schema.view();
     return new ListedTable(
         schema.name(),
         schema.version(),
         table.routes().size(),
-        TimeUnit.NANOSECONDS.toMillis(schema.ttlNanos()),
+        ttlsOfViews.containsKey(schema.name()),
+        TimeUnit.NANOSECONDS.toMillis(ttlsOfViews.getOrDefault(schema.name(), schema.ttlNanos())),
         view != null
             ? view.outputs().stream()
                 .map(column -> new ListedColumn(column.name(), column.type(), ColumnRole.FIELD))

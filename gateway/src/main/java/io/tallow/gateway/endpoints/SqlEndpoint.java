@@ -15,6 +15,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.SideEffects;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.NewIds;
@@ -135,7 +136,7 @@ public final class SqlEndpoint {
   private CompletableFuture<?> requireQuery(Session session, String statement) {
     return engine
         .parse(session, statement)
-        .thenApply(StatementKind::of)
+        .thenApply(all -> SideEffects.areIn(all) ? StatementKind.OTHER : StatementKind.of(all))
         .thenAccept(kind -> {
           if (kind != StatementKind.QUERY) {
             throw HttpRefusal.notAQuery(kind.name().toLowerCase(Locale.ROOT));

@@ -25,10 +25,11 @@ export function onTurn(listener) {
 }
 
 /** Opens a text in a tab of its own, unless one has it already or is unused. */
-export function openDraft(text) {
+export function openDraft(text, database) {
   const { texts } = drafts;
   const isUnused = (index) => texts[index] === "" && !states[index].running && !states[index].unsettled;
-  const place = [text === "" ? -1 : texts.indexOf(text), texts.findIndex((_, index) => isUnused(index)), texts.length]
+  const isSame = (each, index) => each === text && (states[index].ran?.database ?? database) === database;
+  const place = [text === "" ? -1 : texts.findIndex(isSame), texts.findIndex((_, index) => isUnused(index)), texts.length]
     .find((index) => index >= 0);
   texts[place] = text;
   turnTo(place);

@@ -9,7 +9,7 @@ import { count, duration } from "./format.js";
 import { linesOf, NUMERIC } from "./lines.js";
 import { linked, linkTo } from "./links.js";
 import { listing } from "./listing.js";
-import { save } from "./saving.js";
+import { forgetSaved, save } from "./saving.js";
 import { chooseDatabase, chosenDatabase, onChoice, onSessionEnd, sessionSignal } from "./session.js";
 import { execute, isInconclusive } from "./statement.js";
 
@@ -38,8 +38,8 @@ byId("statement").onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) run();
 };
 
-byId("save-csv").onclick = () => save(currentTab().ran, "csv");
-byId("save-parquet").onclick = () => save(currentTab().ran, "parquet");
+byId("save-csv").onclick = once(() => save(currentTab().ran, "csv"));
+byId("save-parquet").onclick = once(() => save(currentTab().ran, "parquet"));
 byId("share").onclick = share;
 byId("period").onchange = () => { currentTab().seconds = Number(byId("period").value); };
 
@@ -56,7 +56,7 @@ function openLink() {
   const link = linked();
   if (link === null) return;
   chooseDatabase(link.database);
-  openDraft(link.statement);
+  openDraft(link.statement, link.database);
   currentTab().seconds = [...byId("period").options].some(({ value }) => Number(value) === link.seconds) ? link.seconds : 0;
   showTab();
 }
@@ -84,7 +84,7 @@ function refreshIfDue() {
 
 /** Opens a query in a tab of the editor, and runs it unless it is running there. */
 export function propose(query) {
-  openDraft(query);
+  openDraft(query, chosenDatabase());
   location.hash = "sql";
   run();
 }
@@ -93,6 +93,7 @@ export function propose(query) {
 function showTab(isRefresh = false) {
   const { result = null, seconds = 0, isOld = false } = currentTab();
   showOutcome();
+  if (!isRefresh) forgetSaved();
   byId("period").value = seconds;
   columns = result?.columns ?? [];
   showRows(result?.rows ?? [], isRefresh ? undefined : 0);
@@ -167,8 +168,9 @@ async function perform(tab, isRefresh) {
   try {
     const result = await execute(statement, database, signal, { onChange, onRetry: (error) => { waiting = error; } });
     report(...outcomeOf(result, elapsed()));
-    if (result.columns.length > 0) tab.result = result;
-    Object.assign(tab, { unsettled: false, isOld: false, isQuery: !isChange && result.command === "SELECT" });
+    const isOld = isRefresh && result.failed === true;
+    if (result.columns.length > 0 && !isOld) tab.result = result;
+    Object.assign(tab, { unsettled: false, isOld, isQuery: !isChange && result.command === "SELECT" });
   } catch (error) {
     tab.isOld = isRefresh;
     if (signal.aborted) tab.seconds = 0;

@@ -17,6 +17,7 @@ const GAP_STEPS = 2.5;
 /** Across a NULL, any step that lacks a whole point is one. */
 const NULL_GAP_STEPS = 1.5;
 const DOUBLE_DIGITS = 15;
+const ENDS_EARLY = "The chart ends at its last row, which may be older than the present.";
 const THINNED = "Long lines show only their highs, lows and longer gaps. Select less time to see every point.";
 
 /** Gives the lines, a remark on them, and the `extent` of their time axis. There are no lines if a chart would mislead. */
@@ -50,6 +51,7 @@ export function linesOf({ columns, rows, cutBy, asked }) {
   const extent = extentOf(lines, columns[time].type === "timestamp with time zone" ? asked : {});
   const remarks = [
     silenceOf(lines, extent),
+    asked.isRecent && extent !== undefined && extent[1] !== asked.to ? ENDS_EARLY : "",
     total > MOST_LINES ? `The chart shows the first ${MOST_LINES} of ${total} lines.` : "",
     lines.some((line) => line.isThinned) ? THINNED : "",
   ];

@@ -8,7 +8,14 @@ import { sessionSignal } from "./session.js";
 /** The browser must have begun to copy the file by then. */
 const KEPT_MILLIS = 60000;
 
+const GUARDED = " Text that a spreadsheet could take for a formula or a number has got an apostrophe, which tallow import removes.";
+
 let running = null;
+
+/** What was said of one result must not stand beside another. */
+export function forgetSaved() {
+  if (running === null) render(byId("saving"));
+}
 
 /** Runs the query again. The file appears only once it is whole. */
 export async function save({ statement, database }, format) {
@@ -24,7 +31,7 @@ export async function save({ statement, database }, format) {
     const [href, download] = [URL.createObjectURL(file), `${database || "result"}.${format}`];
     element("a", { href, download }).click();
     setTimeout(() => URL.revokeObjectURL(href), KEPT_MILLIS);
-    say(span("faint", `Saved ${bytes(file.size)} as ${download}.`));
+    say(span("faint", `Saved ${bytes(file.size)} as ${download}.${format === "csv" ? GUARDED : ""}`));
   } catch (error) {
     say(running.signal.aborted ? span("faint", "Nothing was saved.") : span("bad", `Nothing was saved: ${reasonOf(error)}`));
   }

@@ -67,7 +67,7 @@ async function underKey(post, isRepeated, signal, onRetry) {
 function timesAsked(reply, statement) {
   const [from, to, now] = (reply.headers.get("Tallow-Times") ?? ",,").split(",").map((time) => new Date(time) / 1000);
   const endsNow = Number.isNaN(to) ? !Number.isNaN(from) && PRESENT.test(statement) : to > now;
-  return { from, to: endsNow ? now : to };
+  return { from, to: endsNow ? now : to, isRecent: PRESENT.test(statement) };
 }
 
 async function read(reply) {

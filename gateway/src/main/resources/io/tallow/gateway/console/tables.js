@@ -89,17 +89,18 @@ function hint() {
     : "Choose a database above.";
 }
 
-function tableCard({ name, version, regions, ttl_millis, columns }) {
-  // Only a view has no regions.
-  const facts = regions === 0 ? ["A view"]
-    : [count(regions, "region"), `version ${version}`, `kept for ${ttl_millis > 0 ? exactDuration(ttl_millis) : "ever"}`];
+function tableCard({ name, version, regions, materialized, ttl_millis, columns }) {
+  const kept = `kept for ${ttl_millis > 0 ? exactDuration(ttl_millis) : "ever"}`;
+  const ofView = materialized ? ["A materialized view", kept] : ["A view"];
+  // Only a view has no regions. Its columns are results, and have no roles.
+  const facts = regions === 0 ? ofView : [count(regions, "region"), `version ${version}`, kept];
+  const roles = regions === 0 ? [] : [column("Role", (each) => each.role)];
   const time = columns.find((each) => each.role === "time");
   return card(name, note(facts.join(" · ")),
     element("div", { className: "actions" },
       time !== undefined && button("Query the last hour", () => propose(lastHour(name, time, columns))),
       button("Show some rows", () => propose(`SELECT * FROM ${quoted(name)} LIMIT 100`))),
-    table([textColumn("Column", (each) => each.name), column("Type", (each) => each.type),
-      column("Role", (each) => each.role)], columns));
+    table([textColumn("Column", (each) => each.name), column("Type", (each) => each.type), ...roles], columns));
 }
 
 /** Each field by minute: a number's mean, or else how many values it had. */

@@ -8,7 +8,10 @@ import java.util.Optional;
 public final class TimesRead {
   private TimesRead() {}
 
-  /** The first scan with a bound on its time from which the query's rows come. */
+  /**
+   * The first scan with a bound on its time from which the query's rows come. There is none behind
+   * a limit, since the rows that it cuts off would look like an outage.
+   */
   public static Optional<ScanPlan> boundedScan(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan ->
@@ -22,8 +25,12 @@ public final class TimesRead {
       case Plan.Filter filter -> boundedScan(filter.input());
       case Plan.Group group -> boundedScan(group.input());
       case Plan.Percentiles groups -> boundedScan(groups.samples());
-      case Plan.Sort sort -> boundedScan(sort.input());
-      case Plan.Limit limit -> boundedScan(limit.input());
+      case Plan.GroupWithScan group ->
+          boundedScan(group.scan()).or(() -> boundedScan(group.group()));
+      case Plan.Weigh weigh -> boundedScan(weigh.input());
+      case Plan.Expand expand -> boundedScan(expand.input());
+      case Plan.ForEachPage each -> boundedScan(each.input());
+      case Plan.Sort sort when sort.keep() == Long.MAX_VALUE -> boundedScan(sort.input());
       case Plan.Window window -> boundedScan(window.input());
       case Plan.FillGaps fill -> boundedScan(fill.input());
       case Plan.Join join -> boundedScan(join.streamed()).or(() -> boundedScan(join.held()));

@@ -1,0 +1,14 @@
+# The console shows untrue things
+
+**Found by** a model-run outside test in a browser.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A live table under `LIMIT 100` had "no data in the last 43.5 min" | `TimesRead` looked through limits | It stops at them |
+| A stopped table looked alive through a grouped subquery or in local time | The axis ended at the last row, in silence | More kinds of plan give their range. Otherwise a note says where the chart ends. |
+| A link to one database showed another's result | A tab was reused by its text alone | Its database must match too |
+| Refresh repeated `pg_cancel_backend` | `/sql/query` took it for a query | It does not |
+| A materialized view had no TTL, and its time was called a field | The listing knew only plain views | It shows the TTL, and no roles for any view |
+| A saved CSV had unexplained apostrophes | Only the manual told of them | The page does too |
+
+**Tests.** `ConsoleChartTest` and `ConsoleEditorTest`, for all but the last.

@@ -1,5 +1,9 @@
 package io.tallow.simulation;
 
+import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.replica.Committed;
+import java.util.HashSet;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Ledger;
 import io.tallow.wire.CatalogDelta;
@@ -32,8 +36,8 @@ final class CommittedCatalog {
   private final Map<Long, Route> routes = new TreeMap<>();
   private final Map<Long, NavigableMap<Long, Long>> epochStarts = new HashMap<>();
   private final NavigableSet<Long> limitsPublishedAt = new TreeSet<>();
+  private final Set<Long> promisedHalves = new HashSet<>();
   private long index;
-  private boolean isSplitting;
 
   CommittedCatalog(World world, Invariant.Violations violations) {
     this.world = world;
@@ -81,15 +85,23 @@ final class CommittedCatalog {
   /** Returns when this epoch of a region was over, or {@code Long.MAX_VALUE}. */
   long endOfEpoch(long regionId, long epoch) {
     // The child of an abandoned split serves before the catalog shows it.
-    if (isSplitting && !epochStarts.containsKey(regionId)) {
-      return Long.MAX_VALUE;
+    if (!epochStarts.containsKey(regionId)) {
+      return promisedHalves.contains(regionId) ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
     Map.Entry<Long, Long> next = epochStarts.get(regionId).higherEntry(epoch);
     return next == null ? Long.MAX_VALUE : next.getValue();
   }
 
-  void noteProcedures(Ledger<?> ledger) {
-    isSplitting = ledger.unfinished().stream().anyMatch(each -> each.type().equals("split_region"));
+  void noteProcedures(Committed committed) {
+    promisedHalves.clear();
+    for (Lease lease : committed.cluster().leases().all()) {
+      for (Region promised : committed.cluster().regions().promisedTo(lease.id())) {
+        if (promised.hidden()) {
+          promisedHalves.add(promised.id());
+        }
+      }
+    }
+    Ledger<?> ledger = committed.ledger();
     if (ledger.unfinished().stream().noneMatch(each -> each.type().equals("alter_database"))) {
       limitsPublishedAt.add(world.nanoTime());
     }

@@ -74,6 +74,18 @@ final class Faults {
     }
   }
 
+  /** Draws a fault that strikes some links, some messages, or hosts one after another. */
+  void injectUneven() {
+    Machine any = pick(cluster.machines());
+    Machine leader = consensus.leaderName().map(world::machine).orElse(any);
+    List<Machine> host = cluster.sameHost(world.random().nextBoolean() ? leader : any);
+    switch (world.random().nextInt(5)) {
+      case 0, 1 -> cutInPart(host);
+      case 2, 3 -> loseLargePackets(host);
+      default -> blackOutUnevenly();
+    }
+  }
+
   /** Crashes the leader between an entry's commit and the messages that follow from it. */
   void afterCommit() {
     if (active && commitsUntilCrash-- == 0) {
@@ -144,6 +156,54 @@ final class Faults {
     if (!few.isEmpty()) {
       cut(few, others);
     }
+  }
+
+  /** Cuts a host from about half of the other nodes, each at its own moment. */
+  private void cutInPart(List<Machine> host) {
+    for (Machine other : cluster.machines()) {
+      if (!host.contains(other) && world.random().nextBoolean()) {
+        within(500, () -> {
+          trace.accept("cut " + cluster.hostOf(host.getFirst()) + " from " + other.address());
+          host.forEach(one -> world.links().cutBothWays(one.address(), other.address()));
+        });
+      }
+    }
+    world.schedule(Duration.ofSeconds(1), () -> later(world.links()::heal));
+  }
+
+  private void loseLargePackets(List<Machine> host) {
+    // The simulated load is light, so its messages are smaller than real ones.
+    int largest = world.random().nextInt(150, 1400);
+    trace.accept(cluster.hostOf(host.getFirst()) + " loses messages over " + largest + " bytes");
+    for (Machine other : cluster.machines()) {
+      if (!host.contains(other)) {
+        host.forEach(one -> world.links().loseLargerThan(largest, one.address(), other.address()));
+      }
+    }
+    world.schedule(Duration.ofSeconds(1), () -> later(world.links()::repair));
+  }
+
+  private void blackOutUnevenly() {
+    int spread = world.random().nextInt(10, 4000);
+    for (String host : cluster.hosts()) {
+      within(spread, () -> {
+        trace.accept("black out " + host);
+        cluster.onHost(host).forEach(Machine::losePower);
+      });
+      world.schedule(
+          Duration.ofMillis(spread),
+          () -> later(() -> cluster.onHost(host).forEach(cluster::bootIfDown)));
+    }
+  }
+
+  private void within(int millis, Runnable fault) {
+    world.schedule(
+        Duration.ofMillis(world.random().nextInt(millis)),
+        () -> {
+          if (active) {
+            fault.run();
+          }
+        });
   }
 
   private void disturb() {

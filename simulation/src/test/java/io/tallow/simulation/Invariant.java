@@ -20,6 +20,10 @@ enum Invariant {
   NO_MIXED_SCHEMA,
   /** A change is in the catalog wholly, once, and exactly if its client is told so (S1). */
   ATOMIC_CHANGES,
+  /** Tables and views show each statement that succeeded once, and nothing of one that failed. */
+  STATEMENTS_TAKE_EFFECT_ONCE,
+  /** Apart from conflicts and cancels, a statement fails exactly if it breaks a constraint. */
+  RIGHT_OUTCOMES,
   /** Each table's regions cover every key exactly once. */
   REGIONS_TILE_KEYS,
   /** Epochs and versions never go back, and an epoch has one owner. */

@@ -167,7 +167,7 @@ final class Operator {
         .forEach(schema -> {
           for (Column column : schema.columns()) {
             String name = column.name();
-            String stem = name.substring(0, name.length() - 1);
+            String stem = name.replaceFirst(".$", "");
             violations.check(
                 Invariant.ATOMIC_CHANGES,
                 !name.startsWith("pair")

@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
@@ -24,6 +26,9 @@ final class Simulation {
   /** Earlier seeds have no look-alikes, so that those that once failed keep their runs. */
   static final long FIRST_SEED_WITH_LOOK_ALIKES = 10_000_001;
 
+  /** The same for the tenants that send SQL, and for uneven faults. */
+  static final long FIRST_SEED_WITH_SQL = 100_000_001;
+
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   final World world;
@@ -36,13 +41,14 @@ final class Simulation {
   final Faults faults;
   private final Links.Observer replyChecks;
   private final LookAlikes lookAlikes;
+  private final List<SqlTenant> tenants = new ArrayList<>();
   private final long seed;
   private boolean loaded = true;
   private int acknowledgedWrites;
   private int checkedAnswers;
 
   /** How much a run did, which two runs of one seed agree on. */
-  record Summary(long events, int acknowledgedWrites, int checkedAnswers, long catalogIndex) {}
+  record Summary(long events, int acknowledgedWrites, int checkedAnswers, int statements, long catalogIndex) {}
 
   Simulation(long seed) {
     world = new World(seed);
@@ -56,11 +62,17 @@ final class Simulation {
     faults = new Faults(world, cluster, consensus, fault -> logger.info("FAULT: {}", fault));
     consensus.afterEachCommit(() -> {
       catalog.apply(cluster.committedSince(catalog.index()));
-      catalog.noteProcedures(cluster.committed().ledger());
+      catalog.noteProcedures(cluster.committed());
       faults.afterCommit();
     });
     this.seed = seed;
     lookAlikes = new LookAlikes(world, cluster, consensus, violations);
+    if (seed >= FIRST_SEED_WITH_SQL) {
+      var sql = new TextClient(world, cluster);
+      for (String database : List.of("east", "west", "coast")) {
+        tenants.add(new SqlTenant(world, violations, sql, database));
+      }
+    }
     var usualChecks = new ReplyChecks(violations);
     replyChecks =
         (node, request, reply, failure) -> {
@@ -97,6 +109,13 @@ final class Simulation {
     if (seed >= FIRST_SEED_WITH_LOOK_ALIKES) {
       repeat(6000, lookAlikes::inject);
     }
+    if (seed >= FIRST_SEED_WITH_SQL) {
+      repeat(world.random().nextInt(2000, 8000), faults::injectUneven);
+    }
+    for (SqlTenant tenant : tenants) {
+      repeat(200, tenant::changeIfIdle);
+      repeat(400, tenant::glance);
+    }
   }
 
   /** Ends the load and the faults. */
@@ -114,6 +133,7 @@ final class Simulation {
     awaitAnswers();
     operator.createTables();
     awaitAnswers();
+    awaitTenants(SqlTenant::createTables);
 
     repeat(
         80,
@@ -145,7 +165,7 @@ final class Simulation {
   }
 
   Summary summary() {
-    return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, catalog.index());
+    return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, tenants.stream().mapToInt(SqlTenant::successes).sum(), catalog.index());
   }
 
   private void countWrite(boolean acknowledged) {
@@ -212,6 +232,16 @@ final class Simulation {
         eventually(() -> "table " + table.id() + " does not serve", () -> serves(table));
       }
     }
+    awaitTenants(SqlTenant::audit);
+  }
+
+  private void awaitTenants(Consumer<SqlTenant> task) {
+    tenants.forEach(task);
+    violations.check(
+        Invariant.EVERYTHING_FINISHES,
+        world.runUntil(() -> tenants.stream().allMatch(SqlTenant::isIdle), RECOVERY_LIMIT),
+        tenants::toString);
+    violations.throwFirst();
   }
 
   /** A test's own tables get no rows from this load. */

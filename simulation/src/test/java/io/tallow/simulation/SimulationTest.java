@@ -32,6 +32,20 @@ final class SimulationTest {
   }
 
   @Test
+  void theyHoldForSqlUnderUnevenFaultsToo() {
+    long first = Simulation.FIRST_SEED_WITH_SQL;
+    assertThat(failuresOf(LongStream.range(first, first + 40))).isEmpty();
+  }
+
+  @Test
+  void aSeedWithSqlReproducesItsRun() {
+    Simulation.Summary first = new Simulation(Simulation.FIRST_SEED_WITH_SQL).run();
+
+    assertThat(new Simulation(Simulation.FIRST_SEED_WITH_SQL).run()).isEqualTo(first);
+    assertThat(first.statements()).isPositive();
+  }
+
+  @Test
   void seedsThatOnceFailedPass() {
     assertThat(failuresOf(LongStream.of(ONCE_FAILED))).isEmpty();
   }

@@ -88,7 +88,7 @@ final class Stage {
     client = new RowClient(world, violations, new RowHistory(world, violations, catalog));
     consensus.afterEachCommit(() -> {
       catalog.apply(cluster.committedSince(catalog.index()));
-      catalog.noteProcedures(cluster.committed().ledger());
+      catalog.noteProcedures(cluster.committed());
       List.copyOf(triggers).stream()
           .filter(BooleanSupplier::getAsBoolean)
           .forEach(triggers::remove);

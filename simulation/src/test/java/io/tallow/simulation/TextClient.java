@@ -47,10 +47,19 @@ import java.util.function.Supplier;
 final class TextClient {
   static final int NO_REPLY = 0;
   private static final String ROOT = "root";
+  private static final Rows NO_ROWS = new Rows(List.of(), List.of());
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** An HTTP status, with the rows of a query or the text of an error. */
-  record Answer(int status, Rows rows, String error) {
+  /** An HTTP status, with the rows of a query or the text and SQLSTATE of an error. */
+  record Answer(int status, Rows rows, String error, String sqlState) {
+    Answer(int status, Rows rows, String error) {
+      this(status, rows, error, "");
+    }
+
+    boolean isFinal() {
+      return status != NO_REPLY && status != 503;
+    }
+
     boolean succeeded() {
       return status / 100 == 2;
     }
@@ -183,7 +192,7 @@ final class TextClient {
     long limit = world.nanoTime() + Duration.ofMinutes(2).toNanos();
     while (true) {
       Answer answer = world.await(attempt.get());
-      if (answer.status() != NO_REPLY && answer.status() != 503) {
+      if (answer.isFinal()) {
         return answer;
       }
       assertThat(world.nanoTime()).as(answer.error()).isLessThan(limit);
@@ -224,11 +233,11 @@ final class TextClient {
 
   private static Answer failed(Throwable failure) {
     TallowException error = TallowException.of(failure);
-    return withoutRows(error.code().httpStatus(), error.getMessage());
+    return new Answer(error.code().httpStatus(), NO_ROWS, error.getMessage(), error.code().sqlState());
   }
 
   private static Answer withoutRows(int status, String error) {
-    return new Answer(status, new Rows(List.of(), List.of()), error);
+    return new Answer(status, NO_ROWS, error);
   }
 
   private Front frontOf(Router router) {

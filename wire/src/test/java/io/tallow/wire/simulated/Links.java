@@ -1,5 +1,6 @@
 package io.tallow.wire.simulated;
 
+import java.util.function.LongSupplier;
 import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
@@ -38,7 +39,7 @@ public final class Links {
   private final Set<Link> cut = new HashSet<>();
   private final Map<Link, Long> lastArrival = new HashMap<>();
   private final Map<Link, Impairment> impairments = new HashMap<>();
-
+  private final Map<Link, Integer> largestMessages = new HashMap<>();
   private final Map<Address, Uplink> uplinks = new HashMap<>();
   private boolean relaying = true;
   private Observer observer = (_, _, _, _) -> {};
@@ -74,6 +75,12 @@ public final class Links {
     impairments.put(new Link(from, to), new Impairment(delay.toNanos(), packetLoss));
   }
 
+  /** Loses larger requests and replies both ways, as a port with too small an MTU does. */
+  public void loseLargerThan(int bytes, Address one, Address other) {
+    largestMessages.put(new Link(one, other), bytes);
+    largestMessages.put(new Link(other, one), bytes);
+  }
+
   /** Has a machine's requests leave one after another, at this rate. */
   public void narrow(Address from, long bytesASecond) {
     uplinks.put(from, new Uplink(bytesASecond));
@@ -87,6 +94,7 @@ public final class Links {
   public void repair() {
     uplinks.clear();
     impairments.clear();
+    largestMessages.clear();
   }
 
   /** Whether relays carry anything but pings. If not, there is no way around a cut. */
@@ -145,6 +153,9 @@ public final class Links {
 
   /** The same for a request, whose size may matter. */
   void send(Address from, Address to, Request<?> request, Runnable arrival) {
+    if (isTooLarge(from, to, () -> sizeOf(request))) {
+      return;
+    }
     Uplink uplink = uplinks.isEmpty() ? null : uplinks.get(from);
     if (uplink == null) {
       send(from, to, arrival);
@@ -154,6 +165,19 @@ public final class Links {
         Math.max(uplink.freeAt, world.taskTime())
             + sizeOf(request) * 1_000_000_000 / uplink.bytesASecond;
     world.at(uplink.freeAt, () -> transmit(from, to, arrival));
+  }
+
+  /** The same for a reply. One that is no record, such as a failure, counts as small. */
+  void sendReply(Address from, Address to, Object reply, Runnable arrival) {
+    if (!(reply instanceof Record
+        && isTooLarge(from, to, () -> Layout.of(reply.getClass()).encode(reply).totalBytes()))) {
+      send(from, to, arrival);
+    }
+  }
+
+  private boolean isTooLarge(Address from, Address to, LongSupplier bytes) {
+    Integer largest = largestMessages.isEmpty() ? null : largestMessages.get(new Link(from, to));
+    return largest != null && bytes.getAsLong() > largest;
   }
 
   private static long sizeOf(Request<?> request) {

@@ -304,7 +304,7 @@ final class SimulatedProcess implements Loop, Network {
             var _ =
                 failure == null ? reply.complete((R) value) : reply.completeExceptionally(failure);
           };
-      world.links().send(to, machine.address(), () -> run(complete));
+      world.links().sendReply(to, machine.address(), value, () -> run(complete));
     }
   }
 }

@@ -1,9 +1,8 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.replica.Committed;
-import java.util.HashSet;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.coordinator.state.Region;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Ledger;
 import io.tallow.wire.CatalogDelta;
@@ -12,6 +11,7 @@ import io.tallow.wire.simulated.World;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -264,6 +264,25 @@ final class DoubtfulHostTest {
     assertThat(leaders).hasSizeBetween(2, 4);
   }
 
+  @Test
+  void leadershipSlowsDownWhenLeadingIsWhatCutsAHostOff() {
+    stage = Stage.onSevenHosts(1);
+    stage.slowLoad(Duration.ofSeconds(2));
+    List<Machine> leaders = new ArrayList<>();
+    for (int second = 0; second < 300; second++) {
+      if (leaders.isEmpty() || !leaders.getLast().equals(stage.leader())) {
+        leaders.add(stage.leader());
+        stage.world.links().heal();
+        stage.cut(List.of(stage.leader()), Role.STORAGE);
+      }
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(leaders).hasSizeBetween(2, 10);
+    stage.owner(stage.region()).kill();
+    stage.awaitService();
+  }
+
   @ParameterizedTest
   @MethodSource("impairments")
   void whenAllAreSlowNobodyIs(Impairment impairment, long seed) {

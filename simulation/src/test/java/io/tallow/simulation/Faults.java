@@ -162,10 +162,12 @@ final class Faults {
   private void cutInPart(List<Machine> host) {
     for (Machine other : cluster.machines()) {
       if (!host.contains(other) && world.random().nextBoolean()) {
-        within(500, () -> {
-          trace.accept("cut " + cluster.hostOf(host.getFirst()) + " from " + other.address());
-          host.forEach(one -> world.links().cutBothWays(one.address(), other.address()));
-        });
+        within(
+            500,
+            () -> {
+              trace.accept("cut " + cluster.hostOf(host.getFirst()) + " from " + other.address());
+              host.forEach(one -> world.links().cutBothWays(one.address(), other.address()));
+            });
       }
     }
     world.schedule(Duration.ofSeconds(1), () -> later(world.links()::heal));
@@ -186,10 +188,12 @@ final class Faults {
   private void blackOutUnevenly() {
     int spread = world.random().nextInt(10, 4000);
     for (String host : cluster.hosts()) {
-      within(spread, () -> {
-        trace.accept("black out " + host);
-        cluster.onHost(host).forEach(Machine::losePower);
-      });
+      within(
+          spread,
+          () -> {
+            trace.accept("black out " + host);
+            cluster.onHost(host).forEach(Machine::losePower);
+          });
       world.schedule(
           Duration.ofMillis(spread),
           () -> later(() -> cluster.onHost(host).forEach(cluster::bootIfDown)));

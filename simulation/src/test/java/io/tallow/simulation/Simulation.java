@@ -1,7 +1,5 @@
 package io.tallow.simulation;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.TableSchema;
@@ -10,10 +8,12 @@ import io.tallow.wire.simulated.Links;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,8 @@ final class Simulation {
   private int checkedAnswers;
 
   /** How much a run did, which two runs of one seed agree on. */
-  record Summary(long events, int acknowledgedWrites, int checkedAnswers, int statements, long catalogIndex) {}
+  record Summary(
+      long events, int acknowledgedWrites, int checkedAnswers, int statements, long catalogIndex) {}
 
   Simulation(long seed) {
     world = new World(seed);
@@ -165,7 +166,12 @@ final class Simulation {
   }
 
   Summary summary() {
-    return new Summary(world.eventCount(), acknowledgedWrites, checkedAnswers, tenants.stream().mapToInt(SqlTenant::successes).sum(), catalog.index());
+    return new Summary(
+        world.eventCount(),
+        acknowledgedWrites,
+        checkedAnswers,
+        tenants.stream().mapToInt(SqlTenant::successes).sum(),
+        catalog.index());
   }
 
   private void countWrite(boolean acknowledged) {

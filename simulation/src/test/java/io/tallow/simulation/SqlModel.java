@@ -20,7 +20,8 @@ final class SqlModel {
   static final String TABLES =
       """
       CREATE TABLE readings (time TIMESTAMPTZ, farm TEXT, n BIGINT, PRIMARY KEY (farm, time));
-      CREATE TABLE assets (name TEXT PRIMARY KEY, code BIGINT)""";
+      CREATE TABLE assets (name TEXT PRIMARY KEY, code BIGINT)\
+      """;
 
   private static final int FARMS = 5;
   private static final int SECONDS = 30;
@@ -137,7 +138,8 @@ final class SqlModel {
       return checked(isUnique ? "CREATE UNIQUE INDEX one ON assets (code)" : "DROP INDEX one");
     }
     isRequired = !isRequired;
-    return checked("ALTER TABLE assets ALTER code %s NOT NULL".formatted(isRequired ? "SET" : "DROP"));
+    return checked(
+        "ALTER TABLE assets ALTER code %s NOT NULL".formatted(isRequired ? "SET" : "DROP"));
   }
 
   /** Constraints must hold after each statement of a block, and not only at its end. */
@@ -186,13 +188,16 @@ final class SqlModel {
 
   private String insert() {
     return addReadings().stream()
-        .map(key -> "(to_timestamp(%d), '%s', %d)".formatted(key.time / SECOND, key.farm, readings.get(key)))
+        .map(key ->
+            "(to_timestamp(%d), '%s', %d)"
+                .formatted(key.time / SECOND, key.farm, readings.get(key)))
         .collect(joining(", ", "INSERT INTO readings (time, farm, n) VALUES ", ""));
   }
 
   private List<Key> addReadings() {
     List<Key> keys =
-        random.longs(random.nextInt(1, 60), 0, SECONDS)
+        random
+            .longs(random.nextInt(1, 60), 0, SECONDS)
             .mapToObj(second -> new Key(farm(), second * SECOND))
             .distinct()
             .toList();

@@ -111,7 +111,9 @@ final class SqlTenant {
     logger.info("{} gets {} {}", database, answer.status(), answer.error());
     boolean isRight =
         CALLED_OFF.contains(answer.sqlState())
-            || (statement.breaksAConstraint() ? VIOLATIONS.contains(answer.sqlState()) : answer.succeeded());
+            || (statement.breaksAConstraint()
+                ? VIOLATIONS.contains(answer.sqlState())
+                : answer.succeeded());
     violations.check(
         Invariant.RIGHT_OUTCOMES,
         isRight,
@@ -165,13 +167,16 @@ final class SqlTenant {
       violations.check(
           Invariant.STATEMENTS_TAKE_EFFECT_ONCE,
           values.contains(found.get(key)),
-          () -> "%s: %s has %s for %s, and not one of %s".formatted(database, query, found.get(key), key, values));
+          () ->
+              "%s: %s has %s for %s, and not one of %s"
+                  .formatted(database, query, found.get(key), key, values));
     }
   }
 
   private CompletableFuture<Answer> decide(String statement) {
     String key = database + keys++;
-    return untilDecided(statement, () -> client.sql(database, statement, key, () -> completedFuture(null)));
+    return untilDecided(
+        statement, () -> client.sql(database, statement, key, () -> completedFuture(null)));
   }
 
   private CompletableFuture<Answer> untilDecided(

@@ -233,7 +233,8 @@ final class TextClient {
 
   private static Answer failed(Throwable failure) {
     TallowException error = TallowException.of(failure);
-    return new Answer(error.code().httpStatus(), NO_ROWS, error.getMessage(), error.code().sqlState());
+    return new Answer(
+        error.code().httpStatus(), NO_ROWS, error.getMessage(), error.code().sqlState());
   }
 
   private static Answer withoutRows(int status, String error) {

@@ -7,6 +7,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.CoreTimes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,9 @@ public final class Succession {
   private static final Duration PERIOD = Duration.ofMillis(200);
 
   /** Time for the followers to find out whether they are cut from the same nodes. */
-  private static final int PERIODS_CUT_OFF = 15;
+  private static final Duration USUAL_CUT = Duration.ofSeconds(3);
+
+  private static final int GROWTH_OF_CUT = 4;
 
   private static final Duration WORK_WINDOW = Duration.ofMillis(400);
 
@@ -43,6 +46,7 @@ public final class Succession {
   private final Consensus consensus;
   private final LastHandOver last;
   private int periodsCutOff;
+  private Duration cutAfterReturn = USUAL_CUT;
   private CoreTimes coreTimes = CoreTimes.UNKNOWN;
   private long windowStart;
   private long busyUntil;
@@ -70,7 +74,24 @@ public final class Succession {
     busyUntil = windowStart;
     startedAt = windowStart;
     stayUntil = windowStart;
+    Duration longer = last.borneCut.multipliedBy(GROWTH_OF_CUT);
+    // Both peers may have borne a cut for as long before they passed the role on.
+    if (last.successor != null
+        && startedAt - last.at < QUICK_RETURN.plus(longer.multipliedBy(2)).toNanos()) {
+      cutAfterReturn = Collections.min(List.of(longer, STAY_AFTER_RELAPSE));
+    }
     term.every(PERIOD, this::check);
+  }
+
+  /**
+   * A link that the leader's traffic fills looks like a cut, whichever host leads. So each time the
+   * role comes straight back, the leader bears a cut for longer. It never stays for good, since a
+   * real cut may keep it from ending a failover.
+   */
+  private Duration bearableCut() {
+    return last.successor != null && liveness.answersAs(last.successor)
+        ? cutAfterReturn
+        : USUAL_CUT;
   }
 
   /** Any successor would answer as late under the same work, and would have to begin it again. */
@@ -108,15 +129,18 @@ public final class Succession {
     Finding own = liveness.finding(self);
     boolean isExcused = wasJustFullOfWork() && own.verdict() == HealthState.SLOW;
     periodsCutOff = own.verdict() == HealthState.CUT_OFF ? periodsCutOff + 1 : 0;
+    if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
+      cutAfterReturn = USUAL_CUT;
+    }
     boolean servesLate = own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED;
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");
-    } else if (periodsCutOff > PERIODS_CUT_OFF) {
-      handOver(HealthState.PROBATION, own.reason());
-    } else if (servesLate && !handOversHaveNotHelped() && !isExcused) {
+    } else if (PERIOD.multipliedBy(periodsCutOff).compareTo(bearableCut()) > 0
+        || (servesLate && !handOversHaveNotHelped() && !isExcused)) {
       handOver(HealthState.PROBATION, own.reason())
           .ifPresent(successor -> {
+            last.borneCut = bearableCut();
             last.successor = successor.identity();
             last.at = term.nanoTime();
           });

@@ -112,10 +112,19 @@ final class Candidacy {
     loop.offload(() -> self.handOver(successor));
   }
 
-  /** Ratis's own time-out is fixed, so a raised patience has to overrule it. */
+  /**
+   * Ratis's own time-out is fixed, so a raised patience has to overrule it. But a leader behind a
+   * jammed link may be unable to hand over, since its successor must first get its last entries.
+   */
   private boolean awaitsLeader(Contenders field) {
     Standing leader =
-        patience.isRaised() ? lastLeader.get().map(field.standings()::get).orElse(null) : null;
+        patience.isRaised()
+            ? lastLeader
+                .get()
+                .filter(name -> !field.isJammed(config.name(), name))
+                .map(field.standings()::get)
+                .orElse(null)
+            : null;
     // Its last answer may date from before it won.
     return leader != null
         && leader.admitted()

@@ -24,10 +24,14 @@ record Contenders(String self, Map<String, Standing> standings, boolean hasArbit
     return standing != null
         && isVoter(member)
         && standing.reaches().stream()
-                .filter(peer ->
-                    isVoter(peer) && !findsJammed(member, peer) && !findsJammed(peer, member))
+                .filter(peer -> isVoter(peer) && !isJammed(member, peer))
                 .count()
             >= (hasArbiter ? 2 : 1);
+  }
+
+  /** Whether either end finds that their link loses large packets. */
+  boolean isJammed(String one, String other) {
+    return findsJammed(one, other) || findsJammed(other, one);
   }
 
   /** Whether this member could lead, and outranks all others that could. */

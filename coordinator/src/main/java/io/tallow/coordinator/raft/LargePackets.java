@@ -23,6 +23,9 @@ final class LargePackets {
   /** Beyond the patience with a poll, so that a peer that has only paused fails a poll first. */
   private static final Duration GRACE = Duration.ofSeconds(3);
 
+  /** How many times as long as a poll a trial may take, which is more than it has packets. */
+  private static final int POLLS_IN_A_TRIAL = 16;
+
   private static final class Link {
     volatile boolean isJammed;
     boolean isOnTrial;
@@ -31,8 +34,11 @@ final class LargePackets {
     /** Since when every poll has been answered. */
     @Nullable Long answeringSince;
 
-    /** Since when every trial has failed. */
+    /** The start of the first trial since the last that passed. */
     @Nullable Long failingSince;
+
+    /** The nanoseconds that the slowest poll since then took. */
+    long slowestPoll;
 
     Link(long now) {
       nextTrialAt = now;
@@ -64,37 +70,47 @@ final class LargePackets {
     linkTo(peer).answeringSince = null;
   }
 
-  void answeredPoll(String peer) {
+  void answeredPoll(String peer, long askedAt) {
     Link link = linkTo(peer);
     long now = loop.nanoTime();
     if (link.answeringSince == null) {
       link.answeringSince = now;
     }
+    link.slowestPoll = Math.max(link.slowestPoll, now - askedAt);
+    if (link.failingSince != null) {
+      long wait = Math.min(now - link.answeringSince, now - link.failingSince);
+      link.isJammed = link.isJammed || wait >= allowedNanos(link);
+    }
     if (!link.isOnTrial && now - link.nextTrialAt >= 0) {
-      link.isOnTrial = true;
-      link.nextTrialAt = now + PERIOD_NANOS;
-      Duration limit = GRACE.plus(patience.current());
-      trial
-          .apply(peer, limit)
-          .whenComplete((_, failure) -> ended(link, now, limit, failure == null));
+      beginTrial(peer, link, now);
     }
   }
 
-  private void ended(Link link, long began, Duration limit, boolean passed) {
-    link.isOnTrial = false;
-    if (passed) {
-      link.failingSince = null;
-      link.isJammed = false;
-      return;
-    }
+  /** A raised patience is for full links, so it counts only as far as the polls are slow too. */
+  private long allowedNanos(Link link) {
+    return GRACE.toNanos()
+        + Math.clamp(
+            POLLS_IN_A_TRIAL * link.slowestPoll,
+            Patience.USUAL.toNanos(),
+            patience.current().toNanos());
+  }
+
+  private void beginTrial(String peer, Link link, long now) {
+    link.isOnTrial = true;
+    link.nextTrialAt = now + PERIOD_NANOS;
     if (link.failingSince == null) {
-      link.failingSince = began;
+      link.failingSince = now;
+      link.slowestPoll = 0;
     }
-    long now = loop.nanoTime();
-    if (link.answeringSince != null
-        && Math.min(now - link.answeringSince, now - link.failingSince) >= limit.toNanos()) {
-      link.isJammed = true;
-    }
+    trial
+        .apply(peer, GRACE.plus(patience.current()))
+        .whenComplete((_, failure) -> {
+          link.isOnTrial = false;
+          if (failure == null) {
+            link.failingSince = null;
+            link.isJammed = false;
+          }
+        });
   }
 
   private Link linkTo(String peer) {

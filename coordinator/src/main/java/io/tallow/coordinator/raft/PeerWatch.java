@@ -251,6 +251,7 @@ final class PeerWatch {
     ask(peer, null, limit.compareTo(Patience.USUAL) > 0 ? limit : Patience.USUAL)
         .thenCompose(standing -> {
           patience.heard(askedAt, standing.nanosUntilCalm());
+          largePackets.answeredPoll(peer, askedAt);
           return witnesses
               .uphold(guard.knowsFloor() ? null : standing.pact())
               .thenAccept(upheld -> answered(peer, standing, upheld));
@@ -301,7 +302,6 @@ final class PeerWatch {
     present.put(peer, standing);
     latest.put(peer, standing);
     answeredAt.put(peer, loop.nanoTime());
-    largePackets.answeredPoll(peer);
     learnAddresses(standing);
     if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
       guard.reportedAmongFour(latest.values(), ownStanding());

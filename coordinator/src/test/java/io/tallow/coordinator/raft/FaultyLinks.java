@@ -27,6 +27,7 @@ final class FaultyLinks {
   private volatile Duration lag = Duration.ZERO;
   private volatile Duration voteLag = Duration.ZERO;
   private volatile Random noise;
+  private volatile boolean isRestless;
 
   /** Calls fail in this direction only. */
   void cut(Address from, Address to) {
@@ -48,6 +49,11 @@ final class FaultyLinks {
     voteLag = everyVote;
   }
 
+  /** From now on, all answers tell of many needless elections, which raises the patience. */
+  void tellOfElections() {
+    isRestless = true;
+  }
+
   void delay(Duration everyCall) {
     lag = everyCall;
   }
@@ -65,6 +71,13 @@ final class FaultyLinks {
     noise = random;
   }
 
+  @SuppressWarnings("unchecked")
+  private static <R> R restless(R reply) {
+    return reply instanceof RaftRequest.Standing standing
+        ? (R) standing.withLinks(standing.jammed(), Duration.ofSeconds(150).toNanos(), null)
+        : reply;
+  }
+
   Network around(Network real, Loop loop, Address self) {
     return new Network() {
       @Override
@@ -77,6 +90,9 @@ final class FaultyLinks {
         if ((jammed.contains(self) || jammed.contains(to))
             && Layout.of(Request.class).toBytes(request).length > LARGE_BYTES) {
           return loop.sleep(timeout).thenCompose(_ -> lost());
+        }
+        if (isRestless) {
+          return real.call(to, request, timeout).thenApply(FaultyLinks::restless);
         }
         if (voteLag.isPositive()
             && request instanceof RaftRequest.Deliver delivery

@@ -48,6 +48,20 @@ class PartlyCutLeaderTest {
     }
   }
 
+  @Test
+  void aRaisedPatienceDoesNotKeepALeaderWhoseLastEntryIsTooLargeToLeave() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node leader = group.settle();
+      group.links.tellOfElections();
+      group.links.loseLargePackets(leader.address());
+      Thread.startVirtualThread(() -> leader.tryCommit("x".repeat(5_000)));
+
+      await(() ->
+          group.followersOf(leader).stream()
+              .anyMatch(node -> node.leading && node.tryCommit("y".repeat(5_000))));
+    }
+  }
+
   @ParameterizedTest(name = "with an arbiter: {0}")
   @ValueSource(booleans = {false, true})
   void aLeaderThatLosesLargePacketsHandsOver(boolean withArbiter) throws Exception {

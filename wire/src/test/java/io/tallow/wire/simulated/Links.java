@@ -1,6 +1,5 @@
 package io.tallow.wire.simulated;
 
-import java.util.function.LongSupplier;
 import io.tallow.wire.Address;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Request;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The network between machines. Until told otherwise it delivers everything, once and in order. */

@@ -294,8 +294,9 @@ final class Reconciler {
           if (reply != null && orders.specs().stream().noneMatch(spec -> isOpen(spec, index))) {
             followUp(lease, orders, index, true, attempt);
           } else {
+            // A silent owner would get its orders that much later once it is back.
             boolean timedOut =
-                failure instanceof CallFailure call && call.kind() == CallFailure.Kind.TIMED_OUT;
+                failure instanceof CallFailure call && call.kind() == CallFailure.Kind.TIMED_OUT && workspace.liveness().isUp(lease.node().name());
             var next =
                 new Attempt(
                     known.after(orders, reply),

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.node;
 
+import io.tallow.wire.Address;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
@@ -106,6 +107,26 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /** An older copy of the log cannot have a life on record that still runs. */
+  private void askWhetherPeersHaveRun() {
+    for (Node peer : committed.cluster().nodes(Role.COORDINATOR)) {
+      if (!peer.name().equals(config.self().name())) {
+      askForLife(peer.identity().address(), peer.identity().bootId());
+      }
+    }
+  }
+
+  private void askForLife(Address peer, long bootId) {
+    environment
+        .network()
+        .call(peer, new PeerRequest.Identify(), WARNING_LIMIT)
+        .thenAccept(life -> {
+          if (life.bootId() == bootId) {
+            guard.groupHasRun();
+          }
+        });
+  }
+
   private Probe.Reply state() {
     return new Probe.Reply(config.self().bootId(), 0, true, List.of())
         .withSyncMillis(syncTimer.usualMillis());
@@ -207,6 +228,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     term = newTerm;
     logArrived.complete(Done.DONE);
     guard.leading();
+    if (guard.awaitsDisk() && !relocation.mayBeACopy(committed.cluster()) && committed.cluster().version() >= PeerRequest.Identify.SINCE) {
+      askWhetherPeersHaveRun();
+    }
     LOG.info(
         "leading term {} with {} unfinished procedures",
         term,
@@ -234,6 +258,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void follow(@Nullable String name) {
     resign();
     followed = name;
+    if (name != null && !name.equals(config.self().name())) {
+      guard.groupHasRun();
+    }
     if (name != null && spare == null) {
       spare = new SpareState(environment.loop(), committed.snapshot());
     }

@@ -49,6 +49,7 @@ final class OldCatalogGuard {
   private long indexAtStart = -1;
   private boolean awaitsDisk;
   private boolean acceptanceUsed;
+  private boolean groupHasRun;
 
   OldCatalogGuard(
       Environment environment,
@@ -85,14 +86,23 @@ final class OldCatalogGuard {
 
   /** Call it when the whole log is applied, and before any change is made. */
   void leading() {
-    if (!alone) {
-      // Every election would otherwise wait for a disk node.
+    boolean isFirst = indexAtStart < 0;
+    if (isFirst || !alone) {
       indexAtStart = committed.get().index();
-      awaitsDisk = false;
-    } else if (indexAtStart < 0) {
-      indexAtStart = committed.get().index();
+    }
+    if (isFirst && !groupHasRun) {
       awaitsDisk = !committed.get().nodes(Role.DISK).isEmpty();
     }
+  }
+
+  /** Only the first leader after a group's start waits for a disk node, so elections stay quick. */
+  void groupHasRun() {
+    groupHasRun = !alone;
+    awaitsDisk &= alone;
+  }
+
+  boolean awaitsDisk() {
+    return awaitsDisk;
   }
 
   /** Stops this coordinator for good. Its peers must stop too, or the next leader might pass. */
@@ -138,6 +148,8 @@ final class OldCatalogGuard {
               AdminRequest.ListProcedures _ ->
               false;
           case AdminRequest.RaiseVersion(int to) -> awaitsDisk && to != 0;
+          // These start nothing, and a group has to be steered while all its disks are away.
+          case AdminRequest.AwaitProcedure _, AdminRequest.SuspendProcedure _, AdminRequest.HoldStep _ -> awaitsDisk && alone;
           default -> awaitsDisk;
         };
     if (held || standing == Standing.OUTDATED) {

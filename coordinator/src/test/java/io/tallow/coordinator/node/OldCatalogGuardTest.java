@@ -156,6 +156,29 @@ class OldCatalogGuardTest {
     assertThat(ask(duties(stamp))).isCompleted();
   }
 
+  @Test
+  void onlyAGroupsFirstLeaderWaitsForADisk() {
+    alone = false;
+    startWith(10);
+    var lease = new CoordinatorRequest.AcquireLease(DISK, 0);
+    assertThat(ask(lease)).isCompletedExceptionally();
+
+    guard.groupHasRun();
+    guard.leading();
+    assertThat(ask(lease)).isCompleted();
+  }
+
+  @Test
+  void aGroupThatAcceptsALossSkipsThoughItsRefusedStartHasPassedTheStamp() throws IOException {
+    alone = false;
+    CatalogStamp stamp = stampAfter(10);
+    machine.volume().create(OldCatalogGuard.ACCEPTED).close();
+    startWith(12);
+
+    assertThat(ask(duties(stamp))).isCompleted();
+    assertThat(skips).hasSize(1);
+  }
+
   private CatalogStamp stampAfter(int changes) {
     startWith(changes);
     return ((DiskDuties) ask(duties(null)).join()).stamp();

@@ -92,7 +92,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free"
       - alert: DiskFailed
-        expr: tallow_disk_healthy == 0
+        expr: tallow_disk_failed == 1
         for: 1m
         labels: {severity: page}
         annotations:

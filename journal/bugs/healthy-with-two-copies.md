@@ -21,7 +21,7 @@ The end of a segment with a quorum of two is a miss of all its replicas. A disk 
 The record is one number for each disk node. A number for each region would have let a disk node fetch less, but it compares all its folders every 20 s anyway.
 
 **What went wrong.** A comparison counts only if every peer answers. So at first, one dead disk node of four left the other three `catching_up` until it was replaced, and `tallow check disk-turnover` failed.
-The status now overlooks a miss while a disk node of the cell is down.
+The status then overlooked a miss while a disk node of the cell was down, which was [undone](disks-looked-safer-than-they-were.md).
 
 **Cost.** None in a healthy cluster, where the quorum is all three disks. While a disk node is away, each object of its regions takes one more request to the leader, and one more change in Raft.
 Three hosts promise only two copies, so they neither wait nor report.

@@ -71,6 +71,8 @@ final class KnownWaitsTest {
       withExceptions = AssertionError.class)
   void onThreeHostsAFailoverEndsThoughOneReplicaIsSilentAndAnotherHasRestarted() {
     stage.cluster.destroy(stage.world.machine("disk-4"));
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.run(new Operation.RemoveNode("disk-4"));
     stage.world.runFor(Duration.ofSeconds(10));
     assertFailoverWithOneReplicaSilentAndOneRestarted();
   }

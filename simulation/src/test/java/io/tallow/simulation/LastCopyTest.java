@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.disk.DiskSettings;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.NodeIdentity;
@@ -37,6 +38,32 @@ class LastCopyTest {
     stage.world.runFor(Duration.ofSeconds(3));
     assertThat(stage.run(new Operation.RemoveNode(name)).failure()).isNull();
     stage.settle();
+  }
+
+  @Test
+  void aDiskIsDrainedOnlyOnceItCanBeSwitchedOff() {
+    Stage stage =
+        new Stage(
+            1,
+            Duration.ofSeconds(1),
+            cluster -> {
+              cluster.copies = 1;
+              cluster.diskSettings = DiskSettings.SMALL.repairingAt(1000);
+            });
+    stage.world.runFor(Duration.ofSeconds(3));
+    stage.stopLoad();
+    String disk = stage.region().contents().disks().getFirst();
+
+    stage.await(stage.start(new Operation.Drain(disk)));
+    for (int polls = 0; !stage.report(disk).state().equals("drained"); polls++) {
+      assertThat(polls).as("polls until it is drained").isLessThan(20_000);
+      stage.world.runFor(Duration.ofMillis(5));
+    }
+    stage.cluster.destroy(stage.world.machine(disk));
+    stage.cluster.machines(Role.STORAGE).forEach(Machine::kill);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+
+    stage.awaitService();
   }
 
   @Test

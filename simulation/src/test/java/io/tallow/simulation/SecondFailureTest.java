@@ -9,6 +9,7 @@ import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import io.tallow.wire.simulated.Machine;
@@ -44,18 +45,28 @@ final class SecondFailureTest {
   }
 
   @Test
-  void withThreeUsableHostsTwoSyncsAcknowledgeAndTheStatusSaysSo() {
+  void onlyAClusterOfThreeHostsAcknowledgesOnTwoSyncsAndTheStatusSaysSo() {
     Stage stage = new Stage(1);
     awaitSyncs(stage, 3);
 
-    stage.world.machine("disk-4").kill();
+    stage.cluster.destroy(stage.world.machine("disk-4"));
+    stage.world.runFor(Duration.ofSeconds(5));
+    stage.awaitService();
+    assertThat(logs(stage)).allMatch(log -> log.lastSegment().syncsNeeded() == 3);
+    assertThat(risks(stage))
+        .contains("4 of 4 logs have no spare replica, since only 3 hosts have usable disk nodes");
+
+    assertThat(stage.run(new Operation.RemoveNode("disk-4")).failure()).isNull();
     awaitSyncs(stage, 2);
     stage.awaitService();
     assertThat(risks(stage))
         .contains(
             "4 of 4 logs acknowledge a write on two disks, since only 3 hosts have usable disk nodes");
 
-    stage.cluster.bootIfDown(stage.world.machine("disk-4"));
+    stage.cluster.addDisk("disk-5", "host-4");
+    stage.until(
+        "four replicas",
+        () -> logs(stage).stream().allMatch(log -> log.lastSegment().replicas().size() == 4));
     awaitSyncs(stage, 3);
     assertThat(risks(stage)).noneMatch(risk -> risk.contains("logs"));
   }

@@ -1,6 +1,7 @@
 package io.tallow.simulation;
 
 import io.tallow.coordinator.CoordinatorConfig;
+import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
@@ -74,6 +75,7 @@ final class SimulatedCluster {
   /** For coordinators that start from now on. */
   int copies = 3;
 
+  LogQuorum logQuorum = LogQuorum.THREE_OF_FOUR;
   DiskSettings diskSettings = DiskSettings.SMALL;
 
   /** Whether coordinators that start from now on find that their machines have rebooted. */
@@ -345,7 +347,9 @@ final class SimulatedCluster {
         var coordinator =
             new CoordinatorNode(
                 environment,
-                CoordinatorConfig.of(identity, coordinators, copies).withVersions(build),
+                CoordinatorConfig.of(identity, coordinators, copies)
+                    .withLogQuorum(logQuorum)
+                    .withVersions(build),
                 consensus.join(node.name(), machine, loop));
         if (inNewPlaces) {
           coordinator.takeForACopy();

@@ -2,7 +2,9 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.LogQuorum;
 import io.tallow.disk.DiskSettings;
+import io.tallow.wire.CoordinatorRequest.NoteMissedCopies;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.simulated.Machine;
@@ -37,6 +39,42 @@ final class ThreeCopiesTest {
     Stage stage = new Stage(1, Duration.ofMinutes(3));
     fillForAWhile(stage, List.of("disk-1", "disk-3"));
     CopyCount.checkOnceHealthy(stage);
+  }
+
+  @Test
+  void threeOfThreeIsHealthyOnlyWithThreeCopies() {
+    Stage stage =
+        new Stage(
+            1,
+            Duration.ofSeconds(1),
+            cluster -> {
+              cluster.logQuorum = LogQuorum.THREE_OF_THREE;
+              compareSeldom(cluster);
+            });
+    stage.cluster.destroy(stage.world.machine("disk-4"));
+    stage.world.runFor(Duration.ofSeconds(3));
+    assertThat(stage.run(new Operation.RemoveNode("disk-4")).failure()).isNull();
+
+    fillForAWhile(stage, List.of("disk-3"));
+
+    CopyCount.checkOnceHealthy(stage);
+  }
+
+  @Test
+  void aDiskThatCannotCheckItsMissIsNotUpWhilePeersAreDown() {
+    Stage stage = new Stage(1, Duration.ofSeconds(1), ThreeCopiesTest::compareSeldom);
+    // With these, no log is left with too few replicas.
+    stage.cluster.addDisk("disk-5", "host-5");
+    stage.cluster.addDisk("disk-6", "host-6");
+    stage.stopLoad();
+    CopyCount.checkOnceHealthy(stage);
+    List<String> disks = stage.region().contents().disks();
+    disks.stream().skip(1).map(stage.world::machine).forEach(Machine::kill);
+
+    stage.await(stage.ask(new NoteMissedCopies(List.of(disks.getFirst()), false)));
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stage.report(disks.getFirst()).state()).isEqualTo("catching_up");
   }
 
   @Test

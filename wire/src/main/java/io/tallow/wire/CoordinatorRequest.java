@@ -87,8 +87,17 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * down.
    *
    * @param quorum as in {@link Segment}
+   * @param notesMisses whether the writer must send {@link NoteMissedCopies}
    */
-  record Disks(List<NodeIdentity> disks, int wanted, @Since(Segment.QUORUM_SINCE) int quorum) {
+  record Disks(
+      List<NodeIdentity> disks,
+      int wanted,
+      @Since(Segment.QUORUM_SINCE) int quorum,
+      @Since(value = 5, hint = true) boolean notesMisses) {
+    public Disks(List<NodeIdentity> disks, int wanted, int quorum) {
+      this(disks, wanted, quorum, false);
+    }
+
     public Disks(List<NodeIdentity> disks, int wanted) {
       this(disks, wanted, 0);
     }
@@ -181,9 +190,14 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    */
   record TrimLog(long lease, long beforeEntry) implements CoordinatorRequest<Done> {}
 
-  /** Records that these disk nodes have not confirmed an object that they should hold (S14). */
+  /**
+   * Records that these disk nodes have not confirmed an object that they should hold (S14).
+   *
+   * @param holdUp whether the object lacks its quorum for want of them, so that they need stand-ins
+   */
   @Since(NoteMissedCopies.SINCE)
-  record NoteMissedCopies(List<String> disks) implements CoordinatorRequest<Done> {
+  record NoteMissedCopies(List<String> disks, @Since(value = 5, hint = true) boolean holdUp)
+      implements CoordinatorRequest<Done> {
     public static final int SINCE = 5;
   }
 

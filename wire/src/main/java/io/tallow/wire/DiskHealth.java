@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitingRoom some of the regions whose third copies it has no room for
  * @param repairedMiss the latest {@link DiskDuties#latestMiss} since which it has checked its
  *     copies
+ * @param keptFreeBytes how much of the free space repair leaves to writes
  */
 public record DiskHealth(
     boolean slow,
@@ -22,9 +23,10 @@ public record DiskHealth(
     int regionFolders,
     long freeBytes,
     @Since(value = 5, hint = true) @Nullable List<Long> awaitingRoom,
-    @Since(value = 5, hint = true) long repairedMiss) {
+    @Since(value = 5, hint = true) long repairedMiss,
+    @Since(value = 5, hint = true) long keptFreeBytes) {
   public DiskHealth(
       boolean slow, boolean caughtUp, int missingCopies, int regionFolders, long freeBytes) {
-    this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null, Long.MAX_VALUE);
+    this(slow, caughtUp, missingCopies, regionFolders, freeBytes, null, Long.MAX_VALUE, 0);
   }
 }

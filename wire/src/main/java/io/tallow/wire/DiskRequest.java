@@ -206,7 +206,9 @@ public sealed interface DiskRequest<R> extends Request<R> {
 
   /** {@code voidPacts} is null if the node knows of none. */
   record Listings(
-      List<Listing> listings, @Since(value = 4, hint = true) @Nullable List<Long> voidPacts) {}
+      List<Listing> listings,
+      @Since(value = 4, hint = true) @Nullable List<Long> voidPacts,
+      @Since(value = 5, hint = true) boolean vouched) {}
 
   record Listing(long regionId, List<ObjectName> names, @Nullable Retention retention) {}
 

@@ -33,6 +33,8 @@ public final class Reports {
    * @param health healthy, probation, suspect, starved, slow, cut_off or dead: the node's or its
    *     host's
    * @param doubt why it is not healthy
+   * @param complete whether it is a sound disk node that has all its copies
+   * @param soleLogs the logs with entries that no other complete disk node is sure to have
    */
   public record Node(
       String node,
@@ -47,7 +49,9 @@ public final class Reports {
       int missingCopies,
       String health,
       @Nullable String doubt,
-      @Since(value = 3, hint = true) @Nullable String rack) {}
+      @Since(value = 3, hint = true) @Nullable String rack,
+      @Since(value = 5, hint = true) boolean complete,
+      @Since(value = 5, hint = true) int soleLogs) {}
 
   /** Regions, or else their counts. A leader of an earlier release always gives the regions. */
   public record Regions(

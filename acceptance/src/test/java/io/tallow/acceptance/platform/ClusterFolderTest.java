@@ -99,6 +99,17 @@ class ClusterFolderTest {
   }
 
   @Test
+  void aDiskIsNotReplacedWhileItMayHoldTheOnlyCopyOfALog() throws IOException {
+    LocalCluster cluster = up("own", "--hosts=2", "--disk=2", "--copies=2");
+    cluster.kill("disk-2");
+    Pause.sleep(Duration.ofSeconds(3));
+
+    // There is no region, so only the log can stand in the way.
+    assertThat(refusal("cluster", "replace", "disk-1", "--dir", cluster.folder()))
+        .contains("only copy of writes in 1 logs");
+  }
+
+  @Test
   void anotherClusterOnTheSamePortsIsNotTakenForThisOne() throws IOException {
     LocalCluster first = up("first");
     first.down();

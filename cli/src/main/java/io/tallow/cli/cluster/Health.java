@@ -77,21 +77,23 @@ final class Health implements AutoCloseable {
   /** Goes by where the copies are now. The options in the folder may not be in force yet. */
   void requireCopiesBeside(String disk) throws IOException {
     List<Reports.Region> regions;
-    Set<String> complete;
+    List<Reports.Node> nodes;
     try {
       regions = regions();
-      complete =
-          nodes().stream()
-              .filter(node -> Set.of("up", "draining").contains(node.state()))
-              .filter(node -> node.missingCopies() == 0 && !node.node().equals(disk))
-              .map(Reports.Node::node)
-              .collect(Collectors.toSet());
+      nodes = nodes();
     } catch (IOException unknown) {
       throw new IOException(
           "cannot tell whether others have the data of %s; start the coordinators and the other disk nodes first: %s"
               .formatted(disk, unknown.getMessage()),
           unknown);
     }
+    // A leader of an earlier release gives only the state.
+    Set<String> complete =
+        nodes.stream()
+            .filter(node -> node.complete() || node.state().equals("up"))
+            .map(Reports.Node::node)
+            .filter(name -> !name.equals(disk))
+            .collect(Collectors.toSet());
     long alone =
         regions.stream()
             .filter(region -> region.disks().contains(disk))
@@ -101,6 +103,16 @@ final class Health implements AutoCloseable {
       throw new IOException(
           "%s may hold the only copy of %d regions: no other disk node that has them is up and complete"
               .formatted(disk, alone));
+    }
+    int logs =
+        nodes.stream()
+            .filter(node -> node.node().equals(disk))
+            .mapToInt(Reports.Node::soleLogs)
+            .sum();
+    if (logs > 0) {
+      throw new IOException(
+          "%s may hold the only copy of writes in %d logs: too few of their other disk nodes are up and complete"
+              .formatted(disk, logs));
     }
   }
 

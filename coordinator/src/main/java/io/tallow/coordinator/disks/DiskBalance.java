@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -40,11 +41,17 @@ final class DiskBalance {
   private final ClusterState state;
   private final List<Node> disks;
   private final Predicate<Region> isMovable;
+  private final BiPredicate<Node, Region> hasRoom;
   private final Map<String, Integer> load = new HashMap<>();
   private final Comparator<Node> byLoad = Comparator.comparingInt(this::load);
   private final Map<Long, Move> moves = new LinkedHashMap<>();
 
-  private DiskBalance(FailureDomains domains, List<Node> disks, Predicate<Region> isMovable) {
+  private DiskBalance(
+      FailureDomains domains,
+      List<Node> disks,
+      Predicate<Region> isMovable,
+      BiPredicate<Node, Region> hasRoom) {
+    this.hasRoom = hasRoom;
     this.isMovable = isMovable;
     this.domains = domains;
     state = domains.state();
@@ -58,8 +65,9 @@ final class DiskBalance {
       List<Node> own,
       List<Node> borrowed,
       Predicate<Region> isMovable,
+      BiPredicate<Node, Region> hasRoom,
       RandomGenerator random) {
-    DiskBalance balance = new DiskBalance(domains, own, isMovable);
+    DiskBalance balance = new DiskBalance(domains, own, isMovable, hasRoom);
     for (Node source : Stream.of(borrowed, own).flatMap(balance::fullest).toList()) {
       if (balance.isWorthMoving(source, balance.disks.getFirst())) {
         balance.relieve(source, random);
@@ -115,7 +123,8 @@ final class DiskBalance {
   private Optional<Node> emptiestFor(Region region, Node source) {
     List<NodeIdentity> others = Replicas.without(state.placement(region).disks(), source.name());
     return disks.stream()
-        .filter(disk -> domains.isApartFromAll(disk.identity(), others))
+        .filter(
+            disk -> domains.isApartFromAll(disk.identity(), others) && hasRoom.test(disk, region))
         .findFirst();
   }
 

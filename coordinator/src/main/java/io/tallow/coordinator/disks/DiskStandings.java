@@ -67,7 +67,9 @@ final class DiskStandings {
         usable.add(disk);
         caughtUp = CatchingUp.isDone(context, disk.name(), health);
         atEase = health != null && !health.slow() && liveness.isTrusted(disk.name());
-        if ((health == null || !health.slow()) && !liveness.shouldStandAside(disk.name())) {
+        if ((health == null || !health.slow())
+            && !liveness.shouldStandAside(disk.name())
+            && !liveness.holdsUpObjects(disk.name())) {
           takingObjects.add(disk.name());
           if (caughtUp) {
             whole.add(disk.name());
@@ -133,6 +135,17 @@ final class DiskStandings {
   /** Whether it takes objects, and knows of none that it lacks. */
   boolean isWhole(String disk) {
     return whole.contains(disk);
+  }
+
+  /** Whether it answers and has all its copies, though it may be leaving. */
+  boolean lacksNothing(String disk) {
+    return answers(disk) && CatchingUp.isDone(context, disk, health(context.liveness(), disk));
+  }
+
+  /** The bytes that it would fetch before it leaves the rest of its room to writes. */
+  long roomForCopies(String disk) {
+    DiskHealth health = health(context.liveness(), disk);
+    return health == null ? Long.MAX_VALUE : health.freeBytes() - health.keptFreeBytes();
   }
 
   /**

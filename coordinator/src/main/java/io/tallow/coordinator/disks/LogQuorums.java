@@ -41,7 +41,7 @@ final class LogQuorums {
     if (writer != null) {
       toldByNode.put(writer.node().name(), new Told(writer.id(), wanted, inForce(context)));
     }
-    return new Disks(disks, wanted, quorumOf(disks.size()));
+    return new Disks(disks, wanted, quorumOf(disks.size()), CatchingUp.survivesTwoHosts(context));
   }
 
   /** Whether the hosts, the version or the setting have changed since the writer last asked. */
@@ -57,8 +57,9 @@ final class LogQuorums {
     return open.replicas().size() == replicas() && open.quorum() == quorumOf(replicas());
   }
 
+  /** A log that is one replica short keeps three syncs, or its seal could need all three (S12). */
   private int quorumOf(int replicas) {
     LogQuorum rule = inForce(context);
-    return rule != LogQuorum.TWO_OF_THREE && replicas >= rule.replicas ? rule.syncs : 0;
+    return replicas >= rule.syncs && CatchingUp.survivesTwoHosts(context) ? rule.syncs : 0;
   }
 }

@@ -19,6 +19,7 @@ import io.tallow.wire.Placement;
 import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,9 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * fetch what they then lack.
  *
  * <p>No plan can lose data, because a disk that is left out hands over what it has before it
- * deletes it. Plans are cautious only so that every object stays readable meanwhile.
+ * deletes it. Plans are cautious only so that every object stays readable meanwhile. A disk that
+ * answers therefore leaves only for one with room, and only if the region can spare it.
  */
 final class RepairPlan {
   private static final int MOST_REGIONS = 1024;
@@ -64,7 +66,7 @@ final class RepairPlan {
   private final int copies;
   private final int fewestCopies;
   private final DiskStandings disks;
-  private final DiskChooser chooser;
+  private final RoomyDisks targets;
   private final List<Transfer> underWay;
   private final Map<Long, List<Transfer>> underWayByRegion;
   private final List<Change> changes = new ArrayList<>();
@@ -87,7 +89,7 @@ final class RepairPlan {
     copies = context.config().copies();
     fewestCopies = context.config().fewestCopies();
     disks = new DiskStandings(context);
-    chooser = context.disks(disk -> disks.of(disk.name()) == Standing.USABLE);
+    targets = new RoomyDisks(context, disks, disk -> disks.of(disk.name()) == Standing.USABLE);
     state.leases().all().forEach(this::strengthenLog);
     strengthenTheWeakest();
   }
@@ -198,7 +200,7 @@ final class RepairPlan {
         continue;
       }
       Set<NodeIdentity> replicas =
-          new LinkedHashSet<>(chooser.choose(state.cellOf(lease.node().name()), staying));
+          new LinkedHashSet<>(targets.any().choose(state.cellOf(lease.node().name()), staying));
       replicas.addAll(segment.replicas());
       if (replicas.size() > segment.replicas().size()) {
         changes.add(new Change.SegmentReplicasSet(lease.id(), segment.id(), List.copyOf(replicas)));
@@ -217,14 +219,20 @@ final class RepairPlan {
       return;
     }
     List<String> kept = present.stream().filter(name -> !name.equals(former)).toList();
-    List<String> chosen =
-        chooser.choose(state.cellOf(region), withStandIn(region, kept)).stream()
-            .map(NodeIdentity::name)
-            .toList();
+    List<NodeIdentity> start = withStandIn(region, kept);
+    List<NodeIdentity> found =
+        targets.extend(
+            kept, sizes.storedBytes(region), among -> among.choose(state.cellOf(region), start));
+    if (former == null || !disks.answers(former)) {
+      // Even a cramped disk fetches the objects that are down to one copy.
+      found = targets.any().choose(state.cellOf(region), found);
+    }
+    List<String> chosen = found.stream().map(NodeIdentity::name).toList();
     List<String> added = chosen.subList(kept.size(), chosen.size());
     if (!added.isEmpty()
         && added.stream()
-            .allMatch(disk -> takesMore(disk, MOST_REGIONS_FOR_A_DISK, MOST_BYTES_FOR_A_DISK))) {
+            .allMatch(
+                disk -> takesMore(disk, region, MOST_REGIONS_FOR_A_DISK, MOST_BYTES_FOR_A_DISK))) {
       place(region, chosen, former);
     } else if (added.isEmpty()
         && former != null
@@ -240,6 +248,7 @@ final class RepairPlan {
     for (NodeIdentity standIn : Placement.standIns(state.placement(region).disks())) {
       if (chosen.size() < copies
           && disks.of(standIn.name()) == Standing.USABLE
+          && disks.roomForCopies(standIn.name()) >= sizes.storedBytes(region)
           && domains.isApartFromAll(standIn, chosen)) {
         chosen.add(standIn);
       }
@@ -252,7 +261,19 @@ final class RepairPlan {
     String lost = firstWith(present, Standing.LOST);
     return lost != null || !present.stream().allMatch(disks::answers)
         ? lost
-        : firstWith(present, Standing.LEAVING);
+        : present.stream()
+            .filter(name -> disks.of(name) == Standing.LEAVING && canSpare(present, name))
+            .min(Comparator.comparing(disks::lacksNothing))
+            .orElse(null);
+  }
+
+  /**
+   * A new disk goes last, and may never get its objects. So the others always hold all between
+   * them, and one of those leaves only while a disk that stays is known to lack nothing.
+   */
+  private boolean canSpare(List<String> present, String disk) {
+    return disk.equals(present.getLast())
+        || present.stream().anyMatch(other -> !other.equals(disk) && disks.lacksNothing(other));
   }
 
   private @Nullable String firstWith(List<String> names, Standing standing) {
@@ -263,9 +284,11 @@ final class RepairPlan {
     return disks.of(disk) == Standing.LOST && state.node(disk).draining();
   }
 
-  private boolean takesMore(String disk, int mostRegions, long mostBytes) {
+  private boolean takesMore(String disk, Region region, int mostRegions, long mostBytes) {
     Arrivals given = arrivals.getOrDefault(disk, Arrivals.NONE);
-    return given.regions < mostRegions && given.bytes < mostBytes;
+    boolean fits =
+        given.bytes == 0 || given.bytes + sizes.storedBytes(region) <= disks.roomForCopies(disk);
+    return fits && given.regions < mostRegions && given.bytes < mostBytes;
   }
 
   private void countArrival(Transfer transfer) {
@@ -297,18 +320,26 @@ final class RepairPlan {
       if (cramped == null || waiting == null || waiting.isEmpty()) {
         continue;
       }
-      DiskChooser roomy =
-          context.disks(other -> {
-            DiskHealth health = DiskStandings.health(context.liveness(), other.name());
-            return disks.isWhole(other.name())
-                && health != null
-                && health.freeBytes() / 2 > cramped.freeBytes();
-          });
+      var roomy =
+          new RoomyDisks(
+              context,
+              disks,
+              other -> {
+                DiskHealth health = DiskStandings.health(context.liveness(), other.name());
+                return disks.of(other.name()) == Standing.USABLE
+                    && disks.takesObjects(other.name())
+                    && health != null
+                    && health.freeBytes() / 2 > cramped.freeBytes();
+              });
       relocate(
           waiting,
           region -> {
             if (region.contents().disks().contains(disk.name())) {
-              replace(region, disk.name(), kept -> roomy.choose(state.cellOf(region), kept));
+              replace(
+                  region,
+                  disk.name(),
+                  roomy,
+                  (among, kept) -> among.choose(state.cellOf(region), kept));
             }
           });
     }
@@ -327,10 +358,14 @@ final class RepairPlan {
     List<NodeIdentity> present = state.placement(region).disks();
     List<NodeIdentity> apart = domains.oneOfEach(present);
     present.stream()
-        .filter(disk -> !apart.contains(disk))
+        .filter(disk -> !apart.contains(disk) && canSpare(regularDisks(region), disk.name()))
         .findFirst()
         .ifPresent(former ->
-            replace(region, former.name(), kept -> chooser.choose(state.cellOf(region), kept)));
+            replace(
+                region,
+                former.name(),
+                targets,
+                (among, kept) -> among.choose(state.cellOf(region), kept)));
   }
 
   /** With few racks, a cell may be able to take only one of the copies outside it. */
@@ -340,21 +375,29 @@ final class RepairPlan {
       if (state.cellOf(disk) != cell
           && !strays.borrowedBy(cell).contains(disk)
           && disks.isSettled(cell)
-          && replace(region, disk, kept -> chooser.chooseWithin(cell, kept))) {
+          && replace(region, disk, targets, (among, kept) -> among.chooseWithin(cell, kept))) {
         return;
       }
     }
   }
 
   /** Returns whether there was a disk to take the place. */
-  private boolean replace(Region region, String former, UnaryOperator<List<NodeIdentity>> extend) {
+  private boolean replace(
+      Region region,
+      String former,
+      RoomyDisks candidates,
+      BiFunction<DiskChooser, List<NodeIdentity>, List<NodeIdentity>> choice) {
     List<NodeIdentity> kept = Replicas.without(state.placement(region).disks(), former);
-    List<NodeIdentity> chosen = extend.apply(kept);
+    List<NodeIdentity> chosen =
+        candidates.extend(
+            region.contents().disks().stream().filter(disk -> !disk.equals(former)).toList(),
+            sizes.storedBytes(region),
+            among -> choice.apply(among, kept));
     if (chosen.size() == kept.size()) {
       return false;
     }
     String target = chosen.get(kept.size()).name();
-    if (takesMore(target, MOST_RELOCATIONS_TO_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
+    if (takesMore(target, region, MOST_RELOCATIONS_TO_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
       move(new DiskBalance.Move(region, former, target));
     }
     return true;
@@ -378,8 +421,15 @@ final class RepairPlan {
                   && mayRelocate(region)
                   && region.contents().disks().stream().allMatch(disks::stays);
       for (DiskBalance.Move move :
-          DiskBalance.moves(domains, own, borrowed, isMovable, context.random())) {
-        if (takesMore(move.to(), MOST_REGIONS_FOR_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
+          DiskBalance.moves(
+              domains,
+              own,
+              borrowed,
+              isMovable,
+              (disk, region) -> disks.roomForCopies(disk.name()) >= sizes.storedBytes(region),
+              context.random())) {
+        if (takesMore(
+            move.to(), move.region(), MOST_REGIONS_FOR_A_DISK, MOST_BYTES_RELOCATED_TO_A_DISK)) {
           move(move);
         }
       }

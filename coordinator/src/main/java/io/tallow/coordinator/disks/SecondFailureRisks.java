@@ -14,6 +14,9 @@ import java.util.Objects;
 
 /** Says why a cluster with three copies might not ride out two failures at once. */
 public final class SecondFailureRisks {
+  /** From this many hosts on, everything is promised to serve without any two. */
+  private static final int HOSTS_THAT_SPARE_TWO = 6;
+
   private SecondFailureRisks() {}
 
   /** One sentence for each risk. */
@@ -32,13 +35,41 @@ public final class SecondFailureRisks {
     if (weak > 0) {
       risks.add(
           "%d of %d logs acknowledge a write on two disks, since %s"
-              .formatted(weak, open.size(), whyOnlyTwo(context)));
+              .formatted(weak, open.size(), whyTooFew(context)));
+    }
+    int wanted = LogQuorums.inForce(context).replicas;
+    long narrow =
+        open.stream()
+            .filter(segment -> segment.syncsNeeded() == 3 && segment.replicas().size() < wanted)
+            .count();
+    if (narrow > 0) {
+      risks.add(
+          "%d of %d logs have no spare replica, since %s"
+              .formatted(narrow, open.size(), whyTooFew(context)));
+    }
+    long near =
+        context.state().leases().all().stream().filter(log -> isBesideWriter(context, log)).count();
+    if (near > 0 && countHosts(context) >= HOSTS_THAT_SPARE_TWO) {
+      risks.add(
+          "%d of %d logs have a replica on their writer's host, for want of sound disk nodes elsewhere"
+              .formatted(near, open.size()));
     }
     ArbiterSite.advice(context.domains()).ifPresent(risks::add);
     return risks;
   }
 
-  private static String whyOnlyTwo(Context context) {
+  private static boolean isBesideWriter(Context context, Lease log) {
+    Segment open = log.lastSegment();
+    return log.isLive()
+        && open != null
+        && open.replicas().stream().anyMatch(disk -> context.domains().shareHost(disk, log.node()));
+  }
+
+  private static long countHosts(Context context) {
+    return context.state().nodes().stream().map(node -> node.identity().host()).distinct().count();
+  }
+
+  private static String whyTooFew(Context context) {
     LogQuorum rule = context.config().logQuorum();
     if (rule == LogQuorum.TWO_OF_THREE) {
       return "--log-quorum is " + rule;

@@ -2,6 +2,7 @@ package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.procedures.Context;
@@ -17,6 +18,7 @@ import io.tallow.wire.CoordinatorRequest.ChooseDisks;
 import io.tallow.wire.CoordinatorRequest.Disks;
 import io.tallow.wire.DiskHealth;
 import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.Placement;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
@@ -87,9 +89,11 @@ public final class SegmentDisks {
     List<NodeIdentity> keep = context.domains().ofWidth(wanted).oneOfEach(request.keep());
     List<NodeIdentity> disks = keep;
     for (Nearness most : List.of(Nearness.APART, Nearness.SAME_RACK)) {
-      if (writer != null && disks.size() < wanted) {
-        Predicate<Node> far = disk -> !nearness(disk.identity(), writer).exceeds(most);
-        disks = among(good.and(far), wanted).chooseWithin(cell, disks);
+      for (Predicate<Node> able : List.of(good, usable.and(this::beatsANearerDisk))) {
+        if (writer != null && disks.size() < wanted) {
+          Predicate<Node> far = disk -> !nearness(disk.identity(), writer).exceeds(most);
+          disks = among(able.and(far), wanted).chooseWithin(cell, disks);
+        }
       }
     }
     if (disks.size() < wanted) {
@@ -164,10 +168,11 @@ public final class SegmentDisks {
     return (outside || present != Nearness.APART)
         && state.sites().inCell(cell, Role.DISK).stream()
             .anyMatch(node ->
-                (outside || present.exceeds(nearness(node.identity(), writer)))
+                (present.exceeds(nearness(node.identity(), writer))
+                        ? beatsANearerDisk(node)
+                        : outside && isGood(node))
                     && context.domains().isApartFromAll(node.identity(), others)
-                    && liveness.isUsable(node)
-                    && isGood(node));
+                    && liveness.isUsable(node));
   }
 
   private boolean isKnownToBeWellPlaced(Lease writer) {
@@ -267,6 +272,14 @@ public final class SegmentDisks {
 
   private boolean isGood(Node disk) {
     return isQuick(disk) && liveness.isTrusted(disk.name());
+  }
+
+  /** Probation can last for minutes, and a log with four replicas need not wait for its slowest. */
+  private boolean beatsANearerDisk(Node disk) {
+    return isGood(disk)
+        || (quorums.replicas() > Placement.MOST_REGULAR
+            && isQuick(disk)
+            && liveness.finding(disk.name()).verdict() == HealthState.PROBATION);
   }
 
   private boolean isUnimpaired(Node disk) {

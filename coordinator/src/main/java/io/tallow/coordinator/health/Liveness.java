@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ public final class Liveness {
    */
   private static final long ABSENT_HOST_QUIET = Health.SECOND;
 
+  /** Long enough to name stand-ins, which then stay until the disk node has caught up. */
+  private static final long HOLD_UP_MEMORY = 10 * Health.SECOND;
+
   final Health health;
   final HostClocks clocks;
   private long deletableNanos = Probe.UNKNOWN_TIME;
@@ -57,6 +61,7 @@ public final class Liveness {
   private final Map<Role, HealthState> usual = new EnumMap<>(Role.class);
 
   private final TopologyMemo<Boolean> isOnOneHost;
+  private final Map<String, Long> holdsUpObjectsUntil = new HashMap<>();
   private final long firstIdOfTerm;
   private List<String> standingAside = List.of();
   private long reviewedAt;
@@ -118,6 +123,15 @@ public final class Liveness {
   /** Whether the node's work should go to others, which do better. */
   public boolean shouldStandAside(String node) {
     return finding(node).verdict().isImpaired() && !isTrusted(node);
+  }
+
+  /** Hears that an owner could not store an object for want of this disk node. */
+  public void heldUpAnObject(String disk) {
+    holdsUpObjectsUntil.put(disk, health.now + HOLD_UP_MEMORY);
+  }
+
+  public boolean holdsUpObjects(String disk) {
+    return holdsUpObjectsUntil.getOrDefault(disk, health.now) > health.now;
   }
 
   /** The live leases of the nodes that {@link #shouldStandAside}, as of the last review. */

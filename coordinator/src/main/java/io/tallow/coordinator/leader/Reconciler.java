@@ -296,7 +296,9 @@ final class Reconciler {
           } else {
             // A silent owner would get its orders that much later once it is back.
             boolean timedOut =
-                failure instanceof CallFailure call && call.kind() == CallFailure.Kind.TIMED_OUT && workspace.liveness().isUp(lease.node().name());
+                failure instanceof CallFailure call
+                    && call.kind() == CallFailure.Kind.TIMED_OUT
+                    && workspace.liveness().isUp(lease.node().name());
             var next =
                 new Attempt(
                     known.after(orders, reply),

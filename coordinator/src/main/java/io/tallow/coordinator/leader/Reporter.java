@@ -66,9 +66,11 @@ final class Reporter {
   }
 
   private List<Reports.Node> describe(Collection<Node> nodes, Set<String> soleHolders) {
+    Set<String> complete =
+        nodes.stream().filter(this::isComplete).map(Node::name).collect(Collectors.toSet());
     return nodes.stream()
         .sorted(Comparator.comparing(Node::name))
-        .map(node -> describe(node, soleHolders.contains(node.name())))
+        .map(node -> describe(node, soleHolders.contains(node.name()), complete))
         .toList();
   }
 
@@ -182,7 +184,24 @@ final class Reporter {
         .collect(Collectors.toSet());
   }
 
-  private Reports.Node describe(Node node, boolean soleHolder) {
+  private boolean isComplete(Node node) {
+    Probe.Reply reply = liveness.lastReply(node.name());
+    return reply != null
+        && liveness.isHealthy(node.name())
+        && !liveness.isUnheard(node.name())
+        && CatchingUp.isDone(workspace.context(), node.name(), reply.disk());
+  }
+
+  /** A disk node deletes a region's folder only once the region's new disks have all of it. */
+  private boolean holdsCopies(Node node, Probe.@Nullable Reply reply) {
+    return node.role() == Role.DISK
+        && (reply == null
+            || reply.disk() == null
+            || reply.disk().regionFolders() > 0
+            || LoneSegments.hasLogs(workspace.context(), node.name()));
+  }
+
+  private Reports.Node describe(Node node, boolean soleHolder, Set<String> complete) {
     Lease lease = state.leases().findLive(node.lease());
     int regions =
         lease != null
@@ -202,7 +221,9 @@ final class Reporter {
         node.role() == Role.DISK ? missingCopies(node.name(), regions) : 0,
         finding.verdict().label(),
         finding.verdict() == HealthState.HEALTHY ? null : finding.reason(),
-        node.identity().rack());
+        node.identity().rack(),
+        complete.contains(node.name()),
+        LoneSegments.logsDependingOn(workspace.context(), node.name(), complete));
   }
 
   private int missingCopies(String disk, int regions) {
@@ -219,7 +240,7 @@ final class Reporter {
       return "down";
     }
     if (node.draining()) {
-      return regions == 0 ? "drained" : "draining";
+      return regions == 0 && !holdsCopies(node, reply) ? "drained" : "draining";
     }
     if ((reply != null && !reply.healthy())
         || liveness.finding(node.name()).verdict().isImpaired()) {
@@ -233,7 +254,7 @@ final class Reporter {
                   consensus.members().contains(new Consensus.Member(node.name(), true));
               case STORAGE -> lease != null && liveness.canServe(lease);
               case DISK ->
-                  CatchingUp.isShownAsDone(workspace.context(), node, reply.disk()) && !soleHolder;
+                  CatchingUp.isDone(workspace.context(), node.name(), reply.disk()) && !soleHolder;
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";

@@ -146,6 +146,9 @@ final class StorageRequests {
   }
 
   CompletableFuture<Done> noteMissedCopies(CoordinatorRequest.NoteMissedCopies request) {
+    if (request.holdUp()) {
+      request.disks().forEach(workspace.liveness()::heldUpAnObject);
+    }
     workspace.change(new Change.CopiesMissed(request.disks()));
     return workspace.answer(() -> Done.DONE);
   }

@@ -1,6 +1,5 @@
 package io.tallow.coordinator.node;
 
-import io.tallow.wire.Address;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Replica;
@@ -19,6 +18,7 @@ import io.tallow.coordinator.replica.CatalogPages;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Node;
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CatalogStamp;
 import io.tallow.wire.Codec;
@@ -111,7 +111,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private void askWhetherPeersHaveRun() {
     for (Node peer : committed.cluster().nodes(Role.COORDINATOR)) {
       if (!peer.name().equals(config.self().name())) {
-      askForLife(peer.identity().address(), peer.identity().bootId());
+        askForLife(peer.identity().address(), peer.identity().bootId());
       }
     }
   }
@@ -228,7 +228,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     term = newTerm;
     logArrived.complete(Done.DONE);
     guard.leading();
-    if (guard.awaitsDisk() && !relocation.mayBeACopy(committed.cluster()) && committed.cluster().version() >= PeerRequest.Identify.SINCE) {
+    if (guard.awaitsDisk()
+        && !relocation.mayBeACopy(committed.cluster())
+        && committed.cluster().version() >= PeerRequest.Identify.SINCE) {
       askWhetherPeersHaveRun();
     }
     LOG.info(

@@ -149,7 +149,10 @@ final class OldCatalogGuard {
               false;
           case AdminRequest.RaiseVersion(int to) -> awaitsDisk && to != 0;
           // These start nothing, and a group has to be steered while all its disks are away.
-          case AdminRequest.AwaitProcedure _, AdminRequest.SuspendProcedure _, AdminRequest.HoldStep _ -> awaitsDisk && alone;
+          case AdminRequest.AwaitProcedure _,
+              AdminRequest.SuspendProcedure _,
+              AdminRequest.HoldStep _ ->
+              awaitsDisk && alone;
           default -> awaitsDisk;
         };
     if (held || standing == Standing.OUTDATED) {

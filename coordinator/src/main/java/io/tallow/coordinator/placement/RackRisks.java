@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Says why a cluster with rack labels might not survive the loss of a rack. */
 public final class RackRisks {
@@ -55,7 +56,11 @@ public final class RackRisks {
                   ? " and " + (hosts.size() - HOSTS_NAMED) + " more"
                   : ""));
     }
-    byRack(state.nodes(Role.COORDINATOR))
+    byRack(
+            Stream.of(Role.COORDINATOR, Role.ARBITER)
+                .map(state::nodes)
+                .flatMap(List::stream)
+                .toList())
         .forEach((rack, names) -> {
           if (state.nodes(Role.COORDINATOR).size() == 1) {
             risks.add(

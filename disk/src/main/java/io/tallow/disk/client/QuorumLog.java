@@ -52,8 +52,8 @@ public final class QuorumLog implements SharedLog {
   }
 
   /** Whether the cluster has the hosts and the settings to survive the loss of two. */
-  boolean wantsFourReplicas() {
-    return latest != null && latest.wantedReplicas() >= 4;
+  boolean notesMisses() {
+    return latest != null && latest.notesMisses();
   }
 
   /** The syncs that the latest log needs for each entry now. */

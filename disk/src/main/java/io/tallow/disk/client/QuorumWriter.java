@@ -201,8 +201,8 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     return segments.syncsNeeded();
   }
 
-  int wantedReplicas() {
-    return segments.wantedReplicas();
+  boolean notesMisses() {
+    return segments.notesMisses();
   }
 
   private void awaitOldest() {

@@ -35,18 +35,19 @@ public final class ReplicatedObjects implements ObjectStore {
   private final HedgedReads reads;
 
   private final IntSupplier copiesNeeded;
-  private final AfterQuorum afterQuorum;
+  private final Storing storing;
 
-  /** What remains to be done for a new object, given the calls that store it. */
-  private interface AfterQuorum {
-    AfterQuorum NOTHING = (_, _) -> CompletableFuture.completedFuture(Done.DONE);
+  /** Says when a new object counts, given the calls that store it and their quorum. */
+  private interface Storing {
+    Storing BY_QUORUM_ALONE = (_, _, quorum) -> quorum;
 
-    CompletableFuture<Done> run(Placement placement, List<CompletableFuture<Done>> calls);
+    CompletableFuture<Done> follow(
+        Placement placement, List<CompletableFuture<Done>> calls, CompletableFuture<Done> quorum);
   }
 
   /** For objects that hold no rows, which count with two copies. */
   public ReplicatedObjects(Loop loop, Network network) {
-    this(loop, network, () -> 2, AfterQuorum.NOTHING);
+    this(loop, network, () -> 2, Storing.BY_QUORUM_ALONE);
   }
 
   /** An object takes the place of log entries, so it needs as many copies as they did (S14). */
@@ -56,12 +57,11 @@ public final class ReplicatedObjects implements ObjectStore {
         loop,
         network,
         log::syncsNeeded,
-        new MissedObjects(loop, coordinator, log::wantsFourReplicas)::report);
+        new MissedObjects(loop, coordinator, log::notesMisses)::follow);
   }
 
-  private ReplicatedObjects(
-      Loop loop, Network network, IntSupplier copiesNeeded, AfterQuorum afterQuorum) {
-    this.afterQuorum = afterQuorum;
+  private ReplicatedObjects(Loop loop, Network network, IntSupplier copiesNeeded, Storing storing) {
+    this.storing = storing;
     this.copiesNeeded = copiesNeeded;
     this.network = network;
     this.reads = new HedgedReads(loop, network);
@@ -110,8 +110,7 @@ public final class ReplicatedObjects implements ObjectStore {
   private CompletableFuture<Done> store(
       Placement placement, Function<String, DiskRequest<Done>> requestFor, String what) {
     List<CompletableFuture<Done>> calls = askAll(placement, requestFor);
-    return awaitQuorum(calls, copiesNeeded.getAsInt(), what)
-        .thenCompose(_ -> afterQuorum.run(placement, calls));
+    return storing.follow(placement, calls, awaitQuorum(calls, copiesNeeded.getAsInt(), what));
   }
 
   private List<CompletableFuture<Done>> askAll(

@@ -60,6 +60,7 @@ final class SegmentRoller {
   private final List<ReplicaStream> streams = new ArrayList<>();
   private final OwnSegments history = new OwnSegments();
   private int wantedCopies = 1;
+  private boolean notesMisses;
   private boolean rolling;
   private boolean withdrawing;
   private long lastSearchAt;
@@ -123,8 +124,8 @@ final class SegmentRoller {
     return committed.segment().syncsNeeded();
   }
 
-  int wantedReplicas() {
-    return wantedCopies;
+  boolean notesMisses() {
+    return notesMisses;
   }
 
   boolean reachesDisks() {
@@ -228,6 +229,8 @@ final class SegmentRoller {
 
   private boolean improves(Disks offer) {
     wantedCopies = offer.wanted();
+    // A leader of 0.5.0 says so only by wanting four replicas.
+    notesMisses = offer.notesMisses() || wantedCopies >= 4;
     List<NodeIdentity> inUse = committed.replicasWhere(stream -> !stream.isAbandoned());
     return offer.disks().size() != committed.streams().size()
         || offer.quorum() != committed.segment().quorum()

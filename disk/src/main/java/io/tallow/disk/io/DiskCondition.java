@@ -37,6 +37,7 @@ public final class DiskCondition {
   private long freeBytes = Long.MAX_VALUE;
   private boolean measuring;
   private boolean measuredFull;
+  private boolean unmeasurable;
 
   /** Whether a log's tail has taken the room that small objects had. */
   private boolean tailCrowdsObjects;
@@ -119,7 +120,7 @@ public final class DiskCondition {
     if (!measuring) {
       measuring = true;
       loop.offload(this::readFreeBytes)
-          .whenComplete((free, failure) -> measured(failure == null ? free : 0));
+          .whenComplete((free, failure) -> measured(failure == null ? free : 0, failure != null));
     }
   }
 
@@ -146,7 +147,8 @@ public final class DiskCondition {
     return claimedFromReservedFile > 0;
   }
 
-  private synchronized void measured(long free) {
+  private synchronized void measured(long free, boolean failed) {
+    unmeasurable = failed;
     claimedFromReservedFile = free >= reserveBytes ? 0 : claimedFromReservedFile;
     measuring = false;
     freeBytes = free;
@@ -183,7 +185,11 @@ public final class DiskCondition {
 
   /** Whether writes could take these bytes, and as much as the reserve, before it is full. */
   public synchronized boolean hasRoomToSpare(long bytes) {
-    return freeBytes >= 2 * reserveBytes + bytes;
+    return freeBytes >= keptFreeBytes() + bytes;
+  }
+
+  public long keptFreeBytes() {
+    return 2 * reserveBytes;
   }
 
   private boolean isTightForManifests() {
@@ -201,6 +207,11 @@ public final class DiskCondition {
 
   public synchronized boolean isFailing() {
     return failing;
+  }
+
+  /** Whether it fails for another reason than lack of room. */
+  public synchronized boolean isBroken() {
+    return unmeasurable || (failing && !isFull());
   }
 
   public synchronized boolean isHealthy() {

@@ -104,6 +104,10 @@ public final class DiskNode {
             "1 unless the disk is failing or full",
             condition.isHealthy() ? 1 : 0),
         Metric.of(
+            "tallow_disk_failed",
+            "1 if writes fail although the disk has room",
+            condition.isBroken() ? 1 : 0),
+        Metric.of(
             "tallow_disk_slow",
             "1 if a sync has lately taken over a second",
             condition.isSlow() ? 1 : 0),
@@ -189,7 +193,8 @@ public final class DiskNode {
               objects.regionCount(),
               condition.freeBytes(),
               upkeep.objectRepair().awaitingRoom(),
-              upkeep.repairedMiss());
+              upkeep.repairedMiss(),
+              condition.keptFreeBytes());
       return new Probe.Reply(self.bootId(), 0, condition.isHealthy(), List.of(), health)
           .withSyncMillis(syncTimer.usualMillis());
     }
@@ -268,8 +273,7 @@ public final class DiskNode {
                 .objectRepair()
                 .copy(link.parentId(), link.names(), link.sources())
                 .thenCompose(_ -> objects.link(link.parentId(), link.childId(), link.names()));
-        case CompareFolders compare ->
-            CompletableFuture.completedFuture(upkeep.objectRepair().compare(compare));
+        case CompareFolders compare -> CompletableFuture.completedFuture(upkeep.list(compare));
         case DiskRequest.WitnessPact witness -> pacts.witness(witness);
         case DiskRequest.NoteWithdrawal note -> withdrawals.add(note.withdrawal());
         case DiskRequest.TakeStock _ ->

@@ -48,6 +48,10 @@ public final class ObjectRepair {
   /** What one comparison could not settle. */
   static final class Shortfall {
     int missingObjects;
+
+    /** Whether some object may be on none of the peers that answered. */
+    boolean mayHaveOverlooked;
+
     final Set<Address> silentPeers = new HashSet<>();
   }
 
@@ -94,13 +98,15 @@ public final class ObjectRepair {
         "copies or listings");
   }
 
-  public Listings compare(CompareFolders request) {
+  /** {@code vouched} says that this node has forgotten no object, and is being given no region. */
+  Listings compare(CompareFolders request, boolean vouched) {
     return new Listings(
         request.digests().stream()
             .filter(theirs -> !theirs.equals(folders.digest(theirs.regionId())))
             .map(theirs -> folders.list(theirs.regionId()))
             .toList(),
-        pacts.ids().isEmpty() ? null : pacts.ids());
+        pacts.ids().isEmpty() ? null : pacts.ids(),
+        vouched);
   }
 
   /** Returns the objects that are known to be missing and are being fetched. */
@@ -199,6 +205,7 @@ public final class ObjectRepair {
               regionsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>()).add(region.regionId()));
     }
     Map<Long, Map<ObjectName, Integer>> elsewhere = new TreeMap<>();
+    Set<Address> vouching = new HashSet<>();
     List<CompletableFuture<Integer>> comparisons = new ArrayList<>();
     regionsByPeer.forEach((peer, regionIds) ->
         comparisons.add(
@@ -209,6 +216,9 @@ public final class ObjectRepair {
                         regionIds.stream().map(folders::digest).toList(), peer.name()),
                     LIST_TIMEOUT)
                 .thenCompose(reply -> {
+                  if (reply.vouched()) {
+                    vouching.add(peer.address());
+                  }
                   reply.listings().forEach(listing -> learn(listing, elsewhere));
                   return pacts.learn(Objects.requireNonNullElse(reply.voidPacts(), List.of()));
                 })
@@ -220,6 +230,10 @@ public final class ObjectRepair {
                   return 0;
                 })));
     return Tasks.sum(comparisons)
+        .thenRun(() ->
+            shortfall.mayHaveOverlooked |=
+                !sources.values().stream()
+                    .allMatch(peers -> showAll(peers, shortfall.silentPeers, vouching)))
         // A stand-in only mends the objects that it was given.
         .thenRun(() ->
             stoodInFor.forEach(regionId ->
@@ -243,6 +257,12 @@ public final class ObjectRepair {
                             sources.getOrDefault(region.getKey(), List.of()),
                             region.getValue()))
                     .toList()));
+  }
+
+  /** Each committed object was on two disks, so one may be silent if all the others vouch (S14). */
+  private static boolean showAll(List<Address> peers, Set<Address> silent, Set<Address> vouching) {
+    return peers.stream().noneMatch(silent::contains)
+        || peers.stream().filter(vouching::contains).count() >= Math.max(1, peers.size() - 1);
   }
 
   private void learn(Listing listing, Map<Long, Map<ObjectName, Integer>> elsewhere) {

@@ -13,6 +13,8 @@ import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.DiskDuties.LogDuty;
 import io.tallow.wire.DiskDuties.RegionDuty;
+import io.tallow.wire.DiskRequest.CompareFolders;
+import io.tallow.wire.DiskRequest.Listings;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RegionDuties;
@@ -121,6 +123,10 @@ public final class Upkeep {
             tendObjects();
           }
         });
+  }
+
+  public Listings list(CompareFolders request) {
+    return objectRepair.compare(request, objectsChecked && restores == 0);
   }
 
   public boolean isCaughtUp() {
@@ -273,6 +279,8 @@ public final class Upkeep {
     boolean settled = missingObjects == 0 && shortfall.silentPeers.isEmpty();
     if (settled) {
       objectsChecked = true;
+    }
+    if (missingObjects == 0 && !shortfall.mayHaveOverlooked) {
       missOfWholeObjects = missOfComparison;
     }
     return settled;

@@ -4,6 +4,6 @@
 
 **Cause.** A rollup is bound once. Its creation compared only ids and names, and a later change compared only the type's name.
 
-**Fix.** `Column.readsLike` serves both checks. The request for a view carries the columns as they were bound.
+**Fix.** `Rollups.readAlike` serves both checks. The request for a view carries the columns as they were bound.
 
 **Test.** `ViewEqualsQueryTest`.

@@ -2,7 +2,6 @@ package io.tallow.model;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.version.Since;
 import java.util.List;
 import java.util.Objects;
@@ -54,16 +53,6 @@ public record Column(
 
   public boolean isHidden() {
     return name.isEmpty() || (declared != null && declared.hidden());
-  }
-
-  /** Whether an expression that was bound to read one of the two columns is right for the other. */
-  public boolean readsLike(Column other) {
-    ValueType shown = ValueType.shownFor(this);
-    return shown == ValueType.shownFor(other)
-        && Objects.equals(declaration().fallback(), other.declaration().fallback())
-        && (shown != ValueType.NUMERIC
-            || (declaration().length() == other.declaration().length()
-                && declaration().scale() == other.declaration().scale()));
   }
 
   public Column withDeclaration(Declaration other) {

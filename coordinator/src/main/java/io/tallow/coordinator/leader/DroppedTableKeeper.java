@@ -44,8 +44,16 @@ final class DroppedTableKeeper {
     firstUndated = workspace.state().nextId();
   }
 
-  void start() {
-    workspace.term().every(PERIOD, this::sweep);
+  /** Another chore shares its timer, so that an idle leader wakes no more often. */
+  void start(Runnable alongside) {
+    workspace
+        .term()
+        .every(
+            PERIOD,
+            () -> {
+              alongside.run();
+              sweep();
+            });
   }
 
   private void sweep() {

@@ -135,8 +135,7 @@ public final class Leader {
     reconciler.start();
     new Relief(term, workspace.context(), cures).start();
     new HeirNamer(workspace, cures).start();
-    new DroppedTableKeeper(workspace).start();
-    new RowsForBackups(workspace).start();
+    new DroppedTableKeeper(workspace).start(new RowsForBackups(workspace)::advance);
     new FullDisks(workspace).start();
     new PlacementKeeper(workspace).start();
     workspace.executor().start();

@@ -2,14 +2,12 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.wire.Probe;
-import java.time.Duration;
 
 /**
  * Keeps the rows that expire while a backup runs, since it holds all that were live at its start.
  * Storage nodes delete only by a time that they have been told, so no backup need wait for them.
  */
 final class RowsForBackups {
-  private static final Duration PERIOD = Duration.ofMillis(200);
 
   private final Workspace workspace;
 
@@ -20,11 +18,7 @@ final class RowsForBackups {
     this.workspace = workspace;
   }
 
-  void start() {
-    workspace.term().every(PERIOD, this::advance);
-  }
-
-  private void advance() {
+  void advance() {
     long earliest = Long.MAX_VALUE;
     boolean isPlanning = false;
     for (var procedure : workspace.ledger().unfinished()) {

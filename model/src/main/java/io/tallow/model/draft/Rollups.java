@@ -10,10 +10,12 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.View;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ViewExpiry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -29,7 +31,7 @@ record Rollups(CatalogDraft draft) {
     Checks.checkCount(
         "materialized views of a table", table.allRollups().size() + 1L, MOST_IN_TABLE);
     List<Column> read = request.rollupColumns();
-    if (read != null && !read.stream().allMatch(each -> each.readsLike(table.column(each.id())))) {
+    if (read != null && !read.stream().allMatch(each -> readAlike(each, table.column(each.id())))) {
       throw ViewEditor.changedMeanwhile(table);
     }
     String query = requireNonNull(request.rollupQuery());
@@ -46,6 +48,16 @@ record Rollups(CatalogDraft draft) {
         table
             .redefined(table.name(), table.columns(), table.nextColumnId() + aggregates)
             .withRollups(all));
+  }
+
+  /** Whether an expression that was bound to read one of two columns is right for the other. */
+  static boolean readAlike(Column one, Column other) {
+    ValueType shown = ValueType.shownFor(one);
+    return shown == ValueType.shownFor(other)
+        && Objects.equals(one.declaration().fallback(), other.declaration().fallback())
+        && (shown != ValueType.NUMERIC
+            || (one.declaration().length() == other.declaration().length()
+                && one.declaration().scale() == other.declaration().scale()));
   }
 
   /** Changes the rollup that a view reads, if it reads one. */

@@ -83,7 +83,7 @@ record Views(CatalogDraft draft) {
   private void requireRollupsReadAlike(TableSchema old, TableSchema altered) {
     for (Column column :
         old.allRollups().isEmpty() ? List.<Column>of() : altered.visibleColumns()) {
-      if (column.id() < old.nextColumnId() && !column.readsLike(old.column(column.id()))) {
+      if (column.id() < old.nextColumnId() && !Rollups.readAlike(column, old.column(column.id()))) {
         requireNone(
             using(old, column).stream().filter(TableSchema::isMaterialized).toList(),
             "the type and the default of column \"" + column.name() + "\"");

@@ -290,6 +290,20 @@ class MemoryCapTest {
     assertThat(client.execute("greedy", sort).size()).isEqualTo(ROWS);
   }
 
+  @Test
+  void aBatchWhoseRowsAreTooManyToCheckIsRefusedWhole() throws Exception {
+    String url = "jdbc:postgresql://" + cluster.file().postgres().getFirst() + "/greedy?user=a";
+    client.execute("greedy", "CREATE TABLE batched (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    try (Connection connection = new Driver().connect(url, new Properties());
+        var batch = connection.createStatement()) {
+      batch.addBatch("INSERT INTO batched SELECT to_timestamp(g), g FROM generate_series(1, 1000000) g");
+      batch.addBatch("INSERT INTO batched VALUES (to_timestamp(0), (SELECT count(*) FROM batched))");
+      assertThatThrownBy(batch::executeBatch).hasMessageContainingAll("memory", "no INSERT");
+    }
+
+    assertThat(client.execute("greedy", "SELECT count(*) FROM batched").integer(0, 0)).isZero();
+  }
+
   /** psycopg leaves its connections so, unless told otherwise. */
   @Test
   void connectionsThatIdleInATransactionAfterLargeResults() throws Exception {

@@ -101,6 +101,16 @@ final class LaggingGatewayTest {
   }
 
   @Test
+  void literalsKeepTheirKeyForATableThatIsNotYetKnown() {
+    lagBehind("CREATE TABLE events (note TEXT)");
+    lagging.withUnkeyedLiterals();
+    for (int sent = 0; sent < 2; sent++) {
+      lagging.untilDecided(() -> lagging.sql(DATABASE, "INSERT INTO events VALUES ('a')", "one", () -> CompletableFuture.completedFuture(null)));
+    }
+    assertThat(run("SELECT count(*) FROM events")).isEqualTo("[[1]]");
+  }
+
+  @Test
   void eachStatementOfALongMigrationHasItsOwnPatience() {
     lagBehind("ALTER TABLE t ADD COLUMN more BIGINT");
     String block =

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import io.tallow.sql.api.Backend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +74,7 @@ final class TextClient {
   private final Map<Router, Front> fronts = new HashMap<>();
   private int keys;
   private String token = ROOT;
+  private boolean keysLiterals = true;
 
   TextClient(World world, SimulatedCluster cluster) {
     this.world = world;
@@ -93,6 +95,18 @@ final class TextClient {
   TextClient withToken(String secret) {
     token = secret;
     return this;
+  }
+
+  /** As with the header {@code Tallow-Literals: unkeyed}. */
+  TextClient withUnkeyedLiterals() {
+    keysLiterals = false;
+    return this;
+  }
+
+  private Session session(Backend backend, String database) {
+    var session = new Session(backend, database);
+    session.setKeysLiterals(keysLiterals);
+    return session;
   }
 
   CompletableFuture<Answer> write(String database, String lines) {
@@ -125,7 +139,7 @@ final class TextClient {
             .open(token)
             .thenCompose(backend ->
                 engine
-                    .execute(new Session(backend, database), statement, key)
+                    .execute(session(backend, database), statement, key)
                     .thenCompose(result ->
                         router
                             .loop()
@@ -176,7 +190,7 @@ final class TextClient {
             .thenCompose(backend -> {
               backend.begin(database, statement, Duration.ZERO);
               return backend
-                  .step(() -> engine.execute(new Session(backend, database), statement, key))
+                  .step(() -> engine.execute(session(backend, database), statement, key))
                   .thenApply(_ -> withoutRows(200, ""))
                   .whenComplete((_, _) -> backend.close());
             }));

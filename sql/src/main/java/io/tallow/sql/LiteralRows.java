@@ -71,7 +71,8 @@ final class LiteralRows {
     TableName name = insert.table();
     TableSchema table = catalog.find(catalog.databaseName(name.qualifier()), name.name());
     if (table == null) {
-      return mustBeText.isEmpty();
+      // The gateway may lag, and the table may have no key.
+      return false;
     }
     List<Column> columns = mustBeText.isEmpty() ? List.of() : table.visibleColumns();
     return !table.generatesValues()

@@ -105,7 +105,12 @@ final class LaggingGatewayTest {
     lagBehind("CREATE TABLE events (note TEXT)");
     lagging.withUnkeyedLiterals();
     for (int sent = 0; sent < 2; sent++) {
-      lagging.untilDecided(() -> lagging.sql(DATABASE, "INSERT INTO events VALUES ('a')", "one", () -> CompletableFuture.completedFuture(null)));
+      lagging.untilDecided(() ->
+          lagging.sql(
+              DATABASE,
+              "INSERT INTO events VALUES ('a')",
+              "one",
+              () -> CompletableFuture.completedFuture(null)));
     }
     assertThat(run("SELECT count(*) FROM events")).isEqualTo("[[1]]");
   }

@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import io.tallow.sql.api.Backend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.sql.SqlEngine;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;

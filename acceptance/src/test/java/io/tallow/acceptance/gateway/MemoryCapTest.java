@@ -296,8 +296,10 @@ class MemoryCapTest {
     client.execute("greedy", "CREATE TABLE batched (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
     try (Connection connection = new Driver().connect(url, new Properties());
         var batch = connection.createStatement()) {
-      batch.addBatch("INSERT INTO batched SELECT to_timestamp(g), g FROM generate_series(1, 1000000) g");
-      batch.addBatch("INSERT INTO batched VALUES (to_timestamp(0), (SELECT count(*) FROM batched))");
+      batch.addBatch(
+          "INSERT INTO batched SELECT to_timestamp(g), g FROM generate_series(1, 1000000) g");
+      batch.addBatch(
+          "INSERT INTO batched VALUES (to_timestamp(0), (SELECT count(*) FROM batched))");
       assertThatThrownBy(batch::executeBatch).hasMessageContainingAll("memory", "no INSERT");
     }
 

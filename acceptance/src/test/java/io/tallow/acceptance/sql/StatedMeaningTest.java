@@ -3,6 +3,7 @@ package io.tallow.acceptance.sql;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements whose meaning must not depend on how they are spelled or planned. */
 class StatedMeaningTest extends InDatabase {
@@ -187,6 +188,17 @@ class StatedMeaningTest extends InDatabase {
             + " AND time >= '2026-01-01 10:00:00.%sZ' AND time < '2026-01-01 10:00:00.%sZ'";
     expect(query.formatted("0", "000000999"), "[[999]]");
     expect(query.formatted("000000999", "000002"), "[[1001]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the bound is taken for a whole microsecond that was widened to its end",
+      withExceptions = AssertionError.class)
+  void anIncludedEndKeepsItsNanoseconds() throws SQLException {
+    expect(
+        "SELECT round(1000 * integral(1, time, INTERVAL '1 microsecond', 'locf'))::int FROM fleet WHERE turbine = 't2'"
+            + " AND time BETWEEN '2026-01-01 10:00Z' AND '2026-01-01 10:00:00.000001999Z'",
+        "[[1999]]");
   }
 
   @Test

@@ -10,6 +10,8 @@ The stories of single bugs are in [bugs/](bugs).
 - [A working copy on the leader, and one sender of orders](working-copy-and-reconciler.md)
 - [Ratis, over our own connections, behind a guard](raft-library.md)
 - [Two coordinators of three do nothing](two-coordinators-of-three.md)
+- [Settling on a leader that can work](settling-on-a-leader.md)
+- [The waits that remain](the-waits-that-remain.md)
 - [Restarting a coordinator while another is away](restarting-without-the-third.md)
 - [A fourth voter](the-arbiter.md)
 - [Two releases in one cluster](two-releases-in-one-cluster.md)

@@ -12,6 +12,6 @@ The first version failed `SwampedLeaderTest`. We first blamed steps that got los
 
 **Ratis has no way to change its wait for votes.** It does read the time-outs of a first election afresh, so `RatisSettings` sets the private flag that selects them. `ElectionTest` fails if a release of Ratis changes that.
 
-**What is not cured.** We ran `tallow bench coordinator --storage-per-host 2 --fields 100 --seconds 20` with all traffic limited to 200 Mbit/s and 60,000 packets a second. A fifth of the packets were dropped, and there were 18 leaders in 330 s.
-Many gave the role away themselves, since each found its own host cut off. `Succession` stops handing over when that has not helped against slowness, but has no such brake for cuts.
+**A thousand hosts on a narrow link.** We ran `tallow bench coordinator --storage-per-host 2 --fields 100 --seconds 20` with all traffic limited to 200 Mbit/s and 60,000 packets a second. A fifth of the packets were dropped, and there were 18 leaders in 330 s.
+Many gave the role away themselves, since each found its own host cut off. Those hand-overs [now have a brake](bugs/cut-off-leaders-passed-the-role-round.md), which was tested only in the simulator.
 The benchmark did not notice, because the same process led again when it looked. It now counts terms.

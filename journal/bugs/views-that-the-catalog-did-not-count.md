@@ -8,4 +8,6 @@
 
 **Fix.** Rollups count, and the expressions of a new view are limited to 512 KiB, since every flush writes them again. A node keeps one copy of each query.
 
+**Upgrading.** We twice ended the coordinators of a real 0.5.0 cluster in this way, and started its folder with 0.5.1 and the same memory. All nodes came up and served. New tables were refused until the views' tables were dropped with `PURGE`.
+
 **Test.** `CatalogSizeTest.aViewsComputedConstantsCount`

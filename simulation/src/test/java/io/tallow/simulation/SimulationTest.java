@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class SimulationTest {
   /** Every seed that has ever failed. */
   private static final long[] ONCE_FAILED = {
-    388, 1265, 1382, 1388, 1475, 701716, 1130403, 2007443, 2009013, 4004012, 13101327
+    388, 1265, 1382, 1388, 1475, 701716, 1130403, 2007443, 2009013, 4004012, 13101327, 100000930
   };
 
   @Test

@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -32,6 +33,25 @@ final class TimedOutRepeatTest {
 
     assertThat(stage.await(client.timed("south", statement, "key")).status()).isIn(200, 503);
     assertThat(stage.await(client.timed("south", statement, "key")).error()).isEmpty();
+  }
+
+  @Test
+  void norIsARepeatedBlockWhoseStagedTableAnOperatorCancels() {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    TextClient client = new TextClient(stage.world, stage.cluster);
+    client.decide("south", "CREATE DATABASE south");
+    client.decide("south", "CREATE TABLE t (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))");
+    String block = "TRUNCATE t; INSERT INTO t VALUES (now(), 1)";
+    assertThat(stage.await(client.timed("south", block, "key")).error()).isEmpty();
+    stage.hold("await_regions", true);
+    var repeat = client.timed("south", block, "key");
+    stage.until("it stages a table", () -> stage.isAt("stage_table", "await_regions"));
+
+    stage.await(stage.ask(new AdminRequest.CancelProcedure(stage.running("stage_table").id())));
+    stage.hold("await_regions", false);
+
+    assertThat(stage.await(repeat).error()).isEmpty();
   }
 
   @Test

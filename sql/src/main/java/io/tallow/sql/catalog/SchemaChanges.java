@@ -99,7 +99,8 @@ public final class SchemaChanges {
 
   /**
    * Ends a request that failed before it reached the coordinator. An earlier try under its key may
-   * have had another outcome, and a later one must have this one.
+   * have had another outcome, and a later one must have this one. A statement that has been stopped
+   * sends nothing, so its key stays free.
    */
   public static CompletableFuture<Result> refuse(
       Session session,
@@ -110,7 +111,6 @@ public final class SchemaChanges {
     TallowException error = TallowException.of(failure);
     if (idempotencyKey == null
         || error.code().httpStatus() >= 500
-        || error.code() == ErrorCode.CANCELLED
         || error.code() == ErrorCode.FORBIDDEN) {
       return CompletableFuture.failedFuture(failure);
     }

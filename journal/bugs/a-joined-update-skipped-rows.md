@@ -6,7 +6,7 @@
 
 **Cause.** After eight differing lists, `SecondReading` changed the rows that the last two shared. No order of events gives that set.
 
-**Fix.** A statement changes all rows of one reading, or reads again. Any reading is right if the owners' write counts show that the table had no write meanwhile.
+**Fix.** A statement changes all rows of one reading, or reads again. Any reading is right if the owners' write counts show that the table had no write meanwhile. A `LIMIT` gets an order, so that readings agree.
 Taking the last list unchecked was ruled out, since it deletes rows that never matched. So was hiding rows newer than the statement, since a late row would be judged without them.
 
 **Test.** `SecondReadingTest`.

@@ -6,6 +6,7 @@
 
 **Cause.** The check looked for misjudged rows among the stored ones, and not the staged ones.
 
-**Fix.** It reads no rows of the table. `Implication` must show that the new condition covers the staged one.
+**Fix.** `StagedRule` looks up only tags and times. For a condition on a field, `Implication` must show that the staged rule implies it.
+Looking up nothing was tried first, but `NOT IN` then timed out while its list grew.
 
 **Test.** `SecondReadingTest.aRowIsJudgedAsItWasStaged`, `ImplicationTest`.

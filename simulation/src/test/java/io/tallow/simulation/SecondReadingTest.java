@@ -48,6 +48,31 @@ final class SecondReadingTest extends SqlStage {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"USING (%s) batch WHERE batch.id = jobs.id", "WHERE id IN (%s)"})
+  void everyReadingTakesTheSameBatch(String clause) {
+    run(
+        "CREATE TABLE jobs (id BIGINT PRIMARY KEY) WITH (regions = 12)",
+        "INSERT INTO jobs SELECT generate_series(101, 580)");
+    run("DELETE FROM jobs " + clause.formatted("SELECT id FROM jobs LIMIT 30"));
+    assertThat(rows("SELECT count(*), min(id) FROM jobs")).hasToString("[[450, 131]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mark = (SELECT mw FROM farms WHERE name = farm LIMIT 1)",
+        "mark = (SELECT mw FROM farms WHERE name >= farm LIMIT 1)",
+        "mark = 1 WHERE EXISTS (SELECT 1 FROM farms WHERE name = farm LIMIT 1)",
+        "mark = 1 WHERE EXISTS (SELECT * FROM farms WHERE mw <= kw LIMIT 1)",
+        "mark = 1 WHERE kw IN (SELECT mw FROM farms WHERE name <> farm LIMIT 2)",
+        "mark = mw FROM (SELECT * FROM farms OFFSET 0) f WHERE name = farm"
+      })
+  void aLimitMayStandInAnySubquery(String rest) {
+    run("UPDATE t SET " + rest);
+    assertThat(count("t WHERE mark = 1")).isEqualTo(40);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "kw > 1 AND farm NOT IN (SELECT name FROM farms)",
@@ -99,13 +124,43 @@ final class SecondReadingTest extends SqlStage {
     assertThat(count("t WHERE mark = 0")).isZero();
   }
 
+  @Test
+  void hiddenRowsAreNotReturnedBesideACollector() {
+    run(
+        tableWithTtl("30 days").replace("TABLE t", "TABLE old"),
+        days(1, 20).replace("INTO t", "INTO old"),
+        "ALTER TABLE old SET (ttl = '10 days')");
+    var answer =
+        beside(
+            "UPDATE old SET n = -1 FROM farms WHERE name = 'f0' RETURNING time",
+            turn -> "old,k=k" + turn + " n=0i");
+    assertThat((long) answer.rows().size())
+        .isEqualTo(count("old WHERE n = -1"))
+        .isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void aLargeUpdateEndsWhileItsExceptionsGainNamesThatNoRowHas() {
+    run("INSERT INTO t SELECT to_timestamp(g), 'gone', 1, 0 FROM generate_series(1, 110000) g");
+    var answer =
+        client.sql(DATABASE, "UPDATE t SET mark = 1 WHERE farm NOT IN (SELECT name FROM farms)");
+    for (int turn = 0; turn < 500 && !answer.isDone(); turn++) {
+      run(
+          "INSERT INTO farms VALUES ('new" + turn + "', 1)",
+          "INSERT INTO t VALUES (now(), 'f0', 1, 0)");
+    }
+    assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
+    assertThat(count("t WHERE mark = 1")).isEqualTo(110000);
+  }
+
   /** Runs a statement while a collector writes a line each millisecond, for at most a second. */
-  private void beside(String statement, IntFunction<String> line) {
+  private TextClient.Answer beside(String statement, IntFunction<String> line) {
     var answer = client.sql(DATABASE, statement);
     for (int turn = 1; turn <= 1000 && !answer.isDone(); turn++) {
       var _ = client.write(DATABASE, line.apply(turn));
       stage.world.runFor(Duration.ofMillis(1));
     }
     assertThat(stage.await(answer).error()).isEmpty();
+    return answer.join();
   }
 }

@@ -85,7 +85,9 @@ public record BoundUpdate(
     var subqueries =
         new EarlySubqueries(new Scope(context, tables, ids, null, Relation.oneRow(), null));
     Projection plain =
-        subqueries.putInto(new Projection(found.node(), Expressions.concat(values, returned)));
+        subqueries.putInto(
+            new OrderedLimits(new Projection(found.node(), Expressions.concat(values, returned)))
+                .added());
     List<Expression> all = plain.outputs();
     return new BoundUpdate(
         table,

@@ -1,60 +1,19 @@
 package io.tallow.sql.modify;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Evaluator;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Call;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.scan.Correction;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two conditions that differ in their constants, without looking at any row. */
 final class Implication {
   private Implication() {}
-
-  /**
-   * Whether the rule of now would do the same to each row that the staged one changes. The stored
-   * rows cannot tell, since they may have been overwritten after they were staged.
-   */
-  static boolean covers(@Nullable Correction now, Correction.ByRule staged, TableSchema table) {
-    return now instanceof Correction.ByRule rule
-        && rule.assignments().equals(staged.assignments())
-        && Implication.holds(conditionOf(staged.where(), table), conditionOf(rule.where(), table));
-  }
-
-  /** Columns are named by their ids in the table. */
-  private static Expression conditionOf(Correction.Where where, TableSchema table) {
-    List<Expression> all = new ArrayList<>();
-    for (ScanPlan.TagFilter filter : where.tagFilters()) {
-      all.add(
-          Expressions.in(
-              new Expression.Column(filter.columnId(), ValueType.TEXT),
-              filter.values().stream().sorted().map(Constant::of).toList()));
-    }
-    if (table.hasTime()) {
-      var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
-      all.add(
-          Expressions.test(
-              Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), where.minTime())));
-      all.add(
-          Expressions.test(
-              Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), where.maxTime())));
-    }
-    Stream.ofNullable(where.seriesFilter()).forEach(all::add);
-    Stream.ofNullable(where.rowFilter()).forEach(all::add);
-    return requireNonNullElse(Expressions.all(all), Constant.TRUE);
-  }
 
   /**
    * Whether {@code wide} is at least as true as {@code narrow} for every row. NULL ranks between

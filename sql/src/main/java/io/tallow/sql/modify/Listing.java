@@ -124,23 +124,45 @@ final class Listing {
     return edit.equals(byKey.get(keyOf(edit)));
   }
 
+  /** The oldest rows may be hidden by a shorter TTL. Those are neither counted nor returned. */
+  private long earliestReturnedTime() {
+    long hidden = (long) listed.edits().size() - effect.returned().size();
+    return listed.edits().stream()
+        .mapToLong(Correction.Edit::time)
+        .sorted()
+        .skip(hidden)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Leaves out the rows that an earlier listing lacks. */
   Listing limitedTo(Listing earlier) {
     List<ValueType> types = effect.columns().stream().map(ResultColumn::type).toList();
     List<Correction.Edit> edits = new ArrayList<>();
     List<List<Constant>> returned = new ArrayList<>();
-    for (int i = 0; i < listed.edits().size(); i++) {
-      if (earlier.byKey.containsKey(keyOf(listed.edits().get(i)))) {
-        edits.add(listed.edits().get(i));
-        returned.add(Edits.rowOf(types, effect.returned(), i));
+    long visibleFrom = earliestReturnedTime();
+    int position = 0;
+    for (Correction.Edit edit : listed.edits()) {
+      boolean isReturned = edit.time() >= visibleFrom;
+      if (earlier.byKey.containsKey(keyOf(edit))) {
+        edits.add(edit);
+        if (isReturned) {
+          returned.add(Edits.rowOf(types, effect.returned(), position));
+        }
       }
+      position += isReturned ? 1 : 0;
     }
     var some =
         new Correction.Listed(
             listed.tagIds(), listed.compared(), listed.assigned(), edits, earlier.listed.expired());
     return new Listing(
         reading,
-        new Effect(effect.table(), some, 0, effect.columns(), Edits.pageOf(types, returned))
+        new Effect(
+                effect.table(),
+                some,
+                (long) returned.size() - edits.size(),
+                effect.columns(),
+                Edits.pageOf(types, returned))
             .followedBy(effect.afterwards()));
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * need not then stay the same, so that an UPDATE can assign the sums of a table that keeps growing.
  */
 final class SecondReading {
-  /** After that the rows are listed, since a rule must be shown right for any row whatever. */
+  /** After that the rows are listed, since the fields of a rule's staged rows are unknown. */
   private static final int MOST_FAILED_CHECKS = 2;
 
   /** See {@link #comparesOnlyValues}. */
@@ -58,7 +58,11 @@ final class SecondReading {
     return firstEffect(first)
         .thenCompose(effect ->
             effect.correction() instanceof Correction.ByRule rule
-                ? completedFuture(checked(effect, watch, () -> isStillCovered(first, rule)))
+                ? completedFuture(
+                    checked(
+                        effect,
+                        watch,
+                        () -> again(first, later -> new StagedRule(rule, later).isConfirmed())))
                 : confirmed(null, new Listing(first, effect), watch));
   }
 
@@ -109,7 +113,9 @@ final class SecondReading {
 
   private static TallowException overtaken() {
     return new TallowException(
-        ErrorCode.SERIALIZATION_FAILURE, "rows that the statement had read changed while it ran");
+            ErrorCode.SERIALIZATION_FAILURE,
+            "rows that the statement had read changed while it ran")
+        .withoutEffect();
   }
 
   private Effect checked(
@@ -205,19 +211,5 @@ final class SecondReading {
     return reading.tables().named().stream()
         .map(table -> List.of(table.id(), table.version()))
         .collect(Collectors.toSet());
-  }
-
-  private static CompletableFuture<Boolean> isStillCovered(
-      Updates first, Correction.ByRule staged) {
-    return again(
-        first,
-        second -> {
-          Correction now = second.asRule();
-          return first
-              .context()
-              .session()
-              .backend()
-              .compute(() -> Implication.covers(now, staged, first.bound().table()));
-        });
   }
 }

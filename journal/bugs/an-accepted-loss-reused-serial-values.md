@@ -4,7 +4,10 @@
 
 **Cause.** The counter is only in the catalog, which went back, while the rows did not.
 
-**Fix.** The counter skips as far as ids do, so by at least a million. That is a partial cure. It does not cover greater values that were given or generated since the older folder, and it takes a `SMALLSERIAL` past its range.
-A full cure reads the column's greatest value from the rows.
+**Fix.** An accepted loss marks each counter as in doubt. The next statement that takes the table's turn reads the column's greatest value, and its commit clears the mark.
 
-**Test.** `WholeBackupTest.aSchemaFromAnOlderFolderSkipsTheSerialValuesGivenSince`.
+**What failed.** Skipping a million values missed greater ones, and took a `SMALLSERIAL` past its range.
+
+**What stays.** A value can be used again if no surviving row has it or a greater one. A gateway of 0.5.0 ignores the mark.
+
+**Test.** `AcceptedLossTest.aSerialColumnGoesOnAfterItsSurvivingRows`.

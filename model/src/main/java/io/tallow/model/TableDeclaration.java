@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyName null if the primary key was given no name
  * @param lastSerial the greatest value that its serial column has had
+ * @param serialInDoubt its rows may have greater values, since the catalog has lost changes
  */
 @Since(5)
 public record TableDeclaration(
-    @Nullable String comment, @Nullable String keyName, List<Index> indexes, long lastSerial) {
-  public static final TableDeclaration NONE = new TableDeclaration(null, null, List.of(), 0);
+    @Nullable String comment,
+    @Nullable String keyName,
+    List<Index> indexes,
+    long lastSerial,
+    @Since(value = 5, hint = true) boolean serialInDoubt) {
+  public static final TableDeclaration NONE = new TableDeclaration(null, null, List.of(), 0, false);
   public static final int MOST_INDEXES = 32;
 
   /**
@@ -25,19 +30,24 @@ public record TableDeclaration(
   public record Index(String name, List<Integer> columnIds, boolean unique, boolean constraint) {}
 
   public TableDeclaration withComment(@Nullable String text) {
-    return new TableDeclaration(text, keyName, indexes, lastSerial);
+    return new TableDeclaration(text, keyName, indexes, lastSerial, serialInDoubt);
   }
 
   public TableDeclaration withKeyName(@Nullable String name) {
-    return new TableDeclaration(comment, name, indexes, lastSerial);
+    return new TableDeclaration(comment, name, indexes, lastSerial, serialInDoubt);
   }
 
   public TableDeclaration withIndexes(List<Index> others) {
-    return new TableDeclaration(comment, keyName, others, lastSerial);
+    return new TableDeclaration(comment, keyName, others, lastSerial, serialInDoubt);
   }
 
+  /** The value must be no less than any in the table's rows. */
   public TableDeclaration withSerialPast(long value) {
-    return new TableDeclaration(comment, keyName, indexes, Math.max(lastSerial, value));
+    return new TableDeclaration(comment, keyName, indexes, Math.max(lastSerial, value), false);
+  }
+
+  TableDeclaration withSerialInDoubt() {
+    return new TableDeclaration(comment, keyName, indexes, lastSerial, true);
   }
 
   public @Nullable Index index(String name) {

@@ -425,7 +425,7 @@ public record TableSchema(
 
   /**
    * Returns a version far ahead, which no earlier plan suits and whose new columns get later ids.
-   * It skips as many serial values as versions.
+   * Its next serial value must be found from its rows.
    */
   public TableSchema skipping(long versions, int columnIds) {
     return new TableSchema(
@@ -445,11 +445,7 @@ public record TableSchema(
         null,
         ttlCut,
         rollups,
-        serialColumn() == null
-            ? declared
-            : declaration()
-                .withSerialPast(
-                    Math.min(declaration().lastSerial(), Long.MAX_VALUE - versions) + versions));
+        serialColumn() == null ? declared : declaration().withSerialInDoubt());
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */

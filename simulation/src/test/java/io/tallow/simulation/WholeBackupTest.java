@@ -156,15 +156,6 @@ final class WholeBackupTest {
     return catalog.findTable(catalog.database(DATABASE).id(), "t").id();
   }
 
-  @Test
-  void aSchemaFromAnOlderFolderSkipsTheSerialValuesGivenSince() {
-    sql("CREATE TABLE t (id SERIAL PRIMARY KEY, name TEXT)");
-    var catalog = stage.state().catalog();
-    var older = catalog.findTable(catalog.database(DATABASE).id(), "t").schema();
-
-    assertThat(older.skipping(1000, 10).declaration().lastSerial()).isEqualTo(1000);
-  }
-
   private long startBackup() {
     return stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString()))).id();
   }

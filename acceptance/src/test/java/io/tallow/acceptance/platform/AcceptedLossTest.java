@@ -198,6 +198,27 @@ class AcceptedLossTest {
   }
 
   @Test
+  void aSerialColumnGoesOnAfterItsSurvivingRows() throws Exception {
+    found(THIS_BUILD);
+    client.execute(null, "CREATE DATABASE north");
+    client.execute("north", "CREATE TABLE small (id SMALLSERIAL PRIMARY KEY, name TEXT)");
+    client.execute("north", "CREATE TABLE far (name TEXT PRIMARY KEY, id SERIAL)");
+    copyTheFolder();
+    client.execute("north", "INSERT INTO small (name) VALUES ('a'), ('b')");
+    client.execute("north", "INSERT INTO far (id, name) VALUES (5000000, 'a')");
+    goOnFromTheCopy();
+
+    client.execute("north", "INSERT INTO small (name) VALUES ('c')");
+    client.execute("north", "DELETE FROM small WHERE name = 'c'");
+    client.execute("north", "INSERT INTO small (name) VALUES ('d')");
+    client.execute("north", "INSERT INTO far (name) VALUES ('b') ON CONFLICT DO NOTHING");
+    assertThat(client.execute("north", "SELECT id, name FROM small ORDER BY id").rows())
+        .hasToString("[[1, a], [2, b], [4, d]]");
+    assertThat(client.execute("north", "SELECT id FROM far ORDER BY name").rows())
+        .hasToString("[[5000000], [5000001]]");
+  }
+
+  @Test
   void aTableThatWasOnlySplitKeepsItsRows() throws Exception {
     long parent = foundWithOneRegion();
     copyTheFolder();

@@ -103,6 +103,23 @@ public final class Constraints {
                     .thenCompose(_ -> checks.requireAllUnique(added.unique()))));
   }
 
+  /** The greatest value that a table's serial column has had, as far as can be known. */
+  static CompletableFuture<Long> lastSerial(Session session, TableSchema table) {
+    long recorded = table.declaration().lastSerial();
+    Column serial = table.serialColumn();
+    if (serial == null || !table.declaration().serialInDoubt()) {
+      return completedFuture(recorded);
+    }
+    var checks = new Constraints(session, table);
+    Expression value = checks.shown(serial);
+    Expression.Column greatest = checks.ids.next(value.type());
+    var max = new Reduction.Plain(Aggregate.Function.MAX, List.of(value), false);
+    return checks
+        .rows(new Node.Group(checks.source, Map.of(), Map.of(greatest, max)), List.of(greatest))
+        .thenApply(rows -> rows.getFirst().getFirst())
+        .thenApply(found -> found.hasValue() ? Math.max(recorded, found.asLong()) : recorded);
+  }
+
   /** Its statement has already changed the block, and so must not be bound again. */
   private static CompletableFuture<?> check(
       Session session, TableSchema table, Function<Constraints, CompletableFuture<?>> checks) {

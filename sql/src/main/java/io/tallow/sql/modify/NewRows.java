@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,12 @@ final class NewRows {
             .toList();
     serial = table.hasTime() ? null : table.serialColumn();
     lastSerial = table.declaration().lastSerial();
+  }
+
+  /** Waits for the table's turn, which must come before any row is completed. */
+  CompletableFuture<?> awaitTurn() {
+    return WriteTurns.await(session, table)
+        .thenAccept(last -> lastSerial = Math.max(lastSerial, last));
   }
 
   /** Whether the table declares nothing that {@link #complete} would act on. */

@@ -61,9 +61,10 @@ public final class PreparedRows {
       TableSchema table,
       InsertedRows given,
       IntFunction<Targets> targets) {
+    var prepared = new PreparedRows(session, times, table, given, targets);
     return knowVersion(session, table, given)
-        .thenCompose(_ -> WriteTurns.await(session, table))
-        .thenCompose(_ -> new PreparedRows(session, times, table, given, targets).prepare());
+        .thenCompose(_ -> prepared.completion.awaitTurn())
+        .thenCompose(_ -> prepared.prepare());
   }
 
   /**

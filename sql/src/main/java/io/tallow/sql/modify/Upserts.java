@@ -127,7 +127,8 @@ final class Upserts {
   /** Gives its effect to {@code finish}, unless it is so large that it is stored in pieces. */
   CompletableFuture<Result> run(
       @Nullable String key, Function<Effect, CompletableFuture<Result>> finish) {
-    return WriteTurns.await(session, table)
+    return completion
+        .awaitTurn()
         .thenCompose(_ -> work.run(key, found -> finish.apply(found.followedBy(this::afterwards))));
   }
 

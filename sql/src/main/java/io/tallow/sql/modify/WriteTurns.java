@@ -21,24 +21,29 @@ public final class WriteTurns {
   /**
    * Makes the statement part of a block, and waits for its turn. If it had to take the lock, it
    * fails as stale, so that the statement is bound again to what the last holder has committed.
+   * Gives the greatest value that the serial column has had.
    */
-  public static CompletableFuture<?> await(Session session, TableSchema table) {
+  public static CompletableFuture<Long> await(Session session, TableSchema table) {
+    long recorded = table.declaration().lastSerial();
     if (!table.isWrittenInTurn()) {
-      return completedFuture(table);
+      return completedFuture(recorded);
     }
     session.transaction().expectDefinition();
     HeldLocks held = session.transaction().locks();
     var lock = new SessionLock(table.databaseId(), "new rows of table " + table.id(), true);
     if (!session.carries(table)) {
-      return completedFuture(table);
+      return completedFuture(recorded);
     }
     if (held.isHeldByTransaction(lock)) {
-      note(session, table, table.declaration().lastSerial());
-      return completedFuture(table);
+      return Constraints.lastSerial(session, table)
+          .thenApply(last -> {
+            note(session, table, last);
+            return last;
+          });
     }
     return held.take(session, List.of(lock), HeldLocks.Scope.TRANSACTION, true)
         .thenCompose(_ -> session.backend().refreshCatalog())
-        .thenRun(() -> {
+        .thenApply(_ -> {
           throw new StaleSchemaException();
         });
   }

@@ -11,6 +11,12 @@ public interface ObjectStore {
   /** Succeeds once two copies are synced (S14), or the only one of a one-disk placement. */
   CompletableFuture<Done> put(Placement placement, long regionId, ObjectName name, byte[] bytes);
 
+  /** The same for a manifest that only drops other objects. Even a full disk takes it. */
+  default CompletableFuture<Done> putToFreeRoom(
+      Placement placement, long regionId, ObjectName name, byte[] bytes) {
+    return put(placement, regionId, name, bytes);
+  }
+
   /** Reads verified bytes from any replica that has them. A length of -1 reads to the end. */
   CompletableFuture<byte[]> get(
       Placement placement, long regionId, ObjectName name, int offset, int length);

@@ -684,6 +684,11 @@ final class ColumnarRegion implements RegionStore {
               plan.manifest().rollups().isEmpty() ? Runnable::run : resources.workers());
     }
 
+    @Override
+    public boolean onlyFreesRoom() {
+      return plan.onlyDropsObjects();
+    }
+
     /** Runs that overlap must fit in memory together, so the next try takes fewer. */
     private Throwable learnFrom(Throwable failure) {
       int runs = plan.end() - plan.start();

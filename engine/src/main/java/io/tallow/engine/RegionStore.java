@@ -39,6 +39,11 @@ public interface RegionStore {
      */
     CompletableFuture<ObjectName> write();
 
+    /** Whether it writes nothing but a manifest without some expired objects. */
+    default boolean onlyFreesRoom() {
+      return false;
+    }
+
     /** Switches to the new manifest, once the coordinator has committed it. */
     void install();
 

@@ -77,6 +77,13 @@ record RewritePlan(
     return start < end ? earlier : Math.max(nowNanos, earlier);
   }
 
+  boolean onlyDropsObjects() {
+    long oldestLive = schema.oldestLiveTime(nowNanos);
+    return kind == Kind.COMPACTION
+        && start == end
+        && manifest.objects().stream().anyMatch(each -> each.extent().maxTime() < oldestLive);
+  }
+
   /** Whether it merges recent rows, which are read often and will be merged again. */
   boolean mergesRecentRows() {
     return kind == Kind.COMPACTION

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -209,6 +210,36 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(stage.await(client.write(DATABASE, lines)).error())
         .contains("could not count the row");
     assertThat(count("v WHERE n = -1")).isEqualTo(1);
+  }
+
+  @Test
+  void aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
+    awaitUpkeep();
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    disks.forEach(disk -> disk.volume().setFreeBytes(80 << 10));
+    awaitUpkeep();
+    LongSupplier objects =
+        () ->
+            disks.stream()
+                .flatMap(disk -> disk.volume().paths().stream())
+                .filter(path -> path.startsWith("objects"))
+                .count();
+    long before = objects.getAsLong();
+
+    run(SHORTEN);
+    stage.until("the expired rows are deleted", () -> objects.getAsLong() < before);
+  }
+
+  @Test
+  void aMigrationFillsANewColumnWhileItsRowsExpire() {
+    run(
+        tableWithTtl("30 days"),
+        "INSERT INTO t SELECT now() - INTERVAL '30 days' + g * INTERVAL '0.2 ms', 'a', 1 FROM generate_series(4500, 8500) g");
+    stage.world.runFor(Duration.ofSeconds(1));
+    run("BEGIN; ALTER TABLE t ADD m BIGINT; UPDATE t SET m = n; COMMIT");
+    assertThat(count("t WHERE m = 1")).isPositive();
+    assertThat(count("t WHERE m IS NULL")).isZero();
   }
 
   @Test

@@ -163,13 +163,22 @@ public sealed interface DiskRequest<R> extends Request<R> {
     }
   }
 
-  /** Stores an object, and answers once it is synced. */
+  /**
+   * Stores an object, and answers once it is synced.
+   *
+   * @param freesRoom it is a manifest that only drops other objects
+   */
   record PutObject(
       long regionId,
       ObjectName name,
       byte[] bytes,
-      @Since(value = 4, hint = true) @Nullable String to)
-      implements DiskRequest<Done>, Addressed {}
+      @Since(value = 4, hint = true) @Nullable String to,
+      @Since(value = 5, hint = true) boolean freesRoom)
+      implements DiskRequest<Done>, Addressed {
+    public PutObject(long regionId, ObjectName name, byte[] bytes, @Nullable String to) {
+      this(regionId, name, bytes, to, false);
+    }
+  }
 
   /** Reads verified bytes. A length of -1 reads to the end. */
   record GetObject(long regionId, ObjectName name, int offset, int length)

@@ -70,13 +70,25 @@ public final class ReplicatedObjects implements ObjectStore {
   @Override
   public CompletableFuture<Done> put(
       Placement placement, long regionId, ObjectName name, byte[] bytes) {
+    return put(placement, regionId, name, bytes, false);
+  }
+
+  @Override
+  public CompletableFuture<Done> putToFreeRoom(
+      Placement placement, long regionId, ObjectName name, byte[] bytes) {
+    return put(placement, regionId, name, bytes, true);
+  }
+
+  private CompletableFuture<Done> put(
+      Placement placement, long regionId, ObjectName name, byte[] bytes, boolean freesRoom) {
     if (bytes.length > MAX_OBJECT_BYTES) {
       return CompletableFuture.failedFuture(
           new TallowException(
               ErrorCode.TOO_LARGE,
               "an object of " + bytes.length + " bytes is over the limit of " + MAX_OBJECT_BYTES));
     }
-    return store(placement, to -> new PutObject(regionId, name, bytes, to), "store an object");
+    return store(
+        placement, to -> new PutObject(regionId, name, bytes, to, freesRoom), "store an object");
   }
 
   @Override

@@ -183,6 +183,11 @@ public final class DiskCondition {
     claim(bytes, Math.min(reserveBytes / 4, deepest + 128L * bytes));
   }
 
+  /** A manifest that drops expired objects gives back more than it takes, so it goes deepest. */
+  public synchronized void claimRoomToFreeMore(int bytes) {
+    claim(bytes, reserveBytes / 256 + bytes);
+  }
+
   /** Whether writes could take these bytes, and as much as the reserve, before it is full. */
   public synchronized boolean hasRoomToSpare(long bytes) {
     return freeBytes >= keptFreeBytes() + bytes;

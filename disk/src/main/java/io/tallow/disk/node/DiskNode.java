@@ -263,7 +263,10 @@ public final class DiskNode {
             logs.read(reads).thenApply(DiskRequest.Pages::new);
         case ReadEntries read -> logs.read(read);
         case CopyLog copy -> upkeep.logRepair().copy(copy);
-        case PutObject put -> objects.put(put.regionId(), put.name(), put.bytes());
+        case PutObject put ->
+            put.freesRoom()
+                ? objects.putToFreeRoom(put.regionId(), put.name(), put.bytes())
+                : objects.put(put.regionId(), put.name(), put.bytes());
         case GetObject get -> objects.get(get);
         case RetainObjects retain -> objects.retain(retain.regionId(), retain.retention());
         case CopyObjects copy ->

@@ -80,6 +80,15 @@ public final class ObjectFolders {
 
   public CompletableFuture<Done> put(long regionId, ObjectName name, byte[] bytes) {
     condition.claimRoomForObject(bytes.length);
+    return store(regionId, name, bytes);
+  }
+
+  public CompletableFuture<Done> putToFreeRoom(long regionId, ObjectName name, byte[] bytes) {
+    condition.claimRoomToFreeMore(bytes.length);
+    return store(regionId, name, bytes);
+  }
+
+  private CompletableFuture<Done> store(long regionId, ObjectName name, byte[] bytes) {
     if (queuedBytes > mostQueuedBytes) {
       throw new TallowException(ErrorCode.OVERLOADED, "the disk is too far behind");
     }

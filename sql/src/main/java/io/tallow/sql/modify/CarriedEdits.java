@@ -14,6 +14,7 @@ import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.plan.Expressions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
 record CarriedEdits(Session session, TableSchema table) {
+  /** An owner may have heard the hosts' time a little sooner than this gateway. */
+  private static final long OWNERS_LEAD_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** The check runs once the rows are fixed, which is when it has read what the commit compares. */
   CompletableFuture<RowChanges.Count> add(
       Correction.Listed listed, @Nullable Supplier<CompletableFuture<?>> lastCheck) {
@@ -39,6 +43,7 @@ record CarriedEdits(Session session, TableSchema table) {
     Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
     listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
     return committed(edits.keySet())
+        .thenCompose(found -> leaveOutExpired(edits, found.keySet()).thenApply(_ -> found))
         .thenCompose(found ->
             lastCheck == null
                 ? CompletableFuture.completedFuture(found)
@@ -55,20 +60,38 @@ record CarriedEdits(Session session, TableSchema table) {
               RowEffect.COMMITTED,
               RowEffect.NOT_COMMITTED);
           carry(
-              listed.edits(),
+              List.copyOf(edits.values()),
               Correction.Edit::before,
               named(listed.compared()),
               RowEffect.READ,
               RowEffect.READ_AS_ABSENT);
           carry(
-              listed.edits(),
+              List.copyOf(edits.values()),
               Correction.Edit::after,
               named(listed.assigned()),
               RowEffect.ASSIGN,
               RowEffect.REMOVE);
           listed.expired().forEach(where -> session.carry(table, where));
-          return new RowChanges.Count(edits.size(), false);
+          return new RowChanges.Count(listed.edits().size(), false);
         });
+  }
+
+  /** A row that has expired since it was read counts as changed first. Only a view could tell. */
+  private CompletableFuture<?> leaveOutExpired(
+      Map<RowKey, Correction.Edit> edits, Set<RowKey> found) {
+    long oldestLive = table.oldestLiveTime(session.backend().expiryNanos() + OWNERS_LEAD_NANOS);
+    Set<RowKey> gone = new LinkedHashSet<>();
+    edits.forEach((key, edit) -> {
+      if (key.time() < oldestLive && edit.before() != null && !found.contains(key)) {
+        gone.add(key);
+      }
+    });
+    if (gone.isEmpty() || !table.allRollups().isEmpty()) {
+      return CompletableFuture.completedFuture(this);
+    }
+    return Edits.existing(session, withHiddenRows(), gone)
+        .thenAccept(ofBlock ->
+            edits.keySet().removeIf(key -> gone.contains(key) && !ofBlock.contains(key)));
   }
 
   /**
@@ -129,8 +152,11 @@ record CarriedEdits(Session session, TableSchema table) {
   }
 
   private CompletableFuture<Map<RowKey, List<Constant>>> committed(Set<RowKey> keys) {
-    TableSchema read = table.ttlCut() == null ? table : table.withHiddenRows();
-    return Edits.stored(session.withoutCarriedRows(), read, keys, table.fields());
+    return Edits.stored(session.withoutCarriedRows(), withHiddenRows(), keys, table.fields());
+  }
+
+  private TableSchema withHiddenRows() {
+    return table.ttlCut() == null ? table : table.withHiddenRows();
   }
 
   /** Carries one side of the edits: with its values where it has a row, and else the key alone. */

@@ -27,6 +27,7 @@ public final class RegionFolder implements RegionObjects {
   private final long epoch;
   private Placement placement;
   private Placement rewritePlacement;
+  private boolean rewriteFreesRoom;
   private @Nullable FlushMark rewriteMark;
   private @Nullable ObjectName manifest;
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
@@ -64,7 +65,8 @@ public final class RegionFolder implements RegionObjects {
   }
 
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
-  public long beginRewrite(@Nullable FlushMark mark) {
+  public long beginRewrite(@Nullable FlushMark mark, boolean onlyFreesRoom) {
+    rewriteFreesRoom = onlyFreesRoom;
     rewriteMark = mark;
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
@@ -135,8 +137,11 @@ public final class RegionFolder implements RegionObjects {
   private CompletableFuture<ObjectName> put(byte[] bytes) {
     ObjectName name = new ObjectName(epoch, nextSequence++);
     writtenBytes += bytes.length;
-    CompletableFuture<ObjectName> put =
-        services.objects().put(rewritePlacement, regionId, name, bytes).thenApply(_ -> name);
+    CompletableFuture<?> stored =
+        rewriteFreesRoom
+            ? services.objects().putToFreeRoom(rewritePlacement, regionId, name, bytes)
+            : services.objects().put(rewritePlacement, regionId, name, bytes);
+    CompletableFuture<ObjectName> put = stored.thenApply(_ -> name);
     puts.put(name, put);
     put.whenComplete((_, _) -> puts.remove(name));
     abortOutdatedPuts();

@@ -290,7 +290,7 @@ public final class Rewriter {
       RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
-    long placementVersion = folder.beginRewrite(markFor(flushedBefore));
+    long placementVersion = folder.beginRewrite(markFor(flushedBefore), rewrite.onlyFreesRoom());
     return services
         .loop()
         .adopt(rewrite.write())

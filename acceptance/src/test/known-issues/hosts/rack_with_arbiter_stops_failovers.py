@@ -44,7 +44,7 @@ def scenario(cluster):
         return time.time() - began > 30, f"every region took a write after {time.time() - began:.1f} s"
     return (
         True,
-        "tallow_rack_risks was 0 and every node was up, but 60 s after the rack's loss a write still gets "
+        "every node was up, but 60 s after the rack's loss a write still gets "
         f"{code} {body}",
     )
 

@@ -1,5 +1,6 @@
 package io.tallow.sql;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,7 +19,6 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.bind.Targets;
-import io.tallow.sql.bind.UpsertedKeys;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.micros.StoredTimes;
 import io.tallow.sql.modify.Constraints;
@@ -68,6 +68,10 @@ public final class Load {
   private TableSchema latest;
   private long heldBytes;
   private long stored;
+
+  /** Those that no rollback can take back. A new UNIQUE defers the rest of a load to its commit. */
+  private long storedForGood;
+
   private boolean writing;
   private boolean rehearsing;
 
@@ -81,7 +85,7 @@ public final class Load {
     this.name = new TableName(name.qualifier(), new Name(targets.table().name(), true));
     this.targets = targets;
     this.storedTimes = new StoredTimes(session);
-    this.keys = targets.upsertedKeys();
+    this.keys = targets.needsDistinctKeys() ? new UpsertedKeys(session.backend(), targets) : null;
     this.sources = new Sources(sources, targets);
     // A query of the target would otherwise come upon the rows that it inserts.
     this.holdsAll = sources.contains(targets.table());
@@ -140,7 +144,7 @@ public final class Load {
         .thenCompose(_ -> Constraints.requireUnique(session, latest))
         .thenApply(_ -> {
           memory.close();
-          session.transaction().noteChanges(stored > 0 && !isDeferred ? 1 : 0, null);
+          session.transaction().noteChanges(storedForGood > 0 ? 1 : 0, null);
           return stored;
         });
   }
@@ -150,16 +154,16 @@ public final class Load {
     memory.close();
     held.clear();
     TallowException error = TallowException.of(failure);
-    boolean inDoubt = writing && Transaction.leavesDoubt(error);
-    if (isDeferred || (stored == 0 && !inDoubt)) {
+    boolean inDoubt = writing && !isDeferred && Transaction.leavesDoubt(error);
+    if (storedForGood == 0 && !inDoubt) {
       return error;
     }
     session.transaction().noteDoubt(1);
     String outcome =
-        stored == 0
+        storedForGood == 0
             ? "some rows may have been stored"
             : "the first "
-                + stored
+                + storedForGood
                 + " rows were stored"
                 + (inDoubt ? ", and some more may have been" : "");
     return new TallowException(error.code(), error.getMessage() + "; " + outcome);
@@ -183,20 +187,17 @@ public final class Load {
 
   private CompletableFuture<?> takeAll(Result result) {
     CompletableFuture<?> first = completedFuture(result.first()).thenCompose(this::checkAndAdd);
-    return result.first().last()
-        ? first
-        : first.thenCompose(_ -> Draining.forEach(result.rest(), this::checkAndAdd));
+    CompletableFuture<?> all =
+        result.first().last()
+            ? first
+            : first.thenCompose(_ -> Draining.forEach(result.rest(), this::checkAndAdd));
+    return keys == null ? all : all.thenCompose(_ -> requireNonNull(keys).requireDistinct());
   }
 
   private CompletableFuture<?> checkAndAdd(Page page) {
-    long keyBytes = 0;
-    for (int index = 0; index < page.size(); index++) {
-      Row row = new Row(page, index);
-      check(position -> page.column(position).isNull(row.index()));
-      keyBytes += keys == null ? 0 : keys.add(row.values(targets));
-    }
-    memory.charge(keyBytes);
-    return add(page);
+    IntStream.range(0, page.size())
+        .forEach(row -> check(position -> page.column(position).isNull(row)));
+    return keys == null ? add(page) : keys.add(page, memory).thenCompose(_ -> add(page));
   }
 
   private boolean isFull(long rows, long bytes) {
@@ -238,6 +239,7 @@ public final class Load {
         .thenCompose(_ -> {
           writing = false;
           stored += rows.size();
+          storedForGood += isDeferred ? 0 : rows.size();
           heldBytes -= taken;
           memory.release(taken);
           return storeHeld();

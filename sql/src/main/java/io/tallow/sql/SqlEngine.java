@@ -330,7 +330,7 @@ public final class SqlEngine {
           modifications.lock(Context.running(session, arguments), locking);
       case Statement.CopyOut copy when session.isLasting() ->
           run(Context.running(session, arguments), copy.query())
-              .thenApply(rows -> CopiedTimes.checked(rows, session.tablesRead()));
+              .thenCompose(rows -> CopiedTimes.checked(session, rows));
       case Statement.CopyIn _, Statement.CopyOut _ ->
           throw Errors.unsupported("COPY without a PostgreSQL connection");
       case Statement.Upkeep upkeep ->

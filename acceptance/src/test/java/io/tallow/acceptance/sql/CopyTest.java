@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.client.Pause;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -205,5 +207,43 @@ class CopyTest extends InDatabase {
 
   private static CopyManager copier(Connection of) throws SQLException {
     return of.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  @Test
+  void aLoadThatANewIndexEndsSaysWhatItHasStored() throws Exception {
+    run("CREATE TABLE parts (id BIGINT PRIMARY KEY, number BIGINT, note TEXT)");
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY parts FROM STDIN");
+    assertThatThrownBy(
+            () -> {
+              for (int id = 0; id < 30_000; id++) {
+                byte[] line = (id + "\t" + id + "\t" + "x".repeat(500) + "\n").getBytes(UTF_8);
+                copy.writeToCopy(line, 0, line.length);
+                if (id == 20_000) {
+                  copy.flushCopy();
+                  Pause.until(
+                      "the first rows",
+                      Duration.ofMinutes(1),
+                      () ->
+                          cluster
+                                  .http()
+                                  .execute(database, "SELECT id FROM parts WHERE id = 15000")
+                                  .size()
+                              > 0);
+                  Pause.until(
+                      "the index",
+                      Duration.ofMinutes(1),
+                      () ->
+                          cluster
+                                  .http()
+                                  .sql(
+                                      database,
+                                      "CREATE UNIQUE INDEX IF NOT EXISTS numbers ON parts (number)")
+                                  .status()
+                              == 200);
+                }
+              }
+              copy.endCopy();
+            })
+        .hasMessageContaining("rows were stored");
   }
 }

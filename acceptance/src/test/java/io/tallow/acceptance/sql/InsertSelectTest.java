@@ -144,4 +144,13 @@ class InsertSelectTest extends InDatabase {
         "SELECT id, day::text, n FROM parts ORDER BY id",
         "[[1, 2026-01-01, 7], [2, null, 9], [3, 2026-01-02, 16]]");
   }
+
+  @Test
+  void aKeyIsRefusedHoweverLateItRepeats() throws SQLException {
+    run("CREATE TABLE many (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    String upsert =
+        "INSERT INTO many SELECT to_timestamp(n %% 800000), n FROM generate_series(1, %d) n ON CONFLICT (time) DO UPDATE SET n = EXCLUDED.n";
+    run(upsert.formatted(800_000));
+    refuse(upsert.formatted(800_001), "21000", "a second time");
+  }
 }

@@ -188,6 +188,19 @@ class NanosecondsTest {
     assertFinds("k = 'a'", 1L, 2L, 4L, 3L);
   }
 
+  @Test
+  void aCopyFindsAMergingPairHoweverFarApart() throws SQLException, IOException {
+    run("CREATE TABLE many (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    run("INSERT INTO many SELECT to_timestamp(n), n FROM generate_series(1, 250000) n");
+    run("INSERT INTO many VALUES ('1970-01-01 00:00:01.000000001Z', 250001)");
+
+    assertThatThrownBy(() -> copyOut("(SELECT * FROM many ORDER BY n) TO STDOUT"))
+        .hasMessageContaining("would merge");
+    assertThat(copyOut("(SELECT * FROM many WHERE n > 1) TO STDOUT"))
+        .asString()
+        .hasLineCount(250_000);
+  }
+
   private void assertFinds(String condition, Object... values) throws SQLException {
     assertThat(column("SELECT v FROM t WHERE " + condition.replace("@", READ) + " ORDER BY time"))
         .as(condition)

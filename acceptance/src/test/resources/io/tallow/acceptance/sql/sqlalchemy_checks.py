@@ -40,4 +40,10 @@ frame[2000:].to_sql("readings", engine, if_exists="append", index=False, method=
 stored = pandas.read_sql("SELECT * FROM readings WHERE farm = 'c' ORDER BY time", engine)
 pandas.testing.assert_frame_equal(stored, frame)
 expect(pandas.read_sql("assets", engine).to_dict("records"), [{"turbine": "a1", "rated": 3000}])
+
+with engine.begin() as connection:
+    connection.execute(sqlalchemy.text('CREATE TABLE "Farms" (id SERIAL PRIMARY KEY, name TEXT)'))
+farms = sqlalchemy.Table("Farms", metadata, autoload_with=engine)
+with engine.begin() as connection:
+    expect(connection.execute(farms.insert().values(name="marge")).inserted_primary_key[0], 1)
 print("all checks passed")

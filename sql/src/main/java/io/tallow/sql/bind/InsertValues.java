@@ -10,6 +10,7 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -36,7 +37,8 @@ public final class InsertValues implements InsertedRows {
             : new Targets(table, insert.into(), given, context.startTime());
     List<Column> columns = targets.columns();
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
-    UpsertedKeys keys = targets.upsertedKeys();
+    Set<RowKey> keys =
+        targets.needsDistinctKeys() && insert.rows().size() > 1 ? new HashSet<>() : null;
     for (List<Syntax> written : insert.rows()) {
       if (written.size() != columns.size()) {
         throw Errors.syntax(
@@ -56,8 +58,8 @@ public final class InsertValues implements InsertedRows {
       }
       if (!context.describing()) {
         targets.check(position -> !row.get(position).hasValue());
-        if (keys != null) {
-          var _ = keys.add(row::get);
+        if (keys != null && !keys.add(RowKey.of(columns, row::get))) {
+          throw Targets.repeatedKey();
         }
       }
       rows.add(row);

@@ -180,9 +180,15 @@ public final class Targets {
     }
   }
 
-  /** A check for one run of the statement, or null if its keys may repeat. */
-  public @Nullable UpsertedKeys upsertedKeys() {
-    return upserts ? new UpsertedKeys(columns) : null;
+  /** Whether no two rows of the statement may have one key. */
+  public boolean needsDistinctKeys() {
+    return upserts;
+  }
+
+  public static TallowException repeatedKey() {
+    return new TallowException(
+        ErrorCode.CARDINALITY_VIOLATION,
+        "ON CONFLICT DO UPDATE command cannot affect row a second time: two of its rows have the same key");
   }
 
   /** Refuses a row that lacks a value which it needs. */

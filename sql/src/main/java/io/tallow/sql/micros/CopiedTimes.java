@@ -1,6 +1,7 @@
 package io.tallow.sql.micros;
 
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
@@ -8,42 +9,41 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.ValueType;
-import io.tallow.model.expression.Vector;
+import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.ResultColumn;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.tallow.sql.api.Session;
+import io.tallow.sql.run.ClashSearch;
+import io.tallow.sql.run.KeyHash;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a COPY TO that would give two rows of a series the same time by cutting off their
  * nanoseconds, since loading its output would merge them.
  *
- * <p>Memory is bounded, so each row is compared only with the rows that came shortly before it.
- * That finds every such pair in a result that is in the order of its series or of its times.
+ * <p>Any later row may have nanoseconds, so all keys are kept, on disk if they are many. If the
+ * disk has no room, the copy goes on for as long as no row has nanoseconds.
  */
 public final class CopiedTimes {
-  private static final int ROWS_REMEMBERED = 12_000;
+  private static final String ADVICE = "copy time::text to keep the nanoseconds";
 
-  private final List<ResultColumn> columns;
-  private final int[] keyPositions;
-
-  /** From a hash of a row's key in microseconds, to the nanoseconds that were cut off. */
-  private Long2IntMap recent = new Long2IntOpenHashMap();
-
-  private Long2IntMap earlier = new Long2IntOpenHashMap();
+  private final KeyHash key;
+  private final ClashSearch search;
+  private boolean hasNanoseconds;
+  private @Nullable TallowException whyForgotten;
 
   /**
    * Every time, text or value of a tag's type counts as part of the key, unless it has a field's
    * name.
    */
-  private CopiedTimes(List<ResultColumn> columns, List<TableSchema> tables) {
+  private CopiedTimes(Backend backend, List<ResultColumn> columns, List<TableSchema> tables) {
     Set<String> fields =
         tables.stream()
             .filter(TableSchema::hasTime)
@@ -57,66 +57,65 @@ public final class CopiedTimes {
         .flatMap(table -> table.key().stream())
         .map(ValueType::shownFor)
         .forEach(keyTypes::add);
-    this.columns = columns;
-    keyPositions =
-        IntStream.range(0, columns.size())
-            .filter(position -> {
-              ResultColumn column = columns.get(position);
-              return keyTypes.contains(column.type()) && !fields.contains(column.name());
-            })
-            .toArray();
+    key =
+        new KeyHash(
+            IntStream.range(0, columns.size())
+                .filter(position ->
+                    keyTypes.contains(columns.get(position).type())
+                        && !fields.contains(columns.get(position).name())),
+            position -> columns.get(position).type().isTimestamp() ? MICROSECOND : 1);
+    search = new ClashSearch(backend, CopiedTimes::wouldMerge);
   }
 
-  public static Result checked(Result result, List<TableSchema> tablesRead) {
-    var times = new CopiedTimes(result.columns(), tablesRead);
-    return new Result(
-        result.command(),
-        result.columns(),
-        times.check(result.first()),
-        () -> result.rest().next().thenApply(times::check));
+  public static CompletableFuture<Result> checked(Session session, Result result) {
+    if (result.columns().stream().noneMatch(column -> column.type().isTimestamp())) {
+      return completedFuture(result);
+    }
+    var times = new CopiedTimes(session.backend(), result.columns(), session.tablesRead());
+    return times
+        .check(result.first())
+        .thenApply(first ->
+            new Result(
+                result.command(),
+                result.columns(),
+                first,
+                () -> result.rest().next().thenCompose(times::check)));
   }
 
-  private Page check(Page page) {
+  private CompletableFuture<Page> check(Page page) {
     for (int row = 0; row < page.size(); row++) {
-      long hash = 1;
-      int cutOff = 0;
-      for (int position : keyPositions) {
-        Vector values = page.column(position);
-        if (values instanceof Vector.Longs numbers && !numbers.isNull(row)) {
-          long unit = columns.get(position).type().isTimestamp() ? MICROSECOND : 1;
-          hash = HashCommon.mix(hash + 1) + Math.floorDiv(numbers.values()[row], unit);
-          cutOff = 1009 * cutOff + (int) Math.floorMod(numbers.values()[row], unit);
-        } else if (values instanceof Vector.Texts texts && !texts.isNull(row)) {
-          hash = withText(hash, texts.get(row));
-        }
-        hash = HashCommon.murmurHash3(hash);
+      long cutOff = key.remainder(page, row);
+      hasNanoseconds |= cutOff != 0;
+      if (whyForgotten == null) {
+        search.add(key, page, row, cutOff);
+      } else if (hasNanoseconds) {
+        throw whyForgotten;
       }
-      remember(hash, cutOff);
     }
-    return page;
+    if (page.last()) {
+      return hasNanoseconds ? search.finish().thenApply(_ -> page) : completedFuture(page);
+    }
+    return search
+        .makeRoom()
+        .thenApply(_ -> page)
+        .exceptionally(failure -> {
+          TallowException error = TallowException.of(failure);
+          if (error.code() != ErrorCode.LIMIT_EXCEEDED && error.code() != ErrorCode.UNAVAILABLE) {
+            throw error;
+          }
+          search.close();
+          whyForgotten = new TallowException(error.code(), error.getMessage() + "; " + ADVICE);
+          if (hasNanoseconds) {
+            throw whyForgotten;
+          }
+          return page;
+        });
   }
 
-  /** {@link String#hashCode} is alike for many short names, such as "Aa" and "BB". */
-  private static long withText(long before, String text) {
-    long hash = before + 1;
-    for (int i = 0; i < text.length(); i++) {
-      hash = HashCommon.mix(hash + text.charAt(i));
-    }
-    return hash;
-  }
-
-  private void remember(long key, int cutOff) {
-    if (recent.getOrDefault(key, earlier.getOrDefault(key, cutOff)) != cutOff) {
-      throw new TallowException(
-          ErrorCode.CARDINALITY_VIOLATION,
-          "two rows differ only in the nanoseconds of their times, which COPY cuts off, so loading them would merge them; copy time::text to keep the nanoseconds");
-    }
-    recent.put(key, cutOff);
-    if (recent.size() == ROWS_REMEMBERED) {
-      Long2IntMap emptied = earlier;
-      emptied.clear();
-      earlier = recent;
-      recent = emptied;
-    }
+  private static TallowException wouldMerge() {
+    return new TallowException(
+        ErrorCode.CARDINALITY_VIOLATION,
+        "two rows differ only in the nanoseconds of their times, which COPY cuts off, so loading them would merge them; "
+            + ADVICE);
   }
 }

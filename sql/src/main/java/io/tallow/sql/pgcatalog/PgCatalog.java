@@ -3,6 +3,7 @@ package io.tallow.sql.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Interval;
+import io.tallow.model.expression.ValueType;
 import io.tallow.sql.pgcatalog.PgRelation.Numbered;
 import io.tallow.sql.pgcatalog.PgRelation.Table;
 import java.util.Collections;
@@ -22,6 +23,7 @@ final class PgCatalog {
     return switch (table) {
       case "pg_class" -> PgCatalog::classes;
       case "pg_attribute" -> PgCatalog::attributes;
+      case "pg_sequence" -> PgCatalog::sequences;
       case "pg_index" -> PgCatalog::indexes;
       case "pg_constraint" ->
           seen ->
@@ -124,7 +126,7 @@ final class PgCatalog {
                 switch (each.kind()) {
                   case TABLE -> Oids.HEAP;
                   case INDEX -> Oids.BTREE;
-                  case VIEW, MATERIALIZED_VIEW -> 0L;
+                  case VIEW, MATERIALIZED_VIEW, SEQUENCE -> 0L;
                 })
         .with("relkind", each -> each.kind().code)
         .with("relhasindex", PgRelation::hasIndex)
@@ -168,5 +170,15 @@ final class PgCatalog {
         .with(
             "indcollation indclass indoption",
             each -> Collections.nCopies(each.columns().size(), 0L));
+  }
+
+  private static Cells<?> sequences(Snapshot seen) {
+    Function<PgRelation, PgType> type = each -> PgType.of(ValueType.shownFor(each.serialColumn()));
+    return Cells.of(seen.sequences())
+        .with("seqrelid", PgRelation::oid)
+        .with("seqtypid", each -> type.apply(each).oid)
+        .with("seqstart seqincrement seqmin seqcache", _ -> 1L)
+        .with(
+            "seqmax", each -> Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.apply(each).length));
   }
 }

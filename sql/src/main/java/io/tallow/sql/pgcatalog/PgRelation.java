@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of pg_class: a table, a view, or the index that stands for a table's key.
+ * A row of pg_class: a table, a view, an index or a sequence.
  *
  * @param table what it describes or belongs to, or null for a table of the catalog itself
  */
@@ -33,7 +33,9 @@ public record PgRelation(
     TABLE('r'),
     VIEW('v'),
     MATERIALIZED_VIEW('m'),
-    INDEX('i');
+    INDEX('i'),
+    /** It only describes a serial column, since tools recognize one by its sequence. */
+    SEQUENCE('S');
 
     final char code;
 
@@ -163,11 +165,28 @@ public record PgRelation(
             table::attributes,
             table);
     return Stream.concat(
-        Stream.of(own),
+        Stream.concat(Stream.of(own), sequenceOf(table)),
         PgIndex.of(table).stream()
             .map(index ->
                 new PgRelation(
                     index.oid(), "public", index.name(), Kind.INDEX, index::attributes, table)));
+  }
+
+  private static Stream<PgRelation> sequenceOf(Table table) {
+    return Stream.ofNullable(table.schema.serialColumn())
+        .map(serial ->
+            new PgRelation(
+                Oids.ofSequence(table.schema.id()),
+                "public",
+                table.name() + "_" + requireNonNull(serial).name() + "_seq",
+                Kind.SEQUENCE,
+                List::of,
+                table));
+  }
+
+  /** The column that a sequence describes. */
+  public Column serialColumn() {
+    return requireNonNull(requireNonNull(table).schema.serialColumn());
   }
 
   /** Whether its name alone finds it. */

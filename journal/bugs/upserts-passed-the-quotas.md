@@ -10,3 +10,5 @@
 it runs again once it has its locks, and would meet its own debt.
 
 **Test.** `QuotasTest`.
+
+**What failed.** At first a row that an upsert moved counted under its old key, as a model-run test of the fix found.

@@ -59,6 +59,16 @@ final class QuotasTest {
   }
 
   @Test
+  void anUpsertThatMovesARowCountsItsNewSeries() {
+    run("ALTER DATABASE south SET (max_series = 1)");
+    run("CREATE TABLE parts (id BIGINT PRIMARY KEY, code TEXT UNIQUE)");
+    run("INSERT INTO parts VALUES (1, 'a')");
+    String move =
+        "INSERT INTO parts VALUES (2, 'a') ON CONFLICT (code) DO UPDATE SET id = EXCLUDED.id";
+    assertThat(client.decide(DATABASE, move).error()).contains("series");
+  }
+
+  @Test
   void aRaisedRateEndsTheRefusals() {
     run("ALTER DATABASE south SET (max_samples_per_second = 1)");
     assertThat(

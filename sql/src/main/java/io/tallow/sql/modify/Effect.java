@@ -3,7 +3,9 @@ package io.tallow.sql.modify;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
@@ -95,7 +97,10 @@ record Effect(
             ? changes.empty(table, rows, key)
             : changes.correct(table, correction, rows, key, lastCheck))
         .whenComplete((count, failure) -> {
-          if (failure != null || count.rows() > 0) {
+          // A try that was rolled back runs again, and leaves no doubt.
+          if (failure == null
+              ? count.rows() > 0
+              : TallowException.of(failure).code() != ErrorCode.SERIALIZATION_FAILURE) {
             session.transaction().noteChanges(1, failure);
           }
           session.setSafeToRepeat(key != null || !session.transaction().hasChanges());

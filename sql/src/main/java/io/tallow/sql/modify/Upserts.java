@@ -287,7 +287,7 @@ final class Upserts {
                   excluded.getOrDefault(key, row));
       if (result != null) {
         edits.put(key, Edits.edit(table, key, before, written.stream().map(result).toList()));
-        changed.add(row);
+        changed.add(excluded.containsKey(key) ? withKey(row, result) : row);
         returned.add(
             bound.returning().values().stream()
                 .map(value -> evaluate(value, result, row))
@@ -296,6 +296,14 @@ final class Upserts {
     });
     List<ValueType> types = returnedColumns().stream().map(ResultColumn::type).toList();
     return new Changes(edits, changed, Edits.pageOf(types, returned));
+  }
+
+  private GivenRow withKey(GivenRow row, Function<Column, Constant> result) {
+    GivenRow moved = row;
+    for (Column column : table.rowKey()) {
+      moved = moved.with(column, result.apply(column));
+    }
+    return moved;
   }
 
   /** A row that gets another key takes two edits, but counts once. */

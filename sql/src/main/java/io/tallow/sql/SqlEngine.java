@@ -234,7 +234,7 @@ public final class SqlEngine {
     return guarded(() -> {
       session.transaction().requireUsableFor(statement);
       Context context = Context.describing(session, arguments);
-      return switch (statement) {
+      return switch (Modifications.withUniqueIndexes(session, statement)) {
         case Query query -> describe(context, query);
         case Statement.Explain explain ->
             queries

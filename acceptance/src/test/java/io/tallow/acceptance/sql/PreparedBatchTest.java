@@ -13,6 +13,16 @@ import org.junit.jupiter.api.Test;
 /** One prepared statement, run several times before a Sync. */
 class PreparedBatchTest extends InDatabase {
   @Test
+  void anUpsertOnAUniqueColumnCanBeDescribed() throws Exception {
+    run("CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT UNIQUE, kw BIGINT)");
+    try (var upsert =
+        connection.prepareStatement(
+            "INSERT INTO farms (name, kw) VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET kw = EXCLUDED.kw")) {
+      assertThat(upsert.getParameterMetaData().getParameterTypeName(2)).isEqualTo("int8");
+    }
+  }
+
+  @Test
   void aDriverIsNotToldToRepeatABatchThatHasTakenEffectInPart() throws Exception {
     run("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (1, 0)");
     try (Socket socket = postgresPortOf(cluster.http())) {

@@ -294,6 +294,12 @@ public final class Targets {
 
   /** A plain write merges rows, so it honours only an ON CONFLICT that asks for just that. */
   private void requireMerge(Into.OnConflict conflict) {
+    if (!table.uniqueIndexes().isEmpty()) {
+      // The statement was taken for a plain write before its gateway knew of the index.
+      throw new TallowException(
+              ErrorCode.UNAVAILABLE, "the table has gained a unique index; run the statement again")
+          .withoutEffect();
+    }
     requireKey(conflict.key(), conflict.constraint());
     Set<Column> updated = new HashSet<>();
     for (Into.Update update : conflict.updates()) {

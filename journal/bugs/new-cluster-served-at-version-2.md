@@ -4,6 +4,6 @@
 
 **Cause.** A new cluster rises to the newest version once all coordinators have reported their builds. It served before that.
 
-**Fix.** Until then, a cluster without databases answers schema changes, new tokens and restores with a 503.
+**Fix.** Until then, a cluster without databases answers schema changes, new tokens and restores with a 503. `cluster up` waits until the leader lists the coordinators that it started.
 
 **Test.** `UpgradeTest.aNewClusterTakesNoDatabaseBeforeItHasRisen`.

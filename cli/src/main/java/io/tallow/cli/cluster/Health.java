@@ -267,10 +267,13 @@ final class Health implements AutoCloseable {
                   folder.log(late.getFirst())));
     }
     Pause.until(
-        "every region to open",
+        "the coordinators to join and every region to open",
         limit,
         () -> {
           List<Reports.Region> regions = regions();
+          if (regions.isEmpty()) {
+            return haveCoordinatorsJoined(nodes);
+          }
           boolean allOpen = regions.stream().allMatch(region -> region.state().equals("open"));
           if (!allOpen) {
             // Each listing takes the leader's time, just when it has regions to open.
@@ -278,6 +281,12 @@ final class Health implements AutoCloseable {
           }
           return allOpen;
         });
+  }
+
+  /** A new cluster takes no database until they have, though each is ready before. */
+  private boolean haveCoordinatorsJoined(List<Member> started) throws IOException {
+    return nodes().stream().filter(node -> node.role() == Role.COORDINATOR).count()
+        >= started.stream().filter(node -> node.kind() == NodeKind.COORDINATOR).count();
   }
 
   @Override

@@ -61,6 +61,24 @@ final class EmptyingTest extends SqlStage {
     assertThat(count("removed")).isEqualTo(reported());
   }
 
+  @Test
+  void fullDisksEndTheHoldBeforeAQueryFails() {
+    var lines = new StringBuilder();
+    while (written < 5000) {
+      lines.append("t,k=k%d v=1i %<d\n".formatted(++written));
+    }
+    assertThat(stage.await(client.write(DATABASE, lines.toString())).status()).isEqualTo(204);
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(250 << 10));
+    stage.world.runFor(Duration.ofSeconds(3));
+    var deletion = delete();
+    while (!deletion.isDone()) {
+      var query = client.sql(DATABASE, "SELECT count(*) FROM t", "q", () -> completedFuture(null));
+      assertThat(stage.await(query).error()).isEmpty();
+    }
+    assertThat(stage.await(deletion).error()).contains("too full", "TRUNCATE");
+    assertThat(count("t")).isEqualTo(written);
+  }
+
   private boolean isHeld() {
     var catalog = stage.state().catalog();
     return catalog.findTable(catalog.database(DATABASE).id(), "t").mark() == RegionSpec.Mark.HELD;

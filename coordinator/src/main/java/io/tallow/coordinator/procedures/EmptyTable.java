@@ -37,6 +37,10 @@ record EmptyTable(
     @Since(value = 5, hint = true) @Nullable Hold hold)
     implements Task {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
+  /** Flushed rows can be counted on full disks, but a flush would wait for room. */
+  private static final Duration LONGEST_HOLD_ON_FULL_DISKS = Duration.ofSeconds(1);
+
   private static final Correction ALL_ROWS =
       new Correction.ByRule(
           new Correction.Where(Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null), List.of());
@@ -113,10 +117,15 @@ record EmptyTable(
 
   private Outcome<Task, Change> whileHeld(
       Context context, Hold held, Supplier<Outcome<Task, Change>> then) {
-    if (Math.abs(context.wallNanos() - held.since()) > LONGEST_HOLD.toNanos()) {
+    boolean areFull = context.liveness().areDisksFull();
+    Duration limit = areFull ? LONGEST_HOLD_ON_FULL_DISKS : LONGEST_HOLD;
+    if (Math.abs(context.wallNanos() - held.since()) > limit.toNanos()) {
       throw new TallowException(
           ErrorCode.UNAVAILABLE,
-          "the rows were not counted in time, and none was deleted; TRUNCATE needs no count");
+          (areFull
+                  ? "the disks are too full to count the rows"
+                  : "the rows were not counted in time")
+              + ", and none was deleted; TRUNCATE needs no count");
     }
     return held.counting().regions(context).stream().anyMatch(context.state()::isFailingOver)
         ? pause(context)

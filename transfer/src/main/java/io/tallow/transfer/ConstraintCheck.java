@@ -7,15 +7,19 @@ import io.tallow.client.Parallel;
 import io.tallow.client.Sql;
 import io.tallow.client.TallowClient;
 import io.tallow.model.expression.ValueType;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  * the table. Only another client's write can then make one fail when a part of the file is stored.
  */
 record ConstraintCheck(
-    TallowClient client, String database, StoredTable table, FileRows rows, Progress progress) {
+    TallowClient client,
+    String database,
+    StoredTable table,
+    FileRows rows,
+    boolean merges,
+    Progress progress) {
   private static final int ROWS_A_QUERY = 500;
   private static final int CHARACTERS_A_QUERY = 1 << 16;
   private static final int MOST_HOLDERS = 100_000;
@@ -109,28 +118,58 @@ record ConstraintCheck(
 
   private void requireUniqueInFile(List<String> names) throws IOException {
     Columns unique = Columns.of(rows.shape(), names);
-    var shared =
-        new SharedKeys(
-            rows,
-            row ->
-                Optional.of(unique.comparable(unique.in(row)))
-                    .filter(values -> !values.contains(null))
-                    .map(values ->
-                        new SharedKeys.Hashes(
-                            SharedKeys.hash(0, values), SharedKeys.hash(0, row.tags()))),
-            progress);
+    Function<Row, Optional<SharedKeys.Hashes>> hashes =
+        row ->
+            Optional.of(unique.comparable(unique.in(row)))
+                .filter(values -> !values.contains(null))
+                .map(values ->
+                    new SharedKeys.Hashes(
+                        SharedKeys.hash(0, values), SharedKeys.hash(0, row.tags())));
+    var shared = new SharedKeys(rows, hashes, progress);
     shared.find();
     // Rows of one primary key become one row. Without a key, all rows have the same tags: none.
     SharedKeys.Pairs clashes = table.shape().hasKey() ? shared.differing : shared.equal;
-    if (clashes.count > 0) {
-      throw new TransferException(
-          "%ss %d and %d have the same %s, which is UNIQUE"
-              .formatted(
-                  rows.place(),
-                  clashes.first().firstLine(),
-                  clashes.first().secondLine(),
-                  CsvHeader.list(names)));
+    if (clashes.count == 0) {
+      return;
     }
+    if (!merges || !table.shape().hasKey()) {
+      throw clash(clashes.first(), names);
+    }
+    requireOneHolderAtATime(hashes, names);
+  }
+
+  /**
+   * Two keys may share a value if a correction frees it in between. This takes memory for each row,
+   * so it runs only for a file that is known to share one.
+   */
+  private void requireOneHolderAtATime(
+      Function<Row, Optional<SharedKeys.Hashes>> hashes, List<String> names) throws IOException {
+    var valueByKey = new Long2LongOpenHashMap();
+    var lineByValue = new Long2LongOpenHashMap();
+    rows.forEach(
+        hashes,
+        batch -> {
+          for (var entry : batch) {
+            long key = SharedKeys.hash(0, entry.row().tags());
+            if (valueByKey.containsKey(key)) {
+              lineByValue.remove(valueByKey.remove(key));
+            }
+            if (entry.value().isPresent()) {
+              long value = entry.value().get().key();
+              if (lineByValue.containsKey(value)) {
+                throw clash(new SharedKeys.Pair(lineByValue.get(value), entry.line()), names);
+              }
+              valueByKey.put(key, value);
+              lineByValue.put(value, entry.line());
+            }
+          }
+        });
+  }
+
+  private TransferException clash(SharedKeys.Pair pair, List<String> names) {
+    return new TransferException(
+        "%ss %d and %d have the same %s, which is UNIQUE"
+            .formatted(rows.place(), pair.firstLine(), pair.secondLine(), CsvHeader.list(names)));
   }
 
   /** A stored row may hold a value of the file only if the file rewrites that row. */
@@ -160,9 +199,7 @@ record ConstraintCheck(
           }
         });
     if (table.shape().hasKey() && !lineByHolder.isEmpty()) {
-      rows.forEach(
-          row -> key.comparable(key.in(row)),
-          batch -> batch.forEach(entry -> lineByHolder.remove(entry.value())));
+      removeRewritten(key, lineByHolder, names);
     }
     if (!lineByHolder.isEmpty()) {
       throw new TransferException(
@@ -170,6 +207,31 @@ record ConstraintCheck(
               .formatted(
                   rows.place(), Collections.min(lineByHolder.values()), CsvHeader.list(names)));
     }
+  }
+
+  /** The server checks each statement, so a holder must not be rewritten by a later one. */
+  private void removeRewritten(
+      Columns key, Map<List<@Nullable String>, Long> lineByHolder, List<String> names)
+      throws IOException {
+    var statement = new InsertSender(client, database, rows.shape());
+    var firstLine = new AtomicLong();
+    rows.forEach(
+        row -> key.comparable(key.in(row)),
+        batch -> {
+          for (var entry : batch) {
+            if (statement.holdsKeyOf(entry.row()) || !statement.hasRoomFor(entry.row())) {
+              statement.clear();
+              firstLine.set(entry.line());
+            }
+            statement.add(entry.row());
+            Long taker = lineByHolder.remove(entry.value());
+            if (taker != null && taker < firstLine.get()) {
+              throw new TransferException(
+                  "%1$s %2$d takes a value of %3$s, which is UNIQUE, before %1$s %4$d gives it up; put %1$s %4$d first"
+                      .formatted(rows.place(), taker, CsvHeader.list(names), entry.line()));
+            }
+          }
+        });
   }
 
   /** Takes as many rows at a time as one query can name by these columns. */

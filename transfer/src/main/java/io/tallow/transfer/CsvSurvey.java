@@ -108,7 +108,11 @@ final class CsvSurvey {
         continue;
       }
       // In a column of text, None and NA are values. In others, a NULL keeps a default away.
-      boolean kept = known.get(position) != null;
+      TableColumn target = known.get(position);
+      boolean kept =
+          target != null
+              && (target.type() == ValueType.TEXT
+                  || existing.filter(shape -> shape.nullOnlyErases(name)).isEmpty());
       if (name.isEmpty() || (column.isEmpty() && !kept)) {
         if (!name.isEmpty() || !column.isEmpty()) {
           progress.note(
@@ -116,6 +120,11 @@ final class CsvSurvey {
                   .formatted(position + 1, name.isEmpty() ? "name" : "values: " + quote(name)));
         }
         continue;
+      }
+      if (column.isEmpty() && existing.isPresent() && options.noTime && !tags.isEmpty()) {
+        progress.note(
+            "column %s holds only empty cells or marks such as NA, which replace any stored values"
+                .formatted(quote(name)));
       }
       ValueType type = typeOf(position, fileStyle);
       sources.add(

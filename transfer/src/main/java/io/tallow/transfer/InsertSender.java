@@ -100,6 +100,11 @@ final class InsertSender {
       sendNumbered(statement.getBytes(UTF_8));
     }
     stored = added;
+    clear();
+  }
+
+  /** Forgets the rows that have yet to be sent. */
+  void clear() {
     tuples.setLength(0);
     waiting.clear();
   }

@@ -49,7 +49,8 @@ final class ParquetLayout {
       TypeName chosen = declared[at];
       boolean isTag = tags.contains(at);
       Optional<TableColumn> stored = existing.flatMap(shape -> shape.column(name));
-      if (stored.isPresent() || isTag || chosen != null || !own.isUntyped()) {
+      boolean needsNulls = stored.isPresent() && !existing.orElseThrow().nullOnlyErases(name);
+      if (needsNulls || isTag || chosen != null || !own.isUntyped()) {
         TableColumn fresh =
             TableColumn.of(
                 name,

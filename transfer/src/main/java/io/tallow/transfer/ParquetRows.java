@@ -86,7 +86,9 @@ record ParquetRows(
   private String cell(Object value, Source source, long number) throws TransferException {
     ParquetColumn own = file.columns().get(source.position);
     TableColumn column = source.column;
-    if (!own.suits(column.type())) {
+    // A collector's tags are text, whatever they hold.
+    boolean isTextOfTag = own.type() == ValueType.TEXT && shape.tags().contains(column);
+    if (!isTextOfTag && !own.suits(column.type())) {
       throw column.misfit("row " + number, value.toString());
     }
     try {

@@ -80,7 +80,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
       client.execute(database, rows.shape().createStatement());
     } else {
       requireKnownTags(existing.get().shape(), rows.shape());
-      new ConstraintCheck(client, database, existing.get(), rows, progress).run();
+      new ConstraintCheck(client, database, existing.get(), rows, options.merge, progress).run();
       addMissingColumns(existing.get().shape(), rows.shape());
     }
     long sent = send(rows, writer, inserts);

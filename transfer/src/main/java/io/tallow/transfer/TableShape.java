@@ -36,6 +36,14 @@ record TableShape(
         .findFirst();
   }
 
+  /**
+   * Whether a NULL for this column could erase a stored value, while a new row is the same without
+   * it.
+   */
+  boolean nullOnlyErases(String name) {
+    return time == null && hasKey() && column(name).filter(each -> !each.hasDefault()).isPresent();
+  }
+
   List<String> tagNames() {
     return tags.stream().map(TableColumn::name).toList();
   }

@@ -221,6 +221,61 @@ class DeclaredTablesTest {
     assertThat(client.post("/sql/load?db=d&load=c&row=0", copy).status()).isEqualTo(400);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SERIAL                         | (n) VALUES (7)
+          UUID DEFAULT gen_random_uuid() | (n) VALUES (7)
+          TIMESTAMPTZ DEFAULT now()      | (n) VALUES (7)
+          TIMESTAMPTZ                    | VALUES (now(), 7)
+          """)
+  void aTableWithAKeyRefusesNumberedRows(String type, String values) throws IOException {
+    String table = create("id " + type + " PRIMARY KEY, n BIGINT");
+    byte[] insert = ("INSERT INTO " + table + " " + values).getBytes(UTF_8);
+    assertThatThrownBy(() -> client.post("/sql/load?db=d&load=a&row=0", insert).orThrow())
+        .hasMessageContaining("without a primary key");
+    assertThat(sql("SELECT * FROM " + table).size()).isZero();
+  }
+
+  @Test
+  void textInParquetFillsAnIntegerTag() throws IOException {
+    String columns = "time TIMESTAMPTZ, turbine %s, x FLOAT8, PRIMARY KEY (turbine, time)";
+    String table = create(columns.formatted("TEXT"));
+    sql("INSERT INTO " + table + " VALUES ('2027-01-01Z', '7', 1.5)");
+    String typed = create(columns.formatted("INTEGER"));
+    load(export(table, "parquet"), typed);
+    assertThat(dump(typed)).contains(",7,1.5]");
+  }
+
+  @Test
+  void aCorrectionFreesAUniqueValueForLaterRows() throws IOException {
+    String table = create("k INTEGER PRIMARY KEY, u INTEGER UNIQUE");
+    assertThatThrownBy(() -> load(csv("k,u\n1,5\n1,6\n2,5\n3,5\n"), table, "--merge"))
+        .hasMessageContaining("lines 4 and 5 have the same");
+    assertThat(sql("SELECT * FROM " + table).size()).isZero();
+    load(csv("k,u\n1,5\n1,6\n2,5\n"), table, "--merge");
+    assertThat(dump(table)).contains("[[1,6],[2,5]]");
+  }
+
+  @Test
+  void aValueThatIsFreedTooLateStopsTheImportBeforeItWrites() throws IOException {
+    String table = create("k INTEGER PRIMARY KEY, u INTEGER UNIQUE");
+    sql("INSERT INTO " + table + " VALUES (5000, 3000)");
+    assertThatThrownBy(() -> load(csv("k,u\n" + lines(row -> row + "," + row)), table))
+        .hasMessageContaining("put line 5001 first");
+    assertThat(dump(table)).contains("[[5000,3000]]");
+  }
+
+  @Test
+  void aColumnWithoutValuesErasesNothing() throws IOException {
+    String table = create("k INTEGER PRIMARY KEY, rated INTEGER, hub INTEGER");
+    sql("INSERT INTO " + table + " VALUES (1, 2000, 80)");
+    assertThat(load(csv("k,rated,hub\n1,,85\n2,,95\n"), table)).contains("no values: 'rated'");
+    assertThat(dump(table)).contains("[[1,2000,85],[2,null,95]]");
+  }
+
   private static String lines(IntFunction<String> line) {
     return IntStream.rangeClosed(1, 5000).mapToObj(line).collect(joining("\n", "", "\n"));
   }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Declaration;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.draft.Checks;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.NullMark;
@@ -46,6 +48,12 @@ final class NewRows {
   private boolean areAllNew = true;
 
   NewRows(Session session, TableSchema table) {
+    // A key may be generated, by a default or by a value such as now(), and so differ at each try.
+    if (session.numbering() != null && !table.isKeyless()) {
+      throw new TallowException(
+          ErrorCode.INVALID_VALUE,
+          "only a table without a primary key takes numbered rows; send this INSERT to /sql");
+    }
     this.session = session;
     this.table = table;
     fields = FieldDefault.of(table);

@@ -42,6 +42,17 @@ final class HiddenRowsTest extends SqlStage {
   }
 
   @Test
+  void aSubqueryThatCannotSeeThemDoesNotJudgeThem() {
+    run(SHORTEN);
+    run("DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM t same WHERE same.time = t.time)");
+    run("DELETE FROM t WHERE n NOT IN (SELECT n FROM t)");
+    run(
+        "WITH w AS (SELECT n FROM t) DELETE FROM t WHERE n > (SELECT max(n) FROM w) AND n > (SELECT min(n) FROM w)");
+    run(RESTORE);
+    assertThat(count("t")).isEqualTo(100);
+  }
+
+  @Test
   void aCorrectionDoesNotShowThem() {
     run(SHORTEN);
     assertThat(rows("UPDATE t SET n = 0 RETURNING n")).hasSize(30);

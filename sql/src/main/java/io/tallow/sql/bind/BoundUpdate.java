@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param returning over the rows as they will be
  * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
  * @param comparedTimes the columns of other tables that it compares with the table's time
+ * @param readsCutTable whether a subquery or a join reads a table whose shorter TTL hides rows
  */
 public record BoundUpdate(
     TableSchema table,
@@ -46,7 +47,8 @@ public record BoundUpdate(
     List<Expression> values,
     Relation returning,
     @Nullable TallowException unreadSubquery,
-    List<Projection> comparedTimes) {
+    List<Projection> comparedTimes,
+    boolean readsCutTable) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -97,7 +99,13 @@ public record BoundUpdate(
         all.subList(0, values.size()),
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
         subqueries.failure(),
-        ComparedTimes.in(found.node(), source));
+        ComparedTimes.in(found.node(), source),
+        Nodes.any(
+            found.node(),
+            node ->
+                node instanceof Node.Table other
+                    && !other.equals(source)
+                    && other.schema().ttlCut() != null));
   }
 
   static List<Column> assignedBy(

@@ -91,7 +91,7 @@ record Updates(
           && context.session().transaction().block().isEmpty()) {
         return lockRows().thenCompose(_ -> emptying());
       }
-      Correction rule = asRule();
+      Correction rule = sparesHiddenRows() ? null : asRule();
       if (rule != null) {
         return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), rule, 0));
       }
@@ -242,10 +242,25 @@ record Updates(
         });
   }
 
+  /** They would be judged by a subquery that cannot see their like. A rule cannot spare them. */
+  private boolean sparesHiddenRows() {
+    if (!bound.readsCutTable()) {
+      return false;
+    }
+    Session session = context.session();
+    var database = session.backend().database(bound.table().databaseId());
+    return database == null
+        || bound
+                .table()
+                .settledAt(session.backend().expiryNanos(), database.options().undropWindow())
+                .ttlCut()
+            != null;
+  }
+
   /** Rows that a shorter TTL hides are changed too, since they can come back. */
   private Node withHiddenRows() {
     Node.Table source = bound.source();
-    if (source.schema().ttlCut() == null) {
+    if (source.schema().ttlCut() == null || sparesHiddenRows()) {
       return bound.rows();
     }
     Node whole =

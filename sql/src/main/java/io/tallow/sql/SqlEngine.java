@@ -284,19 +284,10 @@ public final class SqlEngine {
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
     session.transaction().admit(statement);
-    return mayReplyEarly(statement) && !session.transaction().block().isEmpty()
+    return statement instanceof SessionCommand.Begin && !session.transaction().block().isEmpty()
         ? beforeEarlyReply(session)
             .thenCompose(_ -> dispatch(session, statement, arguments, idempotencyKey))
         : dispatch(session, statement, arguments, idempotencyKey);
-  }
-
-  /** Whether it can send the replies to the statements that came with it before their commit. */
-  private static boolean mayReplyEarly(Statement statement) {
-    return statement instanceof SessionCommand.Begin
-        || statement instanceof Query
-        || statement instanceof Statement.LockingQuery
-        || statement instanceof Statement.CopyOut
-        || (statement instanceof Modification change && !change.returning().isEmpty());
   }
 
   /** A client that has heard of a TRUNCATE may write rows, which its commit must not remove. */

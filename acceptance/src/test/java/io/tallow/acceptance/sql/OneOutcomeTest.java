@@ -10,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,31 @@ class OneOutcomeTest extends InDatabase {
       send(socket, "d", "2026-01-01\t2\n");
       send(socket, "c", "");
       assertThat(repliesUntil(socket, 'Z')).isEqualTo("EZ");
+    }
+    expect("SELECT n FROM t", "[[1]]");
+  }
+
+  @Test
+  void aTruncateBeforePipelinedInsertsRemovesNoLaterRow() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    try (Socket socket = logIn()) {
+      for (int i = 0; i < 50; i++) {
+        String text = i == 0 ? "TRUNCATE t" : "INSERT INTO t VALUES ('2026-01-01', 2)";
+        send(socket, "P", "\0" + text + "\0".repeat(3));
+        send(socket, "B", "\0".repeat(8));
+        send(socket, "E", "\0".repeat(5));
+      }
+      // The gateway sends replies unasked only while the client goes on sending.
+      var heard = new FutureTask<>(() -> repliesUntil(socket, 'C'));
+      Thread.startVirtualThread(heard);
+      while (!heard.isDone()) {
+        send(socket, "C", "P\0");
+        Thread.sleep(10);
+      }
+      assertThat(heard.get()).endsWith("C");
+      cluster.http().store(database, "t n=1i");
+      send(socket, "S", "");
+      assertThat(repliesUntil(socket, 'Z')).endsWith("EZ");
     }
     expect("SELECT n FROM t", "[[1]]");
   }

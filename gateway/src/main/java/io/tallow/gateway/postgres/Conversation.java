@@ -60,6 +60,7 @@ final class Conversation implements Stage, Seniority.Sender {
   private final Map<String, String> reported = new HashMap<>();
   private final Cursors cursors;
   private final HangUpProbe probe;
+  private final EarlyReplyGate gate;
   private @Nullable Portal current;
   private @Nullable CopyIn copy;
 
@@ -101,7 +102,8 @@ final class Conversation implements Stage, Seniority.Sender {
     this.replies = replies;
     this.cursors = new Cursors(engine, session, replies, registry, kept);
     this.probe = new HangUpProbe(channel, this::work);
-    channel.pipeline().addFirst(probe);
+    this.gate = new EarlyReplyGate(session);
+    channel.pipeline().addFirst(probe).addLast(gate);
   }
 
   @Override
@@ -411,7 +413,8 @@ final class Conversation implements Stage, Seniority.Sender {
             ? portal.describe().thenCompose(_ -> execute(portal, 0))
             : execute(portal, 0);
     return statements.hasNext()
-        ? done.thenCompose(_ -> replies.drained()).thenCompose(_ -> runEach(statements, text))
+        ? done.thenCompose(_ -> gate.isShut() ? replies.drainedIfFull() : replies.drained())
+            .thenCompose(_ -> runEach(statements, text))
         : done;
   }
 

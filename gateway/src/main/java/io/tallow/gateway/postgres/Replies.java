@@ -221,6 +221,13 @@ final class Replies {
     channel.flush();
   }
 
+  /** Completes on a later turn of the loop, and sends nothing unless the buffer is full. */
+  CompletableFuture<Replies> drainedIfFull() {
+    return channel.isWritable()
+        ? CompletableFuture.supplyAsync(() -> this, channel.eventLoop())
+        : drained();
+  }
+
   /** Completes on a later turn of the loop, once the socket has taken all that was written. */
   CompletableFuture<Replies> drained() {
     CompletableFuture<Replies> drained = new CompletableFuture<>();

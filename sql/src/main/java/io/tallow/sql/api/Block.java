@@ -261,6 +261,20 @@ public final class Block {
     return removed.watch(statement, draft());
   }
 
+  /** The same, while a statement may be running. It can leave tables unwatched. */
+  public CompletableFuture<?> watchRemovedRowsMeanwhile(Backend own) {
+    return removed.watchMeanwhile(own, draft());
+  }
+
+  public boolean removesUnwatchedRows() {
+    try {
+      return !isEmpty() && !removed.watchesAllOf(draft());
+    } catch (TallowException _) {
+      // The block no longer fits the catalog, so its commit fails and removes nothing.
+      return false;
+    }
+  }
+
   /** Has the commit fail if a table has changed, even if the block is a single statement. */
   public void requireAsDrafted() {
     mustBeAsDrafted = true;

@@ -20,6 +20,33 @@ final class RemovedRows {
   private record Watched(TableSchema table, List<Long> counts) {}
 
   private final Map<Long, Watched> byId = new LinkedHashMap<>();
+  private long endedBlocks;
+
+  boolean watchesAllOf(CatalogDraft draft) {
+    return removedBy(draft).stream().allMatch(table -> byId.containsKey(table.id()));
+  }
+
+  /**
+   * Watches beside the block's statements, so counts that come after its commit has begun are
+   * ignored. A table whose counts cannot be read gets none, which fails the commit.
+   */
+  CompletableFuture<?> watchMeanwhile(Backend own, CatalogDraft draft) {
+    long block = endedBlocks;
+    CompletableFuture<?> done = completedFuture(this);
+    for (TableSchema table : removedBy(draft)) {
+      if (!byId.containsKey(table.id())) {
+        done =
+            done.thenCompose(_ -> own.writeCounts(table))
+                .exceptionally(_ -> List.of())
+                .thenAccept(counts -> {
+                  if (block == endedBlocks) {
+                    byId.putIfAbsent(table.id(), new Watched(table, counts));
+                  }
+                });
+      }
+    }
+    return done;
+  }
 
   /** Call it after each schema change, and before its client is answered. */
   CompletableFuture<?> watch(Backend statement, CatalogDraft draft) {
@@ -28,7 +55,7 @@ final class RemovedRows {
       if (!byId.containsKey(table.id())) {
         done =
             done.thenCompose(_ -> statement.writeCounts(table))
-                .thenAccept(counts -> byId.put(table.id(), new Watched(table, counts)));
+                .thenAccept(counts -> byId.putIfAbsent(table.id(), new Watched(table, counts)));
       }
     }
     return done;
@@ -59,6 +86,7 @@ final class RemovedRows {
 
   void clear() {
     byId.clear();
+    endedBlocks++;
   }
 
   private static List<TableSchema> removedBy(CatalogDraft draft) {

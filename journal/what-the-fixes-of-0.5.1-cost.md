@@ -1,0 +1,18 @@
+# What the fixes of 0.5.1 cost
+
+0.5.0 and bc60b043 ran in turn on an otherwise idle machine, three times each:
+
+```sh
+bin/tallow bench fleet --seed 72 --connections 64 --stored 180 --warm-up 45 --duration 25
+```
+
+| | 0.5.0 | bc60b043 |
+|---|---|---|
+| p99 of a write, ms | 36.6, 35.8, 29.8 | 50.7, 31.1, 33.0 |
+| p99 of a farm's query, ms | 11.5, 12.9, 11.6 | 11.7, 12.4, 12.9 |
+| p99 of a turbine's query, ms | 11.3, 10.9, 10.7 | 10.4, 11.6, 12.4 |
+| Busy cores | 7.64, 7.32, 7.40 | 7.56, 7.90, 8.20 |
+| Queries given up | 29, 0, 0 | 8, 0, 14 |
+
+Every answer was right. The median of busy cores rose by 7%, though the ranges overlap. The cause was not sought.
+These runs have three minutes stored, and no faults or corrections.

@@ -41,6 +41,8 @@ class TimeWeightedTest {
           duration_where(power > 100, time), duration_where(power > 900, time) @ `` @ 01:50:00|00:00:00
           duration_where(power >= 0, time) @ AND power IS NOT NULL GROUP BY power ORDER BY power @ 00:10:00 01:50:00
           integral(power * CASE WHEN extract(hour FROM time) < 9 THEN 2 ELSE 1 END, time, INTERVAL '1 minute', 'locf') FILTER (WHERE power >= 0) @ `` @ 31000
+          integral(CASE WHEN extract(hour FROM time) < 9 THEN 2 * power WHEN extract(hour FROM time) BETWEEN 9 AND 20 THEN power WHEN extract(hour FROM time) > 20 THEN 0 END, time, INTERVAL '1 minute', 'locf') @ `` @ 31000
+          integral(power, time, INTERVAL '1 minute', 'locf') FILTER (WHERE time >= '2024-07-01 08:00Z' AND time < '2024-07-01 11:00Z') @ `` @ 22000
           counter_increase(power, time), counter_increase(energy, time) @ `` @ 200|0
           time_weighted_avg(power, time, 'locf') FILTER (WHERE power > 0) @ `` @ 200
           time_weighted_avg(power, time) OVER (ORDER BY time) @ `` @ 0 100
@@ -99,6 +101,11 @@ class TimeWeightedTest {
           (SELECT time, power, 'x' FROM fleet WHERE farm = 'b' UNION ALL SELECT time, power, 'y' FROM fleet WHERE farm = 'c' UNION ALL SELECT time, power, power::text FROM fleet) u WHERE time < END @ 02:00:00
           (SELECT time, power, 'unknown' FROM fleet WHERE time < START UNION ALL SELECT time, power, power::text FROM fleet WHERE time >= START) u WHERE time < END @ 02:00:00
           (SELECT time, farm, turbine, power, 'x' FROM fleet UNION SELECT time, farm, turbine, power, 'y' FROM fleet) u WHERE time < END @ 04:00:00
+          fleet WHERE time >= START AND time < END AND time IN (SELECT time FROM fleet WHERE time >= START AND time < END) @ 01:50:00
+          fleet WHERE time >= START AND time < END AND time NOT IN (SELECT time FROM fleet WHERE power = 0 AND time BETWEEN START AND END) @ 02:00:00
+          fleet f WHERE time >= START AND time < END AND NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND power < 0 AND time >= START AND time < END) @ 01:50:00
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time >= START AND h.time < END) s WHERE time >= START AND time < END @ 01:50:00
+          (SELECT f.time, coalesce(h.power, 0) AS power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s @ 00:05:00
           v @ 02:00:00
           v WHERE time >= START @ 01:50:00
           """)
@@ -156,6 +163,10 @@ class TimeWeightedTest {
           (SELECT f.* FROM fleet f ASOF JOIN fleet p ON p.time <= f.time WHERE p.time < END) s @ no plain end
           (SELECT *, row_number() OVER (ORDER BY time) AS n FROM fleet) s WHERE n <= 2 @ no plain end
           (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n > 2 @ no plain end
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < END) s @ no plain end
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s WHERE time < END @ no plain end
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s @ no plain end
+          (SELECT time, (SELECT power FROM fleet WHERE time = f.time AND time < END) AS power FROM fleet f) s @ no plain end
           (SELECT * FROM fleet ORDER BY time LIMIT 2) s @ no plain end
           fleet WHERE case WHEN power >= 0 THEN time end < END @ no plain end
           (SELECT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
@@ -225,6 +236,8 @@ class TimeWeightedTest {
           SELECT integral(power, time) FROM fleet GROUP BY to_char(time, 'HH24') @ time_bucket
           SELECT integral(power, time) FROM fleet, (VALUES (1), (2)) twice @ two rows of one series
           SELECT duration_where(power > 0, time) FROM fleet WHERE time::date = '2024-06-30' @ time >= start
+          SELECT integral(CASE WHEN extract(hour FROM time) < 9 THEN power WHEN extract(hour FROM time) > 9 THEN 0 END, time) FROM fleet @ FILTER or CASE
+          SELECT integral(power, time) FILTER (WHERE time < '2024-07-01 10:00Z') FROM fleet WHERE time < '2024-07-01 11:00Z' @ FILTER or CASE
           SELECT integral(power, time) FILTER (WHERE extract(hour FROM time) <> 9) FROM fleet @ FILTER or CASE
           SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start

@@ -88,6 +88,30 @@ class NanosecondsTest {
   }
 
   @Test
+  void aListOfTimesInAUnionWithStoredOnesStillFindsItsRows() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
+    for (String list :
+        List.of(
+            "VALUES (@::timestamptz), ('2000-01-01'), (NULL)",
+            "SELECT unnest(ARRAY['2000-01-01', @::timestamptz])",
+            "SELECT u FROM unnest(ARRAY['2000-01-01', @]::timestamptz[]) u",
+            "SELECT u::timestamptz FROM unnest(ARRAY['2000-01-01', @]) u",
+            "SELECT s::timestamptz FROM (VALUES (@), ('none')) p (s) WHERE s <> 'none'")) {
+      assertFinds("time IN (SELECT time FROM t WHERE v = 3 UNION ALL " + list + ")", 2L, 3L);
+      assertFinds(
+          "v IN (WITH w (u) AS ("
+              + list
+              + ") SELECT v FROM t WHERE EXISTS (SELECT FROM w) AND time IN (SELECT time FROM t WHERE v = 3 UNION ALL SELECT u FROM w))",
+          2L,
+          3L);
+    }
+    run(
+        "DELETE FROM t WHERE time NOT IN (SELECT time FROM t WHERE v = 3 UNION SELECT unnest(ARRAY[%s::timestamptz, now()]))"
+            .formatted(READ));
+    assertFinds("true", 2L, 3L);
+  }
+
+  @Test
   void aChangeThatMissesACopiedTimeIsRefused() throws SQLException {
     run("CREATE TABLE kept (time timestamptz, k text, ok boolean, PRIMARY KEY (k, time))");
     run("CREATE TABLE jobs (name text PRIMARY KEY, done timestamptz)");

@@ -53,11 +53,31 @@ final class SentTimes {
       Expressions.columns(rows.values()).stream()
           .filter(Nodes.of(rows.node()))
           .forEach(ids::markSent);
-    } else if (applies()) {
-      Nodes.forEachSource(
-          rows.node(), (column, value) -> ids.markSentAmongStored(column, sentIn(value)));
+    } else {
+      noteAmongStored(rows.node());
     }
     return rows;
+  }
+
+  /** Remembers the sent times that each column of a tree may hold. */
+  private void noteAmongStored(Node tree) {
+    if (!applies()) {
+      return;
+    }
+    ListedValues listed = new ListedValues(tree);
+    listed.timesOfUnions().forEach(column -> noteListed(listed, column));
+    Nodes.forEachSource(tree, (column, value) -> ids.markSentAmongStored(column, sentIn(value)));
+  }
+
+  /** A union that reads a shared WITH query cannot see the lists in its definition. */
+  void carryLists(Node definition, Expression value, Expression.Column column) {
+    if (column.type().isTimestamp() && applies()) {
+      noteListed(new ListedValues(new Node.Compute(definition, Map.of(column, value))), column);
+    }
+  }
+
+  private void noteListed(ListedValues listed, Expression.Column column) {
+    listed.of(column).forEach(time -> ids.markSentAmongStored(column, sentIn(time)));
   }
 
   private static boolean readsOnlyItself(Node rows) {

@@ -104,7 +104,9 @@ final class WithQuery {
     for (Column column : columns) {
       Expression value = values.get(shown.size());
       if (!readsTableAgain) {
-        new SentTimes(scope).carry(value, column);
+        SentTimes sent = new SentTimes(scope);
+        sent.carry(value, column);
+        sent.carryLists(rows.node(), value, column);
       }
       shown.add(Label.carry(value, column));
     }

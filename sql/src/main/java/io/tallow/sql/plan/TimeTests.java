@@ -171,7 +171,18 @@ final class TimeTests {
     return value.equals(Constant.nullOf(value.type()))
         || (value instanceof Expression.Call call
             && call.operation() == Operation.CASE
-            && call.arguments().stream().anyMatch(TimeTests::mayGiveNull));
+            && reachable(call).stream().anyMatch(TimeTests::mayGiveNull));
+  }
+
+  /** The arguments of a CASE, without an ELSE that no value reaches. */
+  private static List<Expression> reachable(Expression.Call choice) {
+    List<Expression> conditions = new ArrayList<>();
+    for (int i = 0; i + 1 < choice.arguments().size(); i += 2) {
+      conditions.add(choice.argument(i));
+    }
+    return Cases.coverAll(conditions)
+        ? choice.arguments().subList(0, 2 * conditions.size())
+        : choice.arguments();
   }
 
   /** Whether a condition may hide all later samples, by their rank or by another of their times. */

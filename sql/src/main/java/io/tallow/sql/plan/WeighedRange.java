@@ -46,7 +46,7 @@ final class WeighedRange {
   record Bound(Edge edge, Expression condition, Depth depth) {}
 
   /** Turns an edge of some value into one of the aggregate's time, or null if there is none. */
-  private interface Reading {
+  interface Reading {
     @Nullable Edge ofTime(Edge edge);
   }
 
@@ -79,6 +79,13 @@ final class WeighedRange {
   private final Set<Object> choiceOfUnions = new HashSet<>();
   private final Set<Column> ofUnionsInParts = new HashSet<>();
   private final List<Bound> bounds = new ArrayList<>();
+
+  /** The columns whose null makes a value of the aggregates null. */
+  private final Set<Column> needed = new HashSet<>();
+
+  private final List<TimeCondition> partnerLimits = new ArrayList<>();
+  private final Set<Expression> repeated = new HashSet<>();
+  private boolean endsEarly;
   private boolean hasOuterJoin;
   private boolean hidesRows;
   private boolean endsUnevenly;
@@ -96,8 +103,10 @@ final class WeighedRange {
    */
   static WeighedRange of(Node rows, Expression time, List<Expression> inputs, Set<Column> used) {
     WeighedRange range = new WeighedRange(rows, used);
+    inputs.forEach(range::need);
     range.addReading(time, edge -> edge);
-    if (inputs.stream().anyMatch(range.read(Depth.OPEN)::blanks)) {
+    TimeTests tests = range.read(Depth.OPEN);
+    if (inputs.stream().map(range::withinRange).anyMatch(tests::blanks)) {
       throw Errors.unsupported(
           "a time-weighted aggregate whose FILTER or CASE leaves out samples by their time (write the range in WHERE, or group by the time)");
     }
@@ -136,6 +145,16 @@ final class WeighedRange {
     return hidesRows;
   }
 
+  /** Whether a joined value is missing from some time on, though the range goes further. */
+  boolean endsEarly() {
+    return endsEarly;
+  }
+
+  /** The conditions of joined rows that repeat the range, and would hide the samples next to it. */
+  Set<Expression> repeated() {
+    return repeated;
+  }
+
   /** Whether the branches of a union end at different times. */
   boolean endsUnevenly() {
     return endsUnevenly;
@@ -170,6 +189,22 @@ final class WeighedRange {
         || (node instanceof Node.Top top && top.partitionKeys() == 0 && top.count() == 1)
         || ((node instanceof Node.Filter || node instanceof Node.Compute)
             && isOneRow(Nodes.inputs(node).getFirst()));
+  }
+
+  private void need(Expression value) {
+    if (value instanceof Column column) {
+      needed.add(column);
+    } else if (value instanceof Expression.Call call && call.operation() == Operation.COALESCE) {
+      need(call.arguments().getLast());
+    } else if (Expressions.operandOf(Operation.IS_NULL, value) == null) {
+      boolean isCase = value instanceof Expression.Call call && call.operation() == Operation.CASE;
+      value.children().stream()
+          .filter(each ->
+              !isCase
+                  || each.type() == value.type()
+                  || value.children().contains(Constant.nullOf(value.type())))
+          .forEach(this::need);
+    }
   }
 
   private void addReading(Expression value, Reading reading) {
@@ -238,6 +273,10 @@ final class WeighedRange {
         classify(condition, condition, at, tests);
       }
     });
+    if (!partnerLimits.stream().allMatch(this::repeatsRange)) {
+      throw unclearRange();
+    }
+    checkJoinedValues();
     return tests;
   }
 
@@ -361,8 +400,15 @@ final class WeighedRange {
     if (other != null && (excludes || join.kind().showsRight() || isStored(join.right(), other))) {
       hidesRows |= !excludes;
       otherTimes.add(other);
-      if (isLimitedIn(join.right(), other)) {
-        refuseUnlessGrouped(depth);
+      for (TimeCondition limit : limitsOf(join, test)) {
+        if (depth == Depth.GROUPED) {
+          hidesRows = true;
+        } else {
+          partnerLimits.add(limit);
+          if (!excludes && depth != Depth.LIMITED) {
+            repeated.add(limit.condition());
+          }
+        }
       }
     } else if (!join.kind().showsRight()) {
       refuseUnlessGrouped(depth);
@@ -377,11 +423,52 @@ final class WeighedRange {
     }
   }
 
-  /** Whether joined rows are picked by a test of their own time alone. */
-  private static boolean isLimitedIn(Node joined, Column time) {
-    Set<Column> own = Nodes.withSources(Set.of(time), joined);
-    var tests = new TimeTests(joined, own, column -> !own.contains(column));
-    return Nodes.any(joined, step -> Nodes.conditionsOf(step).stream().anyMatch(tests::picksTimes));
+  /** A row is no sample if its value needs a partner that a lookup by time did not find. */
+  private void checkJoinedValues() {
+    Set<Column> sources = Nodes.withSources(needed, rows);
+    for (var each : lookups) {
+      Node.Join join = each.getKey();
+      if (join.kind() == Node.Kind.INNER || sources.stream().noneMatch(Nodes.of(join.right()))) {
+        continue;
+      }
+      for (Expression test :
+          TimeTests.innermost(join.with(Node.Side.LEFT, Node.ONE_ROW), times::contains)) {
+        Comparison reach = Comparison.across(test, times::contains);
+        hidesRows |=
+            reach != null
+                && TimeTests.isMoment(reach.left())
+                && (reach.isEquality() || reach.isBelow());
+        for (TimeCondition limit : limitsOf(join, test)) {
+          if (!repeatsRange(limit)) {
+            endsEarly |= limit.mayEndSeries() && each.getValue() != Depth.GROUPED;
+          } else if (each.getValue().compareTo(Depth.LIMITED) < 0) {
+            repeated.add(limit.condition());
+          }
+        }
+      }
+    }
+  }
+
+  private List<TimeCondition> limitsOf(Node.Join join, Expression match) {
+    Column other = partnerIn(match);
+    Comparison same = Comparison.across(match, times::contains);
+    Reading reading = same == null ? null : readings.get(same.left());
+    return other == null || reading == null ? List.of() : TimeCondition.in(join, other, reading);
+  }
+
+  /** The value without those tests of the time that the whole range passes. */
+  private Expression withinRange(Expression value) {
+    for (var each : readings.entrySet()) {
+      if (repeatsRange(TimeCondition.of(value, each.getKey(), each.getValue()))) {
+        return Constant.TRUE;
+      }
+    }
+    return value.mapChildren(this::withinRange);
+  }
+
+  private boolean repeatsRange(TimeCondition limit) {
+    return bounds.stream()
+        .anyMatch(each -> each.depth() != Depth.GROUPED && limit.followsFrom(each.edge()));
   }
 
   /** The column that a condition makes equal to the time itself. */
@@ -511,10 +598,14 @@ final class WeighedRange {
 
   private void refuseUnlessGrouped(Depth depth) {
     if (depth != Depth.GROUPED) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
+      throw unclearRange();
     }
     hidesRows = true;
+  }
+
+  private static RuntimeException unclearRange() {
+    return Errors.unsupported(
+        "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
   }
 
   private void walkBranches(Node.Union union, Depth depth) {
@@ -522,7 +613,15 @@ final class WeighedRange {
     for (Projection branch : union.branches()) {
       WeighedRange inner = new WeighedRange(branch.input(), Expressions.columns(branch.outputs()));
       follow(branch.named(union.columns()), inner);
+      branch
+          .named(union.columns())
+          .forEach((column, value) -> {
+            if (needed.contains(column)) {
+              inner.need(value);
+            }
+          });
       TimeTests tests = inner.read(depth);
+      repeated.addAll(inner.repeated);
       partners.putAll(inner.partners);
       otherTimes.addAll(Expressions.concat(inner.times, inner.otherTimes));
       ofUnionsInParts.addAll(inner.ofUnionsInParts);

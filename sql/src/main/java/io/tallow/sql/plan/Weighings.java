@@ -159,7 +159,7 @@ public final class Weighings {
         new SeriesOfRows(ids, range.ofUnionsInParts())
             .find(
                 without(
-                    group.input(),
+                    Nodes.upwards(group.input(), step -> withoutOwn(step, range.repeated())),
                     bounds.stream().map(Bound::condition).collect(Collectors.toSet())),
                 time,
                 keys.values().stream()
@@ -216,9 +216,12 @@ public final class Weighings {
     if (node instanceof Node.Join join && join.kind().keepsLeftAsItIs()) {
       return join.with(Node.Side.LEFT, without(join.left(), dropped));
     }
+    return withoutOwn(Nodes.mapInputs(node, input -> without(input, dropped)), dropped);
+  }
+
+  private static Node withoutOwn(Node step, Set<Expression> dropped) {
     UnaryOperator<List<Expression>> rest =
         all -> all.stream().filter(each -> !dropped.contains(each)).toList();
-    Node step = Nodes.mapInputs(node, input -> without(input, dropped));
     if (step instanceof Node.Filter filter) {
       return Nodes.where(filter.input(), rest.apply(filter.conditions()));
     }
@@ -242,7 +245,7 @@ public final class Weighings {
                 each.depth() != Depth.GROUPED
                     || !Expressions.reads(each.edge().value(), this::varies))
             .toList();
-    if (known.isEmpty() && (range.hidesRows() || !all.isEmpty())) {
+    if (range.endsEarly() || (known.isEmpty() && (range.hidesRows() || !all.isEmpty()))) {
       throw Errors.unsupported(
           "a time-weighted aggregate whose range has no plain end (compare the aggregate's own time with it, as in time < end)");
     }

@@ -227,13 +227,26 @@ public final class LogSealer implements LogRecovery {
                               ? CompletableFuture.completedFuture(true)
                               : copyTo(spare, request))));
       return firstToSatisfy(copies, this::isSecure)
-          .thenApply(secure -> {
-            // Where no third disk can take the tail, two are as many as the cluster can write to.
-            if (!secure && holders.size() < Quorum.of(open.replicas().size())) {
-              throw tooFew("hold");
-            }
-            return endAt(end);
-          });
+          .thenCompose(secure ->
+              // Where no third disk can take the tail, two are as many as the cluster can write to.
+              secure || holders.size() >= Quorum.of(open.replicas().size())
+                  ? CompletableFuture.completedFuture(endAt(end))
+                  : sealWithoutHolder(spares));
+    }
+
+    /**
+     * The only holder of a tail may answer a fence and yet be unable to send entries. It then
+     * counts as silent, which is safe because its answer might as well have been lost.
+     */
+    CompletableFuture<Segment> sealWithoutHolder(List<NodeIdentity> spares) {
+      Seal others = new Seal(open, firstEntry);
+      others.tails.putAll(tails);
+      others.fences.putAll(fences);
+      boolean anyLeftOut = others.tails.keySet().removeAll(holders);
+      if (!anyLeftOut || !others.isVouchedFor()) {
+        throw tooFew("hold");
+      }
+      return others.secureTail(spares);
     }
 
     CompletableFuture<Boolean> copyTo(NodeIdentity disk, CopyLog request) {

@@ -48,6 +48,12 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   /** By then, each disk has been asked several times to take the entry from its reserve. */
   private static final Duration STUCK_AFTER = OVERDUE_AFTER.plusMillis(400);
 
+  /**
+   * A new replica counts as working until a request to it fails. So a writer whose entries are all
+   * lost on the way could roll from disk to disk for ever, and always seem to have a quorum.
+   */
+  private static final int MOST_ROLLS_WITHOUT_PROGRESS = 1;
+
   private record Append(long entry, long since, CompletableFuture<Long> result) {}
 
   private record Round(long number, long since, CompletableFuture<Done> result) {}
@@ -77,6 +83,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   private long latestRound;
   private long idleChecks;
   private int earlyEntries;
+  private int rollsWithoutProgress;
 
   QuorumWriter(
       Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
@@ -229,7 +236,11 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     if (ended.isDone()) {
       return;
     }
-    acknowledgedEnd = Math.max(acknowledgedEnd, segments.syncedEnd());
+    long syncedEnd = segments.syncedEnd();
+    if (syncedEnd > acknowledgedEnd) {
+      acknowledgedEnd = syncedEnd;
+      rollsWithoutProgress = 0;
+    }
     long confirmedRound = segments.vouchedRound();
     trimBacklog();
     segments.rollIfNeeded();
@@ -258,6 +269,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
 
   @Override
   public void rolled() {
+    rollsWithoutProgress = acknowledgedEnd < backlog.endEntry() ? rollsWithoutProgress + 1 : 0;
     spare.wake();
     streamChanged();
   }
@@ -344,7 +356,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
 
   @Override
   public boolean reachesDisks() {
-    return segments.reachesDisks();
+    return segments.reachesDisks() && rollsWithoutProgress <= MOST_ROLLS_WITHOUT_PROGRESS;
   }
 
   @Override

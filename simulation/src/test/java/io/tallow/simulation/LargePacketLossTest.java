@@ -1,0 +1,81 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.simulated.SimulatedVolume;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A host loses the large packets between itself and other hosts' disk nodes. */
+final class LargePacketLossTest {
+  private static final String DATABASE = "south";
+  private static final int LARGEST_MESSAGE = 1400;
+
+  private final Stage stage = new Stage(1, Duration.ofMinutes(3));
+  private final TextClient client = new TextClient(stage.world, stage.cluster);
+  private final Region region;
+  private final String largeLine;
+
+  LargePacketLossTest() {
+    stage.stopLoad();
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    assertThat(client.untilDecided(() -> client.write(DATABASE, "t v=\"\" 1")).error()).isEmpty();
+    stage.world.runFor(Duration.ofSeconds(5));
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "t").id();
+    region = stage.state().regions().ofTable(table).getFirst();
+    byte[] noise = new byte[2 * LARGEST_MESSAGE];
+    stage.world.random().nextBytes(noise);
+    largeLine = "t v=\"" + HexFormat.of().formatHex(noise) + "\" 2";
+  }
+
+  @Test
+  void itsRegionsServeAgainWithinTheLimit() {
+    loseLargePackets(stage.owner(region));
+    long start = stage.world.nanoTime();
+
+    while (!stage.await(client.write(DATABASE, largeLine)).succeeded()) {
+      assertThat(Duration.ofNanos(stage.world.nanoTime() - start)).isLessThan(Stage.LIMIT);
+    }
+
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  /** S12: three replicas lack the row, although it was acknowledged. */
+  @Test
+  void aSealWaitsForItsDiskIfTheOtherTwoCopiesWereDestroyed() {
+    Machine owner = stage.owner(region);
+    List<Machine> disks = stage.cluster.machines(Role.DISK);
+    stage.world.links().loseLargerThan(LARGEST_MESSAGE, owner.address(), disks.get(3).address());
+    assertThat(stage.await(client.write(DATABASE, largeLine)).error()).isEmpty();
+    owner.kill();
+    for (Machine disk : disks.subList(1, 3)) {
+      disk.replaceVolume(new SimulatedVolume());
+      stage.cluster.bootIfDown(disk);
+    }
+    loseLargePackets(disks.getFirst());
+    stage.world.runFor(Stage.LIMIT);
+
+    stage.world.links().repair();
+    assertThat(rows()).isEqualTo(2);
+  }
+
+  private void loseLargePackets(Machine onHost) {
+    List<Machine> host = stage.cluster.sameHost(onHost);
+    for (Machine disk : stage.cluster.machines(Role.DISK)) {
+      if (!host.contains(disk)) {
+        host.forEach(one ->
+            stage.world.links().loseLargerThan(LARGEST_MESSAGE, one.address(), disk.address()));
+      }
+    }
+  }
+
+  private long rows() {
+    return client.decide(DATABASE, "SELECT count(*) FROM t").rows().integer(0, 0);
+  }
+}

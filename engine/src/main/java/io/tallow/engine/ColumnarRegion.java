@@ -72,6 +72,11 @@ final class ColumnarRegion implements RegionStore {
   /** The objects that a correction is being prepared on. */
   private Set<ObjectName> inPreparation = Set.of();
 
+  private record Read(CompletableFuture<?> end, Snapshot objects) {}
+
+  /** They keep the objects that interrupted steps of rollups go on reading. */
+  private final List<Read> readsOfBuckets = new ArrayList<>();
+
   /** Halves when runs overlap so much in keys and times that no slice of them fits in memory. */
   private volatile int mostRuns = Integer.MAX_VALUE;
 
@@ -356,7 +361,33 @@ final class ColumnarRegion implements RegionStore {
           CompletableFuture<Manifest> contents() {
             return step.get();
           }
+
+          @Override
+          public void abandon() {
+            super.abandon();
+            readsOfBuckets.add(new Read(rollups.idle(), pinObjects()));
+            endReadsOfBuckets();
+          }
         };
+  }
+
+  @Override
+  public CompletableFuture<?> bucketsComputed() {
+    return rollups.idle();
+  }
+
+  @Override
+  public void stopDroppedRollups(TableSchema schema) {
+    rollups.keepOnly(schema.allRollups());
+  }
+
+  private void endReadsOfBuckets() {
+    for (Read read : List.copyOf(readsOfBuckets)) {
+      if (closed || read.end.isDone()) {
+        readsOfBuckets.remove(read);
+        read.objects.close();
+      }
+    }
   }
 
   @Override
@@ -453,7 +484,7 @@ final class ColumnarRegion implements RegionStore {
         super.install();
         if (takesEffect) {
           forgetSummaries();
-          rollups.retryFailed();
+          rollups.corrected(staged.times());
         }
       }
     };
@@ -491,6 +522,7 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public List<ObjectName> liveObjects() {
+    endReadsOfBuckets();
     return Stream.concat(
             Stream.ofNullable(manifest), versions.liveObjects().stream().map(StoredObject::name))
         .toList();
@@ -559,7 +591,9 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void close() {
     closed = true;
+    rollups.keepOnly(List.of());
     interruptRewrite();
+    endReadsOfBuckets();
     endFlushOfMinutes();
     minutes.close();
     frozen.add(active);
@@ -680,8 +714,10 @@ final class ColumnarRegion implements RegionStore {
       return work.run(plan)
           .exceptionallyCompose(failure -> CompletableFuture.failedFuture(learnFrom(failure)))
           .thenApplyAsync(
-              output -> RollupKeeper.afterFlush(plan.manifestWith(output), range, plan.memtables()),
-              plan.manifest().rollups().isEmpty() ? Runnable::run : resources.workers());
+              output -> rollups.afterFlush(plan.manifestWith(output), plan.memtables()),
+              plan.manifest().rollups().isEmpty() && plan.schema().allRollups().isEmpty()
+                  ? Runnable::run
+                  : resources.workers());
     }
 
     @Override

@@ -172,6 +172,11 @@ public interface RegionStore {
       boolean full,
       Executor workers);
 
+  /** Completes once no interrupted step goes on computing a bucket for the next step to store. */
+  CompletableFuture<?> bucketsComputed();
+
+  void stopDroppedRollups(TableSchema schema);
+
   List<RollupProgress> progressOfRollups(TableSchema schema, long nowNanos);
 
   /** Tells whether the table has got or lost a rollup since the installed manifest. */

@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,7 +11,6 @@ import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.StoredRollup;
-import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.scan.StaleBuckets;
@@ -18,13 +18,11 @@ import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.TagMatcher;
 import io.tallow.engine.series.TimeSet;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Rollup;
 import io.tallow.model.RollupProgress;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ViewExpiry;
@@ -37,8 +35,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +62,8 @@ final class RollupKeeper {
   /** A step that only seals must be worth its commit. */
   private static final int SEALS_PER_TTL = 16;
 
+  private record Step(StoredRollup rollup, BucketWork work) {}
+
   private final ColumnarEngine.Resources resources;
   private final Scanner scanner;
   private final KeyRange range;
@@ -74,7 +76,11 @@ final class RollupKeeper {
   private final Map<Integer, String> errors = new ConcurrentHashMap<>();
   private long retryAt = Long.MIN_VALUE;
   private volatile @Nullable RunRewriter rewriter;
-  private volatile @Nullable Reservation reading;
+  private volatile @Nullable Step step;
+
+  /** By view, the work on a bucket that goes on although its step was interrupted. */
+  private final Map<Rollup.Contents, BucketWork> interrupted = new ConcurrentHashMap<>();
+
   private volatile boolean isStopped;
 
   /** Steps shrink while they are being stopped, so that a slow view still gets on. */
@@ -114,9 +120,52 @@ final class RollupKeeper {
   }
 
   /** Returns a manifest in which the buckets of newly flushed rows are stale. */
-  static Manifest afterFlush(Manifest manifest, KeyRange range, List<MemtableView> flushed) {
+  Manifest afterFlush(Manifest manifest, List<MemtableView> flushed) {
     var all = new Selection(range, Long.MIN_VALUE, Long.MAX_VALUE, new int[0], TagMatcher.ANY);
+    discardIf((view, work) ->
+        overlap(
+            work.bucket(),
+            StaleBuckets.afterWrites(StoredRollup.in(Manifest.EMPTY, view), flushed, all).stale()));
     return manifest.withEachRollup(each -> StaleBuckets.afterWrites(each, flushed, all));
+  }
+
+  /**
+   * Notes that a correction has changed the rows at some times, and so may have cured a failure.
+   */
+  void corrected(TimeSet changed) {
+    discardIf((_, work) -> overlap(work.bucket(), changed));
+    retryFailed();
+  }
+
+  private static boolean overlap(TimeSet bucket, TimeSet times) {
+    return !times.within(bucket.first(), bucket.last()).isEmpty();
+  }
+
+  /** Ends all work for other views than these. */
+  void keepOnly(List<Rollup> views) {
+    Predicate<Rollup.Contents> isGone =
+        view -> views.stream().noneMatch(each -> each.contents().equals(view));
+    Step current = step;
+    if (current != null
+        && !current.rollup.isOfMinutes()
+        && isGone.test(current.rollup.contents())) {
+      current.work.stop();
+    }
+    discardIf((view, _) -> isGone.test(view));
+  }
+
+  private void discardIf(BiPredicate<Rollup.Contents, BucketWork> isUseless) {
+    interrupted.forEach((view, work) -> {
+      if (isUseless.test(view, work) && interrupted.remove(view, work)) {
+        work.close();
+      }
+    });
+  }
+
+  /** Completes once the interrupted steps compute nothing any more. */
+  CompletableFuture<?> idle() {
+    return CompletableFuture.allOf(
+        interrupted.values().stream().map(BucketWork::idle).toArray(CompletableFuture<?>[]::new));
   }
 
   static boolean differ(TableSchema schema, Manifest manifest) {
@@ -248,8 +297,7 @@ final class RollupKeeper {
         errors.get(rollup.id()));
   }
 
-  /** A correction may have removed the cause. */
-  void retryFailed() {
+  private void retryFailed() {
     failing.clear();
     errors.clear();
   }
@@ -258,9 +306,7 @@ final class RollupKeeper {
   void stop() {
     isStopped = true;
     Stream.ofNullable(rewriter).forEach(RunRewriter::stop);
-    Stream.ofNullable(reading)
-        .forEach(memory ->
-            memory.stop(new TallowException(ErrorCode.UNAVAILABLE, "the rewrite was given up")));
+    Stream.ofNullable(step).forEach(current -> current.work.interrupt());
   }
 
   /** The upkeep of one rollup. */
@@ -291,9 +337,13 @@ final class RollupKeeper {
       TimeSet due =
           (full ? stored.stale() : settledStaleTimes(stored, nowNanos))
               .minus(failing.getOrDefault(stored.contents().id(), TimeSet.NONE));
+      discardIf(
+          (view, work) -> view.equals(stored.contents()) && !work.bucket().minus(due).isEmpty());
       if (!due.isEmpty()) {
         var rows = new RegionView(range, RegionView.Stamp.NONE, manifest, List.of());
-        return () -> refresh(new StaleBuckets(rows, stored, range, due));
+        BucketWork begun = interrupted.get(stored.contents());
+        TimeSet times = begun == null ? due : begun.bucket();
+        return () -> refresh(new StaleBuckets(rows, stored, range, times));
       }
       RewritePlan plan =
           new CompactionPolicy(
@@ -316,45 +366,56 @@ final class RollupKeeper {
       if (MinuteRollup.staleTimes(stored, nowNanos).isEmpty()) {
         return completedFuture(stored);
       }
-      return onWorker(allotment -> {
-        StaleBuckets block = MinuteRollup.nextBlock(rows, stored, nowNanos, mostRows(allotment));
-        return store(block, allotment)
+      return onWorker(work -> {
+        StaleBuckets block = MinuteRollup.nextBlock(rows, stored, nowNanos, mostRows(work));
+        return store(block, work)
             .thenApply(objects -> stored.refreshed(block.times(), objects, nowNanos));
       });
     }
 
     private CompletableFuture<StoredRollup> refresh(StaleBuckets due) {
-      return onWorker(allotment -> refreshOldest(due, allotment))
+      return onWorker(work -> refreshOldest(due, work))
           .whenComplete((_, _) ->
               halvings.updateAndGet(n -> Math.clamp(n + (isStopped ? 2L : -1L), 0, MOST_HALVINGS)));
     }
 
     private CompletableFuture<StoredRollup> onWorker(
-        Function<Allotment, CompletableFuture<StoredRollup>> step) {
-      Reservation memory = resources.scanMemory().open("");
-      reading = memory;
+        Function<BucketWork, CompletableFuture<StoredRollup>> task) {
+      BucketWork work =
+          requireNonNullElseGet(
+              interrupted.remove(stored.contents()),
+              () -> new BucketWork(resources.allot(workers, resources.scanMemory().open(""))));
+      step = new Step(stored, work);
       if (isStopped) {
         stop();
       }
-      Allotment allotment = resources.allot(workers, memory);
-      return completedFuture(allotment)
-          .thenComposeAsync(step, workers)
-          .whenComplete((_, _) -> memory.close());
+      return completedFuture(work)
+          .thenComposeAsync(task, workers)
+          .whenComplete((_, failure) -> {
+            step = null;
+            if (failure != null && isStopped && work.canGoOn()) {
+              interrupted.put(stored.contents(), work);
+            } else {
+              work.close();
+            }
+          });
     }
 
     /** The oldest come first, since their rows are the next to expire. */
-    private CompletableFuture<StoredRollup> refreshOldest(StaleBuckets due, Allotment allotment) {
-      if (!due.isOneBucket() && !due.fitsIn(mostRows(allotment) >> halvings.get())) {
-        return refreshOldest(due.halves().getFirst(), allotment);
+    private CompletableFuture<StoredRollup> refreshOldest(StaleBuckets due, BucketWork work) {
+      if (due.isOneBucket()) {
+        work.persistFor(due.times());
+      } else if (!due.fitsIn(mostRows(work) >> halvings.get())) {
+        return refreshOldest(due.halves().getFirst(), work);
       }
-      return store(due, allotment)
+      return store(due, work)
           .thenApply(objects -> stored.refreshed(due.times(), objects, nowNanos))
           .exceptionallyCompose(failure -> {
             TallowException error = TallowException.of(failure);
             if (error.code().httpStatus() >= 500) {
               return failedFuture(failure);
             }
-            allotment.memory().release(allotment.memory().held());
+            work.forgetPieces();
             return due.isOneBucket()
                 ? failedFuture(giveUp(due.times(), error))
                 : refresh(due.halves().getFirst());
@@ -373,16 +434,16 @@ final class RollupKeeper {
                   cause.getMessage()));
     }
 
-    private long mostRows(Allotment allotment) {
-      return StaleBuckets.mostRows(stored.query().aggregates().size(), allotment);
+    private long mostRows(BucketWork work) {
+      return StaleBuckets.mostRows(stored.query().aggregates().size(), work.allotment);
     }
 
-    private CompletableFuture<List<StoredObject>> store(StaleBuckets piece, Allotment allotment) {
-      if (!piece.fitsIn(mostRows(allotment))) {
+    private CompletableFuture<List<StoredObject>> store(StaleBuckets piece, BucketWork work) {
+      if (!piece.fitsIn(mostRows(work))) {
         List<StaleBuckets> halves = piece.halves();
-        return store(halves.getFirst(), allotment)
+        return store(halves.getFirst(), work)
             .thenCompose(first ->
-                store(halves.getLast(), allotment)
+                store(halves.getLast(), work)
                     .thenApply(second -> Stream.concat(first.stream(), second.stream()).toList()));
       }
       ScanPlan allSeries =
@@ -398,8 +459,12 @@ final class RollupKeeper {
       int firstId = stored.contents().id();
       int[] columnIds =
           IntStream.range(firstId, firstId + stored.query().aggregates().size()).toArray();
-      return piece
-          .compute(allSeries, columnIds, scanner, allotment)
+      var computed =
+          work.rowsOf(piece, () -> piece.compute(allSeries, columnIds, scanner, work.allotment));
+      if (isStopped) {
+        stop();
+      }
+      return computed
           .thenCompose(rows ->
               write(
                   new RewritePlan(
@@ -412,7 +477,7 @@ final class RollupKeeper {
                       table,
                       nowNanos),
                   Effort.HASTY))
-          .whenComplete((_, _) -> allotment.memory().release(allotment.memory().held()));
+          .whenComplete((_, _) -> work.pieceWritten());
     }
 
     private CompletableFuture<List<StoredObject>> write(RewritePlan plan, Effort effort) {

@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,11 +13,15 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the model test cannot show of rollups: their cost, their failures and their calendar. */
 class RollupTest {
@@ -98,6 +103,44 @@ class RollupTest {
         END);
     keep();
     assertThat(region.store.oldestStoredTime()).isEqualTo(END - DAY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nothing, 2", "write, 7", "delete, 1"})
+  void aBucketThatOutlivesItsStepIsStoredOnlyIfItsRowsAreUnchanged(String meanwhile, int sum) {
+    write(0, "t", 1);
+    write(STEP, "t", 1);
+    region.flush(schema, END);
+    Deque<Runnable> waiting = new ArrayDeque<>();
+    RegionStore.Rewrite step =
+        requireNonNull(region.store.rollUp(schema, schema, END, 0, false, waiting::add));
+    var written = step.write();
+    waiting.remove().run();
+    region.store.interruptRewrite();
+    assertThat(written).isCompletedExceptionally();
+    step.abandon();
+    assertThat(region.store.bucketsComputed()).isNotDone();
+
+    if (meanwhile.equals("write")) {
+      write(2 * STEP, "t", 5);
+      region.flush(schema, END);
+    } else if (meanwhile.equals("delete")) {
+      region.correct(
+          new Correction.ByRule(new Correction.Where(0, 0, List.of(), null, null), List.of()),
+          schema,
+          END);
+    }
+    region.run(requireNonNull(region.store.compact(schema, END, true)), () -> {});
+    region.run(
+        requireNonNull(region.store.rollUp(schema, schema, END, 0, false, waiting::add)),
+        () -> {
+          while (!waiting.isEmpty()) {
+            waiting.remove().run();
+          }
+        });
+
+    assertThat(region.rollUp(schema, END, false)).isFalse();
+    assertThat(total(Long.MIN_VALUE)).isEqualTo(sum);
   }
 
   @Test

@@ -55,6 +55,10 @@ public record Rollup(
     return new Rollup(name, view, contents, newTtlNanos, expiredBefore, ttlCut);
   }
 
+  public Rollup goneBefore(long time) {
+    return new Rollup(name, view, contents, ttlNanos, time, ttlCut);
+  }
+
   /** Returns this for regions that have none of its buckets, and all rows from a time on. */
   public Rollup restartedAt(long firstTime) {
     var restarted = new Contents(contents.id, contents.query, firstTime);

@@ -4,8 +4,6 @@ import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.StorageRequest.Applied;
-import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.runtime.Network;
 import io.tallow.wire.runtime.Network.Handler;
 import java.time.Duration;
@@ -16,11 +14,11 @@ import java.util.function.UnaryOperator;
 
 /**
  * A storage node's network, on which a test can drop or hold calls, and change what the node
- * confirms of its regions.
+ * answers.
  */
 record DistortingNetwork(
     Network real,
-    UnaryOperator<RegionStatus> distortion,
+    UnaryOperator<Object> distortion,
     Predicate<Request<?>> isHeld,
     Supplier<CompletableFuture<?>> release)
     implements Network {
@@ -33,7 +31,7 @@ record DistortingNetwork(
 
   @Override
   public void serve(Handler handler) {
-    real.serve(request -> handler.handle(holdable(request)).thenApply(this::distort));
+    real.serve(request -> handler.handle(holdable(request)).thenApply(distortion));
   }
 
   /** A test holds a node's scans by holding its confirmations, so the node must make those. */
@@ -43,11 +41,5 @@ record DistortingNetwork(
         ? new StorageRequest.Scan(
             scan.targets(), scan.plan(), scan.caller(), scan.vouched(), scan.use(), false)
         : request;
-  }
-
-  private Object distort(Object reply) {
-    return reply instanceof Applied applied
-        ? new Applied(applied.regions().stream().map(distortion).toList())
-        : reply;
   }
 }

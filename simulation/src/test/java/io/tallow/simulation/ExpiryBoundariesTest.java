@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
@@ -48,6 +49,63 @@ final class ExpiryBoundariesTest extends SqlStage {
     run("ALTER TABLE t SET (ttl = '10 days')");
     awaitUpkeep();
     assertThat(count("v")).isEqualTo(100);
+  }
+
+  @Test
+  void periodsComeBackOnlyOnceEveryStorageNodeCanComputeThem() {
+    stage.cluster.distortStorageReplies(reply ->
+        reply instanceof Probe.Reply r
+            ? new Probe.Reply(
+                r.bootId(),
+                r.lease(),
+                r.healthy(),
+                r.complaints(),
+                r.disk(),
+                r.syncMillis(),
+                r.busy(),
+                r.wallNanos(),
+                r.cores(),
+                r.node(),
+                r.silentPeers(),
+                null)
+            : reply);
+    run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
+    awaitUpkeep();
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')", days(61, 100));
+    awaitUpkeep();
+    assertThat(count("v")).isEqualTo(30);
+
+    stage.cluster.distortStorageReplies(reply -> reply);
+    stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(count("v")).isEqualTo(100);
+  }
+
+  @Test
+  void aRestoreWithoutTtlsComputesExpiredPeriodsAgain(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
+    awaitUpkeep();
+    stage.run(new Operation.Backup(DATABASE, folder.toString()));
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    assertThat(client.decide("copy", "SELECT n FROM v").rows().rows()).hasSize(60);
+  }
+
+  @Test
+  void restartedCoordinatorsShowNoExpiredRowWhileHalfTheClocksAreSlow() {
+    run(tableWithTtl("1 year"), days(1, 100), SHORTEN);
+    List<Machine> owners = stage.cluster.machines(Role.STORAGE);
+    owners
+        .subList(2, 4)
+        .forEach(owner ->
+            stage
+                .cluster
+                .sameHost(owner)
+                .forEach(each -> each.shiftWallClock(Duration.ofDays(-10))));
+    stage
+        .cluster
+        .machines(Role.COORDINATOR)
+        .forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThat(count("t")).isEqualTo(30);
   }
 
   @Test

@@ -26,6 +26,7 @@ import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Request;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.RegionStatus;
 import io.tallow.wire.fair.Job;
 import io.tallow.wire.fair.SharedWorkers;
@@ -100,7 +101,7 @@ final class SimulatedCluster {
   private List<Address> coordinators;
   private final CoordinatorNode mirror;
   private Duration flushAge;
-  private UnaryOperator<RegionStatus> distortion = UnaryOperator.identity();
+  private UnaryOperator<Object> distortion = UnaryOperator.identity();
 
   SimulatedCluster(World world, IdealConsensus consensus) {
     this.world = world;
@@ -216,6 +217,13 @@ final class SimulatedCluster {
 
   /** Changes what every storage node says of its regions from now on. */
   void distortConfirmations(UnaryOperator<RegionStatus> change) {
+    distortStorageReplies(reply ->
+        reply instanceof Applied applied
+            ? new Applied(applied.regions().stream().map(change).toList())
+            : reply);
+  }
+
+  void distortStorageReplies(UnaryOperator<Object> change) {
     distortion = change;
   }
 
@@ -324,7 +332,7 @@ final class SimulatedCluster {
             ? environment.network()
             : new DistortingNetwork(
                 environment.network(),
-                status -> distortion.apply(status),
+                reply -> distortion.apply(reply),
                 request -> droppedCalls.test(machine, request),
                 () -> loop.adopt(releaseOfCalls));
     NodeIdentity identity =

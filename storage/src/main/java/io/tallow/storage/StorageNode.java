@@ -137,7 +137,8 @@ public final class StorageNode {
     long millis =
         tenure != null && services.coordinator().isVersionOn(5) ? tenure.millisToDisks() : 0;
     return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of())
-        .withSyncMillis(millis);
+        .withSyncMillis(millis)
+        .hidingBy(services.clock().agreedNanos());
   }
 
   private CompletableFuture<?> handle(Request<?> request) {

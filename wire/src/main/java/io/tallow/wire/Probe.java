@@ -118,6 +118,8 @@ public record Probe(
    * @param cores the same
    * @param node who answers, unless that is a storage node, which proves it by its lease
    * @param silentPeers some that owe it an answer and have missed a ping, or null if none has
+   * @param expiryNanos the time by which it hides rows, or {@link #UNKNOWN_TIME}. It is null from a
+   *     node before 0.5.1.
    */
   public record Reply(
       long bootId,
@@ -130,14 +132,27 @@ public record Probe(
       long wallNanos,
       @Since(value = 3, hint = true) @Nullable Cores cores,
       @Since(value = 4, hint = true) @Nullable NodeIdentity node,
-      @Since(value = 5, hint = true) @Nullable List<Address> silentPeers) {
+      @Since(value = 5, hint = true) @Nullable List<Address> silentPeers,
+      @Since(value = 5, hint = true) @Nullable Long expiryNanos) {
     public Reply(
         long bootId,
         long lease,
         boolean healthy,
         List<Complaint> complaints,
         @Nullable DiskHealth disk) {
-      this(bootId, lease, healthy, complaints, disk, 0, false, UNKNOWN_TIME, null, null, null);
+      this(
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          0,
+          false,
+          UNKNOWN_TIME,
+          null,
+          null,
+          null,
+          UNKNOWN_TIME);
     }
 
     public Reply(long bootId, long lease, boolean healthy, List<Complaint> complaints) {
@@ -156,7 +171,8 @@ public record Probe(
           wallNanos,
           cores,
           node,
-          silentPeers);
+          silentPeers,
+          expiryNanos);
     }
 
     public Reply with(List<Complaint> found, boolean wasBusy) {
@@ -171,7 +187,8 @@ public record Probe(
           wallNanos,
           cores,
           node,
-          silentPeers);
+          silentPeers,
+          expiryNanos);
     }
 
     public Reply withSilentPeers(List<Address> peers) {
@@ -186,7 +203,24 @@ public record Probe(
           wallNanos,
           cores,
           node,
-          peers);
+          peers,
+          expiryNanos);
+    }
+
+    public Reply hidingBy(long nanos) {
+      return new Reply(
+          bootId,
+          lease,
+          healthy,
+          complaints,
+          disk,
+          syncMillis,
+          busy,
+          wallNanos,
+          cores,
+          node,
+          silentPeers,
+          nanos);
     }
 
     public Reply at(long nowNanos, Cores lately) {
@@ -201,7 +235,8 @@ public record Probe(
           nowNanos,
           lately,
           node,
-          silentPeers);
+          silentPeers,
+          expiryNanos);
     }
 
     public Reply from(@Nullable NodeIdentity self) {
@@ -216,7 +251,8 @@ public record Probe(
           wallNanos,
           cores,
           self,
-          silentPeers);
+          silentPeers,
+          expiryNanos);
     }
   }
 }

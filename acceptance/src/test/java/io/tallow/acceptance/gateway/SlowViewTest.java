@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,37 @@ class SlowViewTest {
   void itsDropEndsTheStep() throws IOException {
     client.execute("slow", "DROP MATERIALIZED VIEW hours");
     awaitQuickView("slow");
+  }
+
+  @Test
+  void aCompactionOnRequestHoldsUpNoFlush() throws Exception {
+    var _ =
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> client.post("/admin/compact?db=slow", new byte[0])));
+    Thread.sleep(Duration.ofSeconds(3));
+    client.store("slow", "t v=2i");
+    assertThat(flush("slow")).isTrue();
+  }
+
+  @Test
+  void oneSlowBucketIsStoredBesideUpdatesOfOthers() throws IOException {
+    client.execute("slow", "DROP MATERIALIZED VIEW hours");
+    client.execute("quick", "DELETE FROM t WHERE time > to_timestamp(200)");
+    client.store("quick", "t v=1000i");
+    assertThat(flush("quick")).isTrue();
+    client.execute("quick", VIEW.formatted("v::numeric(1000, 900)"));
+    Pause.until(
+        "a bucket to be stored",
+        Duration.ofMinutes(2),
+        () -> {
+          client.execute("quick", "UPDATE t SET v = v + 1 WHERE v >= 1000");
+          return client
+                  .execute("quick", "SELECT count(*) FROM system.rollups WHERE bytes > 0")
+                  .integer(0, 0)
+              == 1;
+        });
+    assertThat(client.execute("quick", "SELECT sum(count)::bigint FROM hours").integer(0, 0))
+        .isEqualTo(201);
   }
 
   private boolean flush(String database) throws IOException {

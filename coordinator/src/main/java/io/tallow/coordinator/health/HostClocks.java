@@ -59,6 +59,11 @@ public final class HostClocks {
     }
   }
 
+  /** Notes a time by which a node hides rows. An earlier leader may have told it that time. */
+  void noteReached(long nanos) {
+    reached = Math.max(reached, nanos);
+  }
+
   /** It is unknown until another host has answered. While none does, the last time runs on. */
   Range amongHosts() {
     long now = loop.nanoTime();

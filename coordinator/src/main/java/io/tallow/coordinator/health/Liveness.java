@@ -317,6 +317,13 @@ public final class Liveness {
     return isOnOneHost.get() ? clocks.alone() : clocks.amongHosts();
   }
 
+  /** Whether a storage node or a coordinator has answered as a release before 0.5.1 does. */
+  public boolean hasEarlierRelease() {
+    return Stream.concat(state.nodes(Role.STORAGE).stream(), state.nodes(Role.COORDINATOR).stream())
+        .map(node -> lastReply(node.name()))
+        .anyMatch(reply -> reply != null && reply.expiryNanos() == null);
+  }
+
   /** Lets the storage nodes delete the rows that had expired by this time. */
   public void allowDeletionBy(long nanos) {
     deletableNanos = nanos;

@@ -315,6 +315,9 @@ public final class Prober {
       watch.host.clockReadAt = health.uptime;
       liveness.clocks.heard(node.identity().host(), reply.wallNanos());
     }
+    if (reply.expiryNanos() != null) {
+      liveness.clocks.noteReached(reply.expiryNanos());
+    }
     if (probe.lease() != 0) {
       liveness.leaseAnswered(probe.lease());
     }

@@ -44,14 +44,16 @@ final class DroppedTableKeeper {
     firstUndated = workspace.state().nextId();
   }
 
-  /** Another chore shares its timer, so that an idle leader wakes no more often. */
+  /** Other chores share its timer, so that an idle leader wakes no more often. */
   void start(Runnable alongside) {
+    var periods = new RegainedPeriods(workspace);
     workspace
         .term()
         .every(
             PERIOD,
             () -> {
               alongside.run();
+              periods.advance();
               sweep();
             });
   }

@@ -4,6 +4,8 @@ import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
 import io.tallow.model.draft.SchemaEditor;
+import io.tallow.model.scan.ViewExpiry;
+import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +16,14 @@ import java.util.List;
  * @param latestNanos the latest that it may be by the hosts' clocks. The time to take a shorter TTL
  *     back counts from it.
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
+ * @param canRegain false while a node of 0.5.0 runs, which never computes an expired bucket again
  */
-record Expiry(long nowNanos, long latestNanos, Duration undropWindow, boolean isClockSettled)
+record Expiry(
+    long nowNanos,
+    long latestNanos,
+    Duration undropWindow,
+    boolean isClockSettled,
+    boolean canRegain)
     implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
@@ -23,7 +31,18 @@ record Expiry(long nowNanos, long latestNanos, Duration undropWindow, boolean is
         nowNanos,
         Math.max(nowNanos, context.liveness().time().latest()),
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
-        context.isClockSettledFor(table.id(), window));
+        context.isClockSettledFor(table.id(), window),
+        !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease());
+  }
+
+  /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */
+  static Expiry ofBackup(Context context) {
+    return new Expiry(
+        Probe.UNKNOWN_TIME,
+        Probe.UNKNOWN_TIME,
+        Duration.ZERO,
+        true,
+        !context.liveness().hasEarlierRelease());
   }
 
   /** Returns the time before which the table's rows may have been deleted. */
@@ -34,6 +53,16 @@ record Expiry(long nowNanos, long latestNanos, Duration undropWindow, boolean is
   @Override
   public long completeFrom(TableSchema table) {
     return table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos);
+  }
+
+  @Override
+  public Rollup regaining(TableSchema table, Rollup view) {
+    return canRegain ? new ViewExpiry(table, view).regainingFrom(completeFrom(table)) : view;
+  }
+
+  TableSchema withRegainedPeriods(TableSchema table) {
+    return table.withRollups(
+        table.allRollups().stream().map(view -> regaining(table, view)).toList());
   }
 
   /**
@@ -51,6 +80,7 @@ record Expiry(long nowNanos, long latestNanos, Duration undropWindow, boolean is
                   rollup
                       .restartedAt(earlier.contents().firstTime())
                       .withExpiry(table, own -> withLimitsOf(earlier.expiryOn(kept), own)))
+              .map(view -> regaining(kept, view))
               .orElseGet(() -> rollup.restartedAt(completeFrom(kept))));
     }
     return withLimitsOf(kept, table).withRollups(rollups);

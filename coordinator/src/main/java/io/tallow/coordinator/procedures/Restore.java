@@ -410,13 +410,14 @@ public sealed interface Restore extends Task {
       // Regions know a correction that was staged in the backup by its table's id. The source
       // may have inherited that correction, so ids must rise along a chain of restores.
       long tableId = Math.max(context.state().nextId(), source.id() + 1);
-      TableSchema schema =
+      TableSchema copied =
           SchemaEditor.transplant(
               job.liftsTtl()
                   ? source.withEachExpiry(each -> each.withExpiry(0, each.expiredBefore()))
                   : source,
               tableId,
               job.databaseOf(copy));
+      TableSchema schema = Expiry.ofBackup(context).withRegainedPeriods(copied);
       context
           .room()
           .requireInAll(CatalogBytes.of(schema) + (long) copy.parts().size() * CatalogBytes.REGION);

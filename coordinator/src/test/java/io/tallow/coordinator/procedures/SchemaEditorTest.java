@@ -44,7 +44,10 @@ class SchemaEditorTest {
 
   private static TableSchema alter(TableSchema old, List<AlterAction> actions, long now) {
     return SchemaEditor.successor(
-        old, SchemaEditor.edit(old, actions), new Expiry(now, now, Duration.ZERO, true), Set.of());
+        old,
+        SchemaEditor.edit(old, actions),
+        new Expiry(now, now, Duration.ZERO, true, true),
+        Set.of());
   }
 
   private static TableSchema alter(AlterAction... actions) {

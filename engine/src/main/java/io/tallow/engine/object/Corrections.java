@@ -42,7 +42,7 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
     }
 
     /** Returns at least the times at which it changes rows. */
-    TimeSet times() {
+    public TimeSet times() {
       return TimeSet.unionOf(masks.stream().flatMap(each -> each.mask.cover().times()))
           .plus(Manifest.timesOf(rows));
     }

@@ -12,7 +12,6 @@ import io.tallow.model.TallowException;
 import io.tallow.model.View;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.RollupQuery;
-import io.tallow.model.scan.ViewExpiry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +80,11 @@ record Rollups(CatalogDraft draft) {
     }
   }
 
+  /** Without actions, it asks for all expired periods back. The commit grants what it can. */
   void alter(TableSchema view, List<AlterAction> actions) {
+    if (actions.isEmpty()) {
+      change(view, rollup -> rollup.goneBefore(Long.MIN_VALUE));
+    }
     for (AlterAction action : actions) {
       if (!(action instanceof AlterAction.SetTtl(long ttlNanos))) {
         throw new TallowException(
@@ -124,9 +127,10 @@ record Rollups(CatalogDraft draft) {
             before
                 .renamed(next.name())
                 .withExpiry(old, table -> rule.withTtl(table, next.ttlNanos()));
-        all.add(new ViewExpiry(old, changed).regainingFrom(rule.completeFrom(old)));
-      } else if (old.ttlNanos() != edited.ttlNanos()) {
-        all.add(new ViewExpiry(old, next).regainingFrom(rule.completeFrom(old)));
+        all.add(rule.regaining(old, changed));
+      } else if (old.ttlNanos() != edited.ttlNanos()
+          || next.expiredBefore() < before.expiredBefore()) {
+        all.add(rule.regaining(old, next.goneBefore(before.expiredBefore())));
       } else {
         all.add(next);
       }

@@ -8,12 +8,14 @@ import io.tallow.model.ColumnType;
 import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
+import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -101,6 +103,9 @@ public final class SchemaEditor {
 
     /** Returns a time from which on none of the table's rows has been deleted by its TTL. */
     long completeFrom(TableSchema table);
+
+    /** Returns a view with the expired periods back that its table's regions can compute again. */
+    Rollup regaining(TableSchema table, Rollup view);
   }
 
   /**
@@ -126,11 +131,16 @@ public final class SchemaEditor {
         keepsTtl && !old.isStaged()
             ? old.withExpiry(old.ttlNanos(), edited.expiredBefore(), old.ttlCut())
             : rule.withTtl(old, edited.ttlNanos());
+    // A view that asks for its periods back may get none.
+    Set<TableChange.Kind> unseen = new HashSet<>(besides);
+    if (!edited.allRollups().equals(old.allRollups())) {
+      unseen.add(TableChange.Kind.ROLLUPS);
+    }
     return expiring
         .redefined(edited.name(), edited.columns(), edited.nextColumnId())
         .withRollups(Rollups.committed(old, edited, rule))
         .withDeclaration(edited.declaration())
-        .succeeding(old, besides.toArray(TableChange.Kind[]::new));
+        .succeeding(old, unseen.toArray(TableChange.Kind[]::new));
   }
 
   /** The same columns under the same ids, for a table that is restored from a backup. */

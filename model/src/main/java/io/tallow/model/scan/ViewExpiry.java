@@ -7,12 +7,13 @@ import io.tallow.model.TableSchema;
  * Says from when a materialized view shows its periods, and which rows it can still count.
  *
  * <p>A view loses a period for good only once its table has lost some of that period's rows too.
- * Until then a longer TTL brings the period back, since the regions can compute it again.
+ * Until then a longer TTL brings the period back, since the regions can compute it again. Only the
+ * leader does that, by lowering the view's {@code expiredBefore}, so all regions agree.
  */
 public record ViewExpiry(TableSchema table, Rollup view) {
   /** Returns the start of the earliest period that has not expired. */
   public long visibleFrom(long nowNanos) {
-    return query().periodStart(Math.max(goneBefore(), limitOfTtl(nowNanos)));
+    return query().periodStart(Math.max(view.expiredBefore(), limitOfTtl(nowNanos)));
   }
 
   /** Returns a time from which on the view misses no row. */
@@ -23,7 +24,8 @@ public record ViewExpiry(TableSchema table, Rollup view) {
   /** Whether a new row would be missing from a period that the view's TTL says it has. */
   public boolean wouldMiss(long time, long nowNanos) {
     return time < view.contents().firstTime()
-        || (time < visibleFrom(nowNanos) && time >= query().periodStart(limitOfTtl(nowNanos)));
+        || (time < query().periodStart(goneBefore())
+            && time >= query().periodStart(limitOfTtl(nowNanos)));
   }
 
   /** Returns the view with its periods back that lie wholly where the table has all its rows. */
@@ -32,7 +34,7 @@ public record ViewExpiry(TableSchema table, Rollup view) {
         table, own -> own.withExpiry(own.ttlNanos(), goneBefore(completeFrom), own.ttlCut()));
   }
 
-  /** Backups, and catalogs of 0.5.0, record the view's limit whatever rows the table has. */
+  /** A table without a TTL keeps its rows until an upgrade has ended, and the view counts them. */
   private long goneBefore() {
     return table.ttlNanos() == 0 ? goneBefore(table.expiredBefore()) : view.expiredBefore();
   }

@@ -1,5 +1,6 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.model.Rollup;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.StorageRequest.RegionState;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -20,7 +22,7 @@ import java.util.function.Function;
 /**
  * Compacts one region at a time, and only beside no flush, which writes may be waiting for. A
  * region is looked at soon after it has changed, and then ever more seldom while nothing is due. A
- * slow {@link RollupStep} goes on beside the others, and holds up only its own database.
+ * slow {@link RollupStep} goes on beside the others, and holds up only its own database's views.
  */
 final class Compactor {
   private static final int FLUSH_AGES_PER_LOOK = 3;
@@ -46,7 +48,7 @@ final class Compactor {
   private long lookCount;
   private boolean isRunning;
 
-  private record Look(Region region, long due, long restNanos, long number) {}
+  private record Look(Region region, long due, long restNanos, long number, List<Rollup> views) {}
 
   Compactor(Services services, BooleanSupplier mayStart, Function<Region, Rewriter> rewriters) {
     this.services = services;
@@ -58,7 +60,8 @@ final class Compactor {
   /** Has a region looked at soon. Returns true if it was not known yet. */
   boolean wake(Region region) {
     Look planned = looks.get(region);
-    if (region.store().hasOtherRollups(region.schema())) {
+    if (region.store().hasOtherRollups(region.schema())
+        || (planned != null && !planned.views.equals(region.schema().allRollups()))) {
       plan(region, 0);
     } else if (planned == null || planned.restNanos > shortestRest()) {
       plan(region, shortestRest());
@@ -81,7 +84,13 @@ final class Compactor {
     forget(region);
     if (region.state() == RegionState.SERVING) {
       long rest = (long) (restNanos * Housekeeper.jitter(services.loop()));
-      Look look = new Look(region, services.loop().nanoTime() + rest, restNanos, lookCount++);
+      Look look =
+          new Look(
+              region,
+              services.loop().nanoTime() + rest,
+              restNanos,
+              lookCount++,
+              region.schema().allRollups());
       looks.put(region, look);
       soonestFirst.add(look);
     }
@@ -106,9 +115,7 @@ final class Compactor {
     Region region = look.region;
     Rewriter rewriter = rewriters.apply(region);
     long database = region.schema().databaseId();
-    if (region.state() != RegionState.SERVING
-        || rewriter.isBusy()
-        || databasesInSlowSteps.contains(database)) {
+    if (region.state() != RegionState.SERVING || rewriter.isBusy()) {
       plan(region, shortestRest());
       return;
     }
@@ -118,23 +125,48 @@ final class Compactor {
     region.folder().collectGarbage(region.store().liveObjects());
     long began = services.loop().nanoTime();
     long bytesBefore = region.folder().writtenBytes();
+    boolean[] wasSlow = {false};
+    boolean withViews = !databasesInSlowSteps.contains(database);
     CompletableFuture<Boolean> compaction =
-        rewriter.compactUnlessHeld(() -> {
-          databasesInSlowSteps.add(database);
-          goOnAfter(PAUSE);
-        });
+        rewriter.compactUnlessHeld(
+            withViews,
+            () -> {
+              wasSlow[0] = true;
+              databasesInSlowSteps.add(database);
+              goOnAfter(PAUSE);
+            });
     if (!compaction.isDone()) {
       isRunning = true;
       compaction.thenAccept(committed -> {
         // One merge often makes the next one due.
         plan(region, committed ? 0 : shortestRest());
-        if (databasesInSlowSteps.remove(database)) {
+        if (withViews) {
+          awaitBuckets(region, database);
+        }
+        if (wasSlow[0]) {
           return;
         }
         long bytes = region.folder().writtenBytes() - bytesBefore;
         long computed = Math.min(services.loop().nanoTime() - began, bytes * NANOS_PER_BYTE);
         goOnAfter(PAUSE.plus(spareTime.restAfterComputing(computed)));
       });
+    }
+  }
+
+  /** An interrupted step may go on computing, and is then still its database's one slow step. */
+  private void awaitBuckets(Region region, long database) {
+    databasesInSlowSteps.remove(database);
+    if (region.state() == RegionState.SERVING && !region.store().bucketsComputed().isDone()) {
+      databasesInSlowSteps.add(database);
+      region
+          .store()
+          .bucketsComputed()
+          .thenRunAsync(
+              () -> {
+                databasesInSlowSteps.remove(database);
+                plan(region, 0);
+              },
+              services.loop());
     }
   }
 

@@ -158,11 +158,13 @@ public final class Rewriter {
   /** Rollups come first, since expired rows stay until their buckets are sealed. */
   CompletableFuture<Boolean> compactFully() {
     boolean[] hadStep = {false};
-    return runInTurn(
+    return inTurn(
             () -> {
               RegionStore.Rewrite step = rollUp(true);
               hadStep[0] = step != null;
-              return step;
+              return step == null
+                  ? CompletableFuture.completedFuture(true)
+                  : rollupStep.watch(run(step, null), () -> {});
             })
         .thenCompose(committed -> {
           if (!committed) {
@@ -200,16 +202,16 @@ public final class Rewriter {
   }
 
   CompletableFuture<Boolean> compactUnlessHeld() {
-    return compactUnlessHeld(() -> {});
+    return compactUnlessHeld(true, () -> {});
   }
 
   /** Runs {@code whenSlow} if the work is a {@link RollupStep} that turns out to be slow. */
-  CompletableFuture<Boolean> compactUnlessHeld(Runnable whenSlow) {
+  CompletableFuture<Boolean> compactUnlessHeld(boolean withViews, Runnable whenSlow) {
     return inTurn(
         () -> {
           RegionStore.Rewrite compaction =
               region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), false);
-          RegionStore.Rewrite due = compaction == null ? rollUp(false) : compaction;
+          RegionStore.Rewrite due = compaction == null && withViews ? rollUp(false) : compaction;
           // A client may be waiting for a rollup.
           isUnhurried &= compaction != null;
           if (due == null) {

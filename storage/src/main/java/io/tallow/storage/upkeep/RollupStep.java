@@ -1,10 +1,9 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.model.Rollup;
 import io.tallow.storage.region.Region;
+import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,7 +15,7 @@ final class RollupStep {
 
   private final Loop loop;
   private final Region region;
-  private List<Integer> viewIds = List.of();
+
   private boolean isSlow;
   private int waiting;
 
@@ -27,7 +26,7 @@ final class RollupStep {
 
   /** Takes a step that has begun, and gives its outcome. */
   CompletableFuture<Boolean> watch(CompletableFuture<Boolean> step, Runnable whenSlow) {
-    viewIds = presentViewIds();
+
     Loop.Timer timer =
         loop.schedule(
             USUAL_TIME,
@@ -39,6 +38,7 @@ final class RollupStep {
     return step.whenComplete((_, _) -> {
       timer.cancel();
       isSlow = false;
+      stopIfInTheWay();
     });
   }
 
@@ -49,18 +49,20 @@ final class RollupStep {
   /** Notes that other work on the region waits for its turn, and gives that turn. */
   CompletableFuture<Boolean> giveWayUntil(CompletableFuture<Boolean> turn) {
     waiting++;
-    stopIfInTheWay();
+    if (isSlow) {
+      stopIfInTheWay();
+    }
     return turn.whenComplete((_, _) -> waiting--);
   }
 
   /** Call it also when the table has changed, since the step's view may be gone. */
   void stopIfInTheWay() {
-    if (isSlow && (waiting > 0 || !presentViewIds().containsAll(viewIds))) {
+    if (region.state() == RegionState.CLOSED) {
+      return;
+    }
+    region.store().stopDroppedRollups(region.schema());
+    if (isSlow && waiting > 0) {
       region.store().interruptRewrite();
     }
-  }
-
-  private List<Integer> presentViewIds() {
-    return region.schema().allRollups().stream().map(Rollup::id).toList();
   }
 }

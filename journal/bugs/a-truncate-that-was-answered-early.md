@@ -10,4 +10,5 @@
 
 **Test.** `OneOutcomeTest.aTruncateBeforePipelinedInsertsRemovesNoLaterRow`.
 
-**Left.** By reading, the hang-up probe can still send the reply during a slow commit, if the client keeps sending. Silencing it there would hide a hang-up (S9).
+**A second way,** found by reading that fix. The hang-up probe flushed the reply during a slow commit, if the client kept sending. Silencing the probe would hide a hang-up (S9).
+So the gate now keeps the replies themselves, also through the commit, and only probes pass it. `OneOutcomeTest.aTruncateIsNotAnsweredDuringItsSlowCommit` failed before.

@@ -130,6 +130,23 @@ class OneOutcomeTest extends InDatabase {
   }
 
   @Test
+  void aTruncateIsNotAnsweredDuringItsSlowCommit() throws Exception {
+    run("CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)");
+    cluster.holdCommits(database, true);
+    try (Socket socket = logIn()) {
+      send(socket, "Q", "TRUNCATE t; INSERT INTO t VALUES ('2026-01-01', 2)\0");
+      awaitProcedureAt("commit");
+      // More bytes make the gateway probe for a hang-up, with a ParameterStatus.
+      send(socket, "C", "P\0");
+      assertThat(repliesUntil(socket, 'S')).isEqualTo("S");
+
+      cluster.holdCommits(database, false);
+      assertThat(repliesUntil(socket, 'Z').replace("S", "")).isEqualTo("CCZ");
+    }
+    expect("SELECT n FROM t", "[[2]]");
+  }
+
+  @Test
   void describingAChangeDoesNotMakeIt() throws Exception {
     makeTable();
     try (Socket socket = logIn()) {

@@ -101,9 +101,9 @@ final class Conversation implements Stage, Seniority.Sender {
     this.transaction = session.transaction();
     this.replies = replies;
     this.cursors = new Cursors(engine, session, replies, registry, kept);
-    this.probe = new HangUpProbe(channel, this::work);
     this.gate = new EarlyReplyGate(session);
-    channel.pipeline().addFirst(probe).addLast(gate);
+    this.probe = new HangUpProbe(channel, channel.pipeline().addLast(gate).context(gate), this::work);
+    channel.pipeline().addFirst(probe);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package io.tallow.gateway.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.channels.ClosedChannelException;
+import io.netty.channel.PendingWriteQueue;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.tallow.model.TallowException;
@@ -16,21 +21,47 @@ final class EarlyReplyGate extends ChannelOutboundHandlerAdapter {
   private static final int RETRY_MILLIS = 10;
 
   private final Session session;
+  private @Nullable PendingWriteQueue queue;
   private boolean waiting;
 
   EarlyReplyGate(Session session) {
     this.session = session;
   }
 
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    queue = new PendingWriteQueue(context);
+  }
+
+  private PendingWriteQueue held() {
+    return Objects.requireNonNull(queue);
+  }
+
   boolean isShut() {
-    Transaction transaction = session.transaction();
-    return transaction.state() == Transaction.State.IDLE
-        && transaction.block().removesUnwatchedRows();
+    return session.transaction().removesUnwatchedRows();
+  }
+
+  /** Replies wait here, since the flush of a {@link HangUpProbe} sends all that has passed. */
+  @Override
+  public void write(ChannelHandlerContext context, Object reply, ChannelPromise promise) {
+    if (context.channel().isOpen() && (!held().isEmpty() || isShut())) {
+      held().add(reply, promise);
+    } else {
+      var _ = context.write(reply, promise);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    held().removeAndFailAll(new ClosedChannelException());
   }
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    if (!isShut()) {
+    if (held().isEmpty() || !isShut()) {
+      while (!held().isEmpty()) {
+        var _ = held().removeAndWrite();
+      }
       context.flush();
     } else if (!waiting) {
       waiting = true;

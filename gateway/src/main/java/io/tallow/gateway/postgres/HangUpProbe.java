@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -31,6 +32,7 @@ final class HangUpProbe extends ChannelInboundHandlerAdapter {
   }
 
   private final Channel channel;
+  private final ChannelOutboundInvoker out;
   private final Supplier<Work> doing;
 
   /** Never held back. */
@@ -48,10 +50,12 @@ final class HangUpProbe extends ChannelInboundHandlerAdapter {
   /** Since a small COPY's data began. Most end before they would need a notice. */
   private long periodsOfData;
 
-  HangUpProbe(Channel channel, Supplier<Work> doing) {
+  /** {@code out} lies past the {@link EarlyReplyGate}, which must not delay a probe. */
+  HangUpProbe(Channel channel, ChannelOutboundInvoker out, Supplier<Work> doing) {
+    this.out = out;
     this.channel = channel;
     this.doing = doing;
-    this.replies = new Replies(channel);
+    this.replies = new Replies(channel, out);
   }
 
   @Override
@@ -83,7 +87,8 @@ final class HangUpProbe extends ChannelInboundHandlerAdapter {
     } else {
       replies.parameterStatus("server_encoding", "UTF8");
     }
-    last = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    last = out.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    channel.flush();
   }
 
   private void schedule() {

@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -38,11 +39,18 @@ final class Replies {
   private static final int CLEARTEXT_PASSWORD = 3;
 
   private final Channel channel;
+  private final ChannelOutboundInvoker out;
   private final SortedMap<Integer, String> newTags = new TreeMap<>();
   private @Nullable ByteBuf held;
 
   Replies(Channel channel) {
+    this(channel, channel);
+  }
+
+  /** {@code out} is the place in the channel's pipeline at which the messages enter. */
+  Replies(Channel channel, ChannelOutboundInvoker out) {
     this.channel = channel;
+    this.out = out;
   }
 
   void acknowledge(char type) {
@@ -123,7 +131,7 @@ final class Replies {
     for (; row < to && buffer.size() < ROW_BUFFER_BYTES; row++) {
       encoder.write(columns, row, buffer);
     }
-    channel.write(Unpooled.wrappedBuffer(buffer.array(), 0, buffer.size()));
+    out.write(Unpooled.wrappedBuffer(buffer.array(), 0, buffer.size()));
     return row - from;
   }
 
@@ -184,7 +192,7 @@ final class Replies {
   }
 
   void close() {
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    out.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   /** Keeps all messages back until {@link #release}. No rows may be sent meanwhile. */
@@ -209,16 +217,16 @@ final class Replies {
     ByteBuf all = Objects.requireNonNull(held);
     held = null;
     newTags.forEach((position, tag) -> {
-      channel.write(all.readRetainedSlice(position - all.readerIndex()));
+      out.write(all.readRetainedSlice(position - all.readerIndex()));
       all.skipBytes(1 + all.getInt(position + 1));
       commandComplete(tag);
     });
     newTags.clear();
-    channel.write(all);
+    out.write(all);
   }
 
   void flush() {
-    channel.flush();
+    out.flush();
   }
 
   /** Completes on a later turn of the loop, and sends nothing unless the buffer is full. */
@@ -231,8 +239,7 @@ final class Replies {
   /** Completes on a later turn of the loop, once the socket has taken all that was written. */
   CompletableFuture<Replies> drained() {
     CompletableFuture<Replies> drained = new CompletableFuture<>();
-    channel
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+    out.writeAndFlush(Unpooled.EMPTY_BUFFER)
         .addListener(written -> {
           if (written.isSuccess()) {
             channel.eventLoop().execute(() -> drained.complete(this));
@@ -270,7 +277,7 @@ final class Replies {
     fields.accept(buffer.writeInt(0));
     buffer.setInt(lengthAt, buffer.writerIndex() - lengthAt);
     if (held == null) {
-      channel.write(buffer);
+      out.write(buffer);
     }
   }
 

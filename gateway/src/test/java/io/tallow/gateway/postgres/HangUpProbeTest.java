@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class HangUpProbeTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private Work work = Work.SMALL_COPY;
-  private final HangUpProbe probe = new HangUpProbe(channel, () -> work);
+  private final HangUpProbe probe = new HangUpProbe(channel, channel, () -> work);
 
   @BeforeEach
   void beginCopy() {

@@ -74,6 +74,8 @@ public final class Transaction {
   private boolean allOrNothing;
   private boolean committing;
 
+  private CompletableFuture<?> unwatchedCommit = completedFuture(this);
+
   Transaction(Backend connection) {
     block = new Block(connection);
     locks = new HeldLocks(connection);
@@ -128,10 +130,19 @@ public final class Transaction {
     }
     committing = true;
     locks.requireNoKnownLoss();
-    return block
-        .commit(statement, idempotencyKey, state == State.IN_BLOCK)
+    boolean isUnwatched = removesUnwatchedRows();
+    CompletableFuture<?> commit = block.commit(statement, idempotencyKey, state == State.IN_BLOCK);
+    if (isUnwatched) {
+      unwatchedCommit = commit;
+    }
+    return commit
         .whenComplete((_, failure) -> noteChanges(1, failure))
         .thenRun(() -> committing = false);
+  }
+
+  /** Whether an implicit block, open or committing, could remove a row that is written now. */
+  public boolean removesUnwatchedRows() {
+    return !unwatchedCommit.isDone() || (state == State.IDLE && block.removesUnwatchedRows());
   }
 
   /**

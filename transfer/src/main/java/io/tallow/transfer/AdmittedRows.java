@@ -16,11 +16,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file's rows, held to the rules by which the server would refuse a single row. */
-final class AdmittedRows implements FileRows {
+final class AdmittedRows extends ForwardingRows {
   /** About the longest that a row can be on its way. */
   private static final Duration DELAY = Duration.ofMinutes(1);
 
-  private final FileRows rows;
   private final List<TableColumn> columns;
   private final int[] required;
   private final Predicate<Row> isTooLong;
@@ -29,7 +28,7 @@ final class AdmittedRows implements FileRows {
   private boolean skipsExpired;
 
   AdmittedRows(FileRows rows, Predicate<Row> isTooLong) {
-    this.rows = rows;
+    super(rows);
     this.isTooLong = isTooLong;
     columns = rows.shape().columns();
     int neverNull = rows.shape().time() == null ? rows.shape().tags().size() : 0;
@@ -91,30 +90,5 @@ final class AdmittedRows implements FileRows {
 
   private TransferException refusal(Prepared<?> entry, String reason) {
     return new TransferException(place() + " " + entry.line() + ": " + reason);
-  }
-
-  @Override
-  public TableShape shape() {
-    return rows.shape();
-  }
-
-  @Override
-  public long count() {
-    return rows.count();
-  }
-
-  @Override
-  public String place() {
-    return rows.place();
-  }
-
-  @Override
-  public boolean hasFractions(int field) {
-    return rows.hasFractions(field);
-  }
-
-  @Override
-  public boolean assumedUtc() {
-    return rows.assumedUtc();
   }
 }

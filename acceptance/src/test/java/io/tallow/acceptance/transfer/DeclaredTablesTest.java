@@ -268,6 +268,45 @@ class DeclaredTablesTest {
     assertThat(dump(table)).contains("[[5000,3000]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k INTEGER PRIMARY KEY, lacking TEXT DEFAULT 'it''s'",
+        "k INTEGER PRIMARY KEY, lacking NUMERIC(5, 2) DEFAULT 1.5",
+        "k INTEGER PRIMARY KEY, lacking TIMESTAMPTZ DEFAULT now()",
+        "k INTEGER, lacking DATE DEFAULT current_date",
+        "k INTEGER, lacking BOOLEAN DEFAULT true"
+      })
+  void aUniqueIsCheckedWithTheDefaultsOfColumnsThatTheFileLacks(String columns) throws IOException {
+    String table = create(columns + ", u INTEGER, UNIQUE (lacking, u)");
+    String good = "k,u\n" + lines(row -> row + "," + row);
+    assertThatThrownBy(() -> load(csv(good + "0,1"), table))
+        .hasMessageContaining("lines 2 and 5002 have the same");
+    assertThat(sql("SELECT * FROM " + table).size()).isZero();
+    assertThat(load(csv(good), table)).contains("imported 5,000 rows");
+  }
+
+  @Test
+  void andWithTheirStoredValues() throws IOException {
+    String table =
+        create("k INTEGER PRIMARY KEY, farm INTEGER DEFAULT 0, u INTEGER, UNIQUE (farm, u)");
+    sql("INSERT INTO " + table + " SELECT g, g % 4999, -g FROM generate_series(1, 5000) g");
+    String before = dump(table);
+    assertThatThrownBy(() -> load(csv("k,u\n" + lines(row -> row + ",7")), table))
+        .hasMessageContaining("lines 2 and 5001 have the same");
+    assertThatThrownBy(() -> load(csv("k,u\n" + lines(row -> -row + "," + -row)), table))
+        .hasMessageContaining("line 5000 has the same");
+    assertThat(dump(table)).isEqualTo(before);
+    assertThat(load(csv("k,u\n1,7\n2,7\n0,7\n"), table)).contains("imported 3 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UUID DEFAULT gen_random_uuid()", "SERIAL", "TEXT"})
+  void aLackingColumnThatDiffersByRowOrIsNullMakesNoClash(String type) throws IOException {
+    String table = create("k INTEGER PRIMARY KEY, u INTEGER, own " + type + ", UNIQUE (own, u)");
+    assertThat(load(csv("k,u\n1,7\n2,7\n"), table)).contains("imported 2 rows");
+  }
+
   @Test
   void aColumnWithoutValuesErasesNothing() throws IOException {
     String table = create("k INTEGER PRIMARY KEY, rated INTEGER, hub INTEGER");

@@ -102,7 +102,8 @@ final class Conversation implements Stage, Seniority.Sender {
     this.replies = replies;
     this.cursors = new Cursors(engine, session, replies, registry, kept);
     this.gate = new EarlyReplyGate(session);
-    this.probe = new HangUpProbe(channel, channel.pipeline().addLast(gate).context(gate), this::work);
+    this.probe =
+        new HangUpProbe(channel, channel.pipeline().addLast(gate).context(gate), this::work);
     channel.pipeline().addFirst(probe);
   }
 

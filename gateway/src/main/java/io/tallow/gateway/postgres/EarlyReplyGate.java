@@ -1,17 +1,16 @@
 package io.tallow.gateway.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.channels.ClosedChannelException;
-import io.netty.channel.PendingWriteQueue;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.PendingWriteQueue;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.Session;
-import io.tallow.sql.api.Transaction;
+import java.nio.channels.ClosedChannelException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that has heard of a TRUNCATE may write rows, which its commit must not remove. So no

@@ -1,6 +1,7 @@
 package io.tallow.wire;
 
 import io.tallow.model.version.Since;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param jammed the peers with which it can exchange only small packets
    * @param nanosUntilCalm for how long recent elections still make it more patient
    * @param ballast that of the question
+   * @param voters absent from a member of 0.5.0 or earlier
    */
   record Standing(
       long bootId,
@@ -81,7 +83,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
       @Since(value = 5, hint = true) boolean refilling,
       @Since(value = 5, hint = true) @Nullable List<String> jammed,
       @Since(value = 5, hint = true) long nanosUntilCalm,
-      @Since(value = 5, hint = true) @Nullable String ballast) {
+      @Since(value = 5, hint = true) @Nullable String ballast,
+      @Since(value = 5, hint = true) @Nullable Voters voters) {
     public Standing(
         long bootId,
         long term,
@@ -97,7 +100,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
         boolean fourVoters,
         boolean isArbiter,
         @Nullable List<Address> reachedAt,
-        boolean refilling) {
+        boolean refilling,
+        @Nullable Voters voters) {
       this(
           bootId,
           term,
@@ -116,7 +120,8 @@ public sealed interface RaftRequest<R> extends Request<R> {
           refilling,
           null,
           0,
-          null);
+          null,
+          voters);
     }
 
     /** Adds what the member has found out about its links. */
@@ -139,13 +144,41 @@ public sealed interface RaftRequest<R> extends Request<R> {
           refilling,
           jammedPeers,
           untilCalm,
-          echo);
+          echo,
+          voters);
+    }
+
+    /** Whether it says that the arbiter votes, and none of these knows that it has left since. */
+    public boolean provesFourVoters(Collection<Standing> members) {
+      long fourAt = voters == null ? 0 : voters.fourAt();
+      return fourVoters
+          && members.stream()
+              .allMatch(other ->
+                  other.fourVoters || other.voters == null || other.voters.threeAt() <= fourAt);
     }
 
     /** Where a peer answers this member, if it does. */
     public Optional<Address> addressOf(String peer) {
       int index = reaches.indexOf(peer);
       return reachedAt == null || index < 0 ? Optional.empty() : Optional.of(reachedAt.get(index));
+    }
+  }
+
+  /**
+   * What a member's log says of the arbiter's vote (S15).
+   *
+   * @param fourAt the index of a committed entry at which the arbiter was a voter
+   * @param threeAt the highest index known at which it was none, if only in an uncommitted entry
+   */
+  record Voters(long fourAt, long threeAt) {
+    public static final long NEVER = -1;
+
+    public boolean areFour() {
+      return fourAt != NEVER && fourAt >= threeAt;
+    }
+
+    public boolean isFourOutdated() {
+      return fourAt != NEVER && fourAt < threeAt;
     }
   }
 

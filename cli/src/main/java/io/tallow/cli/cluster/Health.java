@@ -137,6 +137,7 @@ final class Health implements AutoCloseable {
     List<Standing> whole =
         others.values().stream()
             .filter(peer -> peer.admitted() || (!peer.refilling() && peer.lastIndex() >= 0))
+            .filter(peer -> !peer.isArbiter() || peer.provesFourVoters(others.values()))
             .toList();
     if (whole.size() < 2 && whole.stream().noneMatch(Standing::leading)) {
       throw new IOException(

@@ -132,7 +132,7 @@ final class Roles {
       throws IOException {
     RatisConsensus consensus = consensus(self, environment, folder);
     begin(environment.loop(), new ArbiterNode(environment, self, coordinators, consensus)::start);
-    return new RunningNode(environment.loop(), consensus::isAdmitted, List::of);
+    return new RunningNode(environment.loop(), consensus::isReady, List::of);
   }
 
   private RatisConsensus consensus(NodeIdentity self, Environment environment, Path folder)

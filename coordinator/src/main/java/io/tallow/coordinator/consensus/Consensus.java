@@ -43,6 +43,11 @@ public interface Consensus extends AutoCloseable {
   /** All members, this one included. */
   List<Member> members();
 
+  /** Whether the arbiter is a member beside the three coordinators. */
+  default boolean arbiterVotes() {
+    return members().size() > 3;
+  }
+
   /** Where another member serves nodes, by this member's own dealings with it. */
   default Optional<Address> addressOf(String member) {
     return Optional.empty();

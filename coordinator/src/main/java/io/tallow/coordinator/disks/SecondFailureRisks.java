@@ -20,7 +20,7 @@ public final class SecondFailureRisks {
   private SecondFailureRisks() {}
 
   /** One sentence for each risk. */
-  public static List<String> of(Context context) {
+  public static List<String> of(Context context, boolean arbiterVotes) {
     List<String> risks = new ArrayList<>();
     if (context.config().copies() < 3) {
       return risks;
@@ -54,7 +54,7 @@ public final class SecondFailureRisks {
           "%d of %d logs have a replica on their writer's host, for want of sound disk nodes elsewhere"
               .formatted(near, open.size()));
     }
-    ArbiterSite.advice(context.domains()).ifPresent(risks::add);
+    ArbiterSite.advice(context.domains(), arbiterVotes).ifPresent(risks::add);
     return risks;
   }
 

@@ -45,6 +45,7 @@ public final class Leader {
   private final StagedTableKeeper staged;
   private final LockManager locks;
   private final Reporter reporter;
+  private final PlacementKeeper placement;
   private final RebalanceBudget cures;
   private final Balancer balancer;
   private final AdminRequests admin;
@@ -93,6 +94,7 @@ public final class Leader {
     tries = new StatementTries(workspace);
     staged = new StagedTableKeeper(workspace);
     reporter = new Reporter(workspace, consensus);
+    placement = new PlacementKeeper(workspace, consensus);
     cures =
         new RebalanceBudget(
             term,
@@ -137,7 +139,7 @@ public final class Leader {
     new HeirNamer(workspace, cures).start();
     new DroppedTableKeeper(workspace).start(new RowsForBackups(workspace)::advance);
     new FullDisks(workspace).start();
-    new PlacementKeeper(workspace).start();
+    placement.start();
     workspace.executor().start();
 
     new DoomedRestores(workspace).checkAll();

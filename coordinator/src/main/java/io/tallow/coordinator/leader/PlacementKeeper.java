@@ -1,5 +1,6 @@
 package io.tallow.coordinator.leader;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.disks.RestoreCopies;
 import io.tallow.coordinator.disks.StandIns;
 import io.tallow.coordinator.placement.Cells;
@@ -20,11 +21,13 @@ final class PlacementKeeper {
   private static final Duration WARNING_PERIOD = Duration.ofSeconds(30);
 
   private final Workspace workspace;
+  private final Consensus consensus;
   private final Context context;
   private final TopologyMemo<List<Change>> cellChanges;
   private List<String> logged = List.of();
 
-  PlacementKeeper(Workspace workspace) {
+  PlacementKeeper(Workspace workspace, Consensus consensus) {
+    this.consensus = consensus;
     this.workspace = workspace;
     context = workspace.context();
     cellChanges = new TopologyMemo<>(workspace.state(), () -> Cells.changes(context.domains()));
@@ -43,7 +46,8 @@ final class PlacementKeeper {
   }
 
   private void warn() {
-    List<String> risks = RackRisks.of(context.domains(), context.strays());
+    List<String> risks =
+        RackRisks.of(context.domains(), context.strays(), consensus.arbiterVotes());
     risks.stream().filter(risk -> !logged.contains(risk)).forEach(LOG::warn);
     logged = risks;
   }

@@ -9,6 +9,7 @@ import io.tallow.coordinator.disks.SecondFailureRisks;
 import io.tallow.coordinator.health.Finding;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.placement.ArbiterSite;
 import io.tallow.coordinator.placement.RackRisks;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
@@ -57,8 +58,9 @@ final class Reporter {
   Reports.Nodes nodes() {
     return new Reports.Nodes(
         describe(state.nodes(), soleHolders()),
-        RackRisks.of(workspace.context().domains(), workspace.context().strays()),
-        SecondFailureRisks.of(workspace.context()));
+        RackRisks.of(
+            workspace.context().domains(), workspace.context().strays(), consensus.arbiterVotes()),
+        SecondFailureRisks.of(workspace.context(), consensus.arbiterVotes()));
   }
 
   Reports.Nodes gateways() {
@@ -250,14 +252,23 @@ final class Reporter {
         reply != null
             && !liveness.isUnheard(node.name())
             && switch (node.role()) {
-              case COORDINATOR, ARBITER ->
-                  consensus.members().contains(new Consensus.Member(node.name(), true));
+              case COORDINATOR -> isCaughtUpVoter(node);
+              case ARBITER -> isCaughtUpVoter(node) || arbiterStandsBy();
               case STORAGE -> lease != null && liveness.canServe(lease);
               case DISK ->
                   CatchingUp.isDone(workspace.context(), node.name(), reply.disk()) && !soleHolder;
               case GATEWAY -> true;
             };
     return caughtUp ? "up" : "catching_up";
+  }
+
+  private boolean isCaughtUpVoter(Node node) {
+    return consensus.members().contains(new Consensus.Member(node.name(), true));
+  }
+
+  private boolean arbiterStandsBy() {
+    return !consensus.arbiterVotes()
+        && !ArbiterSite.isWellPlaced(workspace.context().domains()).orElse(false);
   }
 
   private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {

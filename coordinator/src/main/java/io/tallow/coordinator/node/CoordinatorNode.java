@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -199,7 +200,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   @Override
-  public boolean mayAddArbiter() {
+  public Optional<Boolean> isArbiterApart() {
     return ArbiterSite.isWellPlaced(new FailureDomains(committed.cluster(), config.copies()));
   }
 

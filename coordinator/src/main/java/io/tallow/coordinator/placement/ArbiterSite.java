@@ -13,13 +13,14 @@ import java.util.Optional;
 public final class ArbiterSite {
   private ArbiterSite() {}
 
-  public static boolean isWellPlaced(FailureDomains domains) {
-    return arbiter(domains).filter(node -> isApart(domains, node)).isPresent();
+  /** Empty if there is no arbiter. */
+  public static Optional<Boolean> isWellPlaced(FailureDomains domains) {
+    return arbiter(domains).map(node -> isApart(domains, node));
   }
 
   /** What an operator should do about the arbiter, if anything. */
-  public static Optional<String> advice(FailureDomains domains) {
-    if (domains.state().nodes(Role.COORDINATOR).size() < 3 || isWellPlaced(domains)) {
+  public static Optional<String> advice(FailureDomains domains, boolean votes) {
+    if (domains.state().nodes(Role.COORDINATOR).size() < 3 || isWellPlaced(domains).orElse(false)) {
       return Optional.empty();
     }
     Optional<String> host =
@@ -28,7 +29,7 @@ public final class ArbiterSite {
             .filter(node -> isApart(domains, node))
             .map(NodeIdentity::host)
             .findFirst();
-    if (arbiter(domains).isPresent()) {
+    if (arbiter(domains).isPresent() && (votes || host.isPresent())) {
       return Optional.of(
           "the arbiter could fail together with a coordinator; run it on "
               + host.orElse("a host apart from theirs")

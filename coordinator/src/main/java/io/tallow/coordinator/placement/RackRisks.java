@@ -20,7 +20,7 @@ public final class RackRisks {
   private RackRisks() {}
 
   /** One sentence for each risk. A cluster without labels has none. */
-  public static List<String> of(FailureDomains domains, Strays strays) {
+  public static List<String> of(FailureDomains domains, Strays strays, boolean arbiterVotes) {
     ClusterState state = domains.state();
     List<String> unlabelled =
         state.nodes().stream()
@@ -58,6 +58,7 @@ public final class RackRisks {
     }
     byRack(
             Stream.of(Role.COORDINATOR, Role.ARBITER)
+                .filter(role -> role != Role.ARBITER || arbiterVotes)
                 .map(state::nodes)
                 .flatMap(List::stream)
                 .toList())

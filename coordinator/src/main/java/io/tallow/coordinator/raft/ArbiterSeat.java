@@ -2,9 +2,9 @@ package io.tallow.coordinator.raft;
 
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -12,8 +12,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the arbiter a voter, records that it is one, and keeps it from leading for long. The
- * arbiter wins an election only when no coordinator can, because it has entries that they lack.
+ * Gives the arbiter a vote while it is apart from every coordinator, and takes the vote away when
+ * it is not. Three of four voters must answer, so a rack that held two could not be lost.
+ *
+ * <p>This also keeps the arbiter from leading for long. It wins an election only when no
+ * coordinator can, because it has entries that they lack.
  */
 final class ArbiterSeat {
   private static final Logger LOG = LoggerFactory.getLogger(ArbiterSeat.class);
@@ -50,34 +53,49 @@ final class ArbiterSeat {
         self.recordRefilled();
         return CompletableFuture.completedFuture(true);
       });
-    } else if (config.isArbiter() && self.info().isLeaderReady() && self.hasFourVoters()) {
+    } else if (config.isArbiter() && self.info().isLeaderReady() && !self.hasUnrecordedVoters()) {
       contenders.get().successor().ifPresent(successor -> run(() -> self.handOver(successor)));
-    } else if (!self.hasFourVoters() && self.hasAppliedArbiter()) {
+    } else if (self.hasUnrecordedVoters()) {
       run(() -> {
-        self.recordFourVoters();
+        self.recordVoters();
         return CompletableFuture.completedFuture(true);
       });
-    } else if (isCalmWithoutArbiter()) {
+    } else if (isCalm()) {
       busy = true;
-      loop.adopt(self.feed().mayAddArbiter())
-          .thenAccept(
-              may -> run(() -> may ? addArbiter() : CompletableFuture.completedFuture(false)));
+      loop.adopt(self.feed().isArbiterApart()).thenAccept(this::follow);
     }
   }
 
-  /** Three of four must answer from then on, so no coordinator may be away at that moment. */
-  private boolean isCalmWithoutArbiter() {
+  /** A change needs three of the four, so nobody may be away at that moment. */
+  private boolean isCalm() {
     return present.size() == config.members().size()
         && !config.isAlone()
+        && !config.isArbiter()
         && self.info().isLeaderReady()
-        && !self.listsArbiter()
         && present.values().stream()
             .allMatch(peer -> peer.isArbiter() || (peer.admitted() && peer.pact() == null));
   }
 
-  private CompletableFuture<?> addArbiter() throws IOException {
-    LOG.info("making the arbiter a fourth voter");
-    return self.addArbiter();
+  private void follow(Optional<Boolean> isApart) {
+    if (isApart.orElse(false) && !self.listsArbiter() && noneCountsOnIt()) {
+      LOG.info("making the arbiter a fourth voter");
+      run(self::addArbiter);
+    } else if (!isApart.orElse(true) && self.hasFourVoters() && allKnowOfLeaving()) {
+      LOG.warn("the arbiter could fail together with a coordinator, so it no longer votes");
+      run(self::removeArbiter);
+    } else {
+      busy = false;
+    }
+  }
+
+  /** A coordinator that has missed the arbiter's leaving would vote for it too early (S15). */
+  private boolean noneCountsOnIt() {
+    return present.values().stream().allMatch(peer -> peer.isArbiter() || !peer.fourVoters());
+  }
+
+  /** A member of 0.5.0 would go on by the rule for four voters. */
+  private boolean allKnowOfLeaving() {
+    return present.values().stream().allMatch(peer -> peer.voters() != null);
   }
 
   /** A step that fails is still due at the next look. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Orders a leader's appends while it adds the arbiter, so that the others can elect a successor if
@@ -49,9 +50,15 @@ final class JoiningOrder {
     return lacking.contains(RaftConfig.ARBITER) ? upTo(changeIndex - 1, append) : append;
   }
 
+  static boolean addsArbiter(LogEntryProto entry) {
+    int before = entry.getConfigurationEntry().getOldPeersCount();
+    return before > 0 && entry.getConfigurationEntry().getPeersCount() > before;
+  }
+
   private void noteChange(AppendEntriesRequestProto append) {
     for (LogEntryProto entry : append.getEntriesList()) {
-      if (entry.getConfigurationEntry().getOldPeersCount() > 0 && entry.getTerm() > term) {
+      if (addsArbiter(entry)
+          && TermIndex.valueOf(entry).compareTo(TermIndex.valueOf(term, changeIndex)) > 0) {
         term = entry.getTerm();
         changeIndex = entry.getIndex();
         allHaveTheChange = false;

@@ -3,6 +3,7 @@ package io.tallow.coordinator.raft;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.RaftRequest.Voters;
 import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -43,18 +46,18 @@ final class LocalMember {
   private final ReplicaFeed feed;
   private final RatisInbox inbox;
   private final ClientId client = ClientId.randomId();
+  private final VoterFiles files;
 
-  private volatile boolean fourVoters;
   private volatile boolean refilling;
   private volatile long handingOverUntil = System.nanoTime();
 
   LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
     this.config = config;
-    this.fourVoters = Files.exists(fourVotersFile(config));
+    this.files = new VoterFiles(config.folder());
     this.server = server;
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
-    this.inbox = new RatisInbox(division, feed);
+    this.inbox = new RatisInbox(division, feed, files);
     if (!isAdmitted() && lastEntry().getIndex() < 0) {
       DurableFiles.replace(refillingFile(), "");
     }
@@ -99,36 +102,66 @@ final class LocalMember {
     return division.getRaftConf().getPeer(ARBITER) != null;
   }
 
-  boolean hasAppliedArbiter() {
-    long applied = feed.getLastAppliedTermIndex().getIndex();
-    RaftConfiguration voters = division.getRaftConf();
-    return voters.getPeer(ARBITER) != null
-        && voters.getLogEntryIndex() >= 0
-        && voters.getLogEntryIndex() <= applied;
+  /** The files' record, and a list of three voters that is the latest in the log. */
+  private Voters voters() {
+    // In this order, since the list is recorded before a later one hides it.
+    RaftConfiguration latest = division.getRaftConf();
+    Voters recorded = files.recorded();
+    return endsWithArbiter(latest)
+        ? recorded
+        : new Voters(recorded.fourAt(), Math.max(recorded.threeAt(), latest.getLogEntryIndex()));
   }
 
-  /**
-   * Ratis forgets what was committed when it restarts, so a file records {@link
-   * #hasAppliedArbiter}.
-   */
-  static Path fourVotersFile(RaftConfig config) {
-    return config.folder().resolve("four-voters");
+  private static boolean endsWithArbiter(RaftConfiguration voters) {
+    return voters.getCurrentPeers().contains(RatisSettings.peer(RaftConfig.ARBITER));
   }
 
   boolean hasFourVoters() {
-    return fourVoters;
+    return voters().areFour();
   }
 
-  void recordFourVoters() throws IOException {
-    DurableFiles.replace(fourVotersFile(config), "");
-    fourVoters = true;
+  /** The applied index, if the arbiter is a voter there and that has yet to be recorded. */
+  private OptionalLong unrecordedFour() {
+    long applied = feed.getLastAppliedTermIndex().getIndex();
+    RaftConfiguration latest = division.getRaftConf();
+    Voters known = voters();
+    return !known.areFour()
+            && endsWithArbiter(latest)
+            && latest.getLogEntryIndex() >= 0
+            && Math.max(latest.getLogEntryIndex(), known.threeAt()) <= applied
+        ? OptionalLong.of(applied)
+        : OptionalLong.empty();
+  }
+
+  boolean hasUnrecordedVoters() {
+    return unrecordedFour().isPresent() || voters().isFourOutdated();
+  }
+
+  void recordVoters() throws IOException {
+    OptionalLong four = unrecordedFour();
+    if (four.isPresent()) {
+      files.recordFourAt(four.getAsLong());
+    } else {
+      files.recordThreeAt(voters().threeAt());
+    }
   }
 
   CompletableFuture<RaftClientReply> addArbiter() throws IOException {
+    files.recordThreeAt(voters().threeAt());
+    return setVoters(Stream.of(RaftConfig.ARBITER));
+  }
+
+  CompletableFuture<RaftClientReply> removeArbiter() throws IOException {
+    return setVoters(Stream.empty());
+  }
+
+  private CompletableFuture<RaftClientReply> setVoters(Stream<String> besideCoordinators)
+      throws IOException {
+    Stream<String> coordinators = config.members().stream().map(RaftConfig.Peer::name);
     var change =
         SetConfigurationRequest.Arguments.newBuilder()
-            .setServersInNewConf(List.of(RatisSettings.peer(RaftConfig.ARBITER)))
-            .setMode(SetConfigurationRequest.Mode.ADD)
+            .setServersInNewConf(
+                Stream.concat(coordinators, besideCoordinators).map(RatisSettings::peer).toList())
             .build();
     return server.setConfigurationAsync(
         new SetConfigurationRequest(
@@ -153,7 +186,7 @@ final class LocalMember {
       long promise,
       List<String> reaches,
       @Nullable List<Address> reachedAt) {
-    boolean four = fourVoters;
+    Voters voters = voters();
     boolean partial = refilling;
     TermIndex last = lastEntry();
     return new Standing(
@@ -169,10 +202,11 @@ final class LocalMember {
         pact,
         promise,
         reaches,
-        four,
+        voters.areFour(),
         config.isArbiter(),
         reachedAt,
-        partial);
+        partial,
+        voters);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

@@ -174,18 +174,18 @@ final class OldDiskGuard {
    */
   boolean isBestOfAll(
       TermIndex candidateLastEntry, Collection<Standing> answers, boolean vouchedFor) {
-    return (answers.size() == peers || vouchedFor || forced)
-        && isBehindNone(candidateLastEntry, answers);
+    List<Standing> coordinators = answers.stream().filter(peer -> !peer.isArbiter()).toList();
+    return (coordinators.size() == peers || vouchedFor || forced)
+        && isBehindNone(candidateLastEntry, coordinators);
   }
 
   /** The same without pacts, from the answers of coordinators and the arbiter alike. */
   boolean isBestOfEnough(
       TermIndex candidateLastEntry, Collection<Standing> answers, Standing self) {
     // Until four are in force, the arbiter's vote only adds to those of two coordinators.
-    return (FourVoters.areInForce(answers) || self.isArbiter())
+    return (FourVoters.areInForce(self, answers) || self.isArbiter())
         ? FourVoters.areEnough(self, answers) && isBehindNone(candidateLastEntry, answers)
-        : isBestOfAll(
-            candidateLastEntry, answers.stream().filter(peer -> !peer.isArbiter()).toList(), false);
+        : isBestOfAll(candidateLastEntry, answers, false);
   }
 
   private static boolean isBehindNone(TermIndex lastEntry, Collection<Standing> answers) {

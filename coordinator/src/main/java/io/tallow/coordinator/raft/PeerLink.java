@@ -8,7 +8,6 @@ import io.tallow.wire.RaftRequest.Kind;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -53,7 +52,7 @@ final class PeerLink {
 
   /** Gives false for an arbiter that has yet to be added to the group. */
   CompletableFuture<Boolean> isVoter() {
-    if (config.isArbiter() && Files.notExists(LocalMember.fourVotersFile(config))) {
+    if (config.isArbiter() && !VoterFiles.showFour(config.folder())) {
       loop.execute(() -> ArbiterStart.isVoter(config, loop, network).thenAccept(isVoter::complete));
     } else {
       isVoter.complete(true);
@@ -84,6 +83,11 @@ final class PeerLink {
   boolean owesAPact() {
     PeerWatch watch = peers;
     return watch != null && watch.owesAPact();
+  }
+
+  boolean standsBy() {
+    PeerWatch watch = peers;
+    return watch != null && watch.standsBy();
   }
 
   boolean isPresent(String peer) {

@@ -113,7 +113,7 @@ final class PeerWatch {
   }
 
   boolean areFourVoters() {
-    return FourVoters.areInForce(latest.values());
+    return FourVoters.areInForce(ownStanding(), latest.values());
   }
 
   Candidacy candidacy() {
@@ -138,6 +138,13 @@ final class PeerWatch {
 
   boolean owesAPact() {
     return absences.owesAPact() && !self.listsArbiter();
+  }
+
+  /** Whether this is an arbiter on whose vote the leader does not count. Any thread may ask. */
+  boolean standsBy() {
+    return config.isArbiter()
+        && present.values().stream()
+            .anyMatch(peer -> peer.leading() && peer.admitted() && !peer.fourVoters());
   }
 
   boolean isPresent(String peer) {
@@ -209,15 +216,19 @@ final class PeerWatch {
   /**
    * Finds out whether any member could have more in its log than the candidate. Three voters must
    * ask afresh. Among four, any answers since this start will do, which keeps a vote to one call.
+   * But one of them must show the candidate's log, since a later entry may have removed the
+   * arbiter.
    */
   CompletableFuture<Boolean> isBestOfAll(TermIndex candidate) {
-    if (areFourVoters() && guard.isBestOfEnough(candidate, latest.values(), ownStanding())) {
+    if (latest.values().stream().map(OldDiskGuard::lastEntry).anyMatch(candidate::equals)
+        && areFourVoters()
+        && guard.isBestOfEnough(candidate, latest.values(), ownStanding())) {
       return completedFuture(true);
     }
     return askAll()
         .thenCompose(answers -> {
           boolean isBest = guard.isBestOfEnough(candidate, answers, ownStanding());
-          if (isBest || FourVoters.areInForce(answers)) {
+          if (isBest || FourVoters.areInForce(ownStanding(), answers)) {
             return completedFuture(isBest);
           }
           CompletableFuture<Boolean> vouched = witnesses.uphold(guard.pact());

@@ -77,11 +77,11 @@ public final class RatisConsensus implements Consensus {
     session = new Session(feed, leadership, member);
     loop.adopt(member)
         .whenComplete((started, failure) -> {
-          if (failure != null) {
-            onFailure.accept(TallowException.unwrap(failure));
-          } else {
+          if (failure == null) {
             supervise(started, leadership);
             watchFiles(feed, 0);
+          } else if (!link.isClosed()) {
+            onFailure.accept(TallowException.unwrap(failure));
           }
         });
   }
@@ -145,9 +145,9 @@ public final class RatisConsensus implements Consensus {
     return session != null && session.feed().isAdmitted();
   }
 
-  /** Returns whether it is admitted, and another member may restart in its turn. */
+  /** Returns whether it is admitted or has no vote, and another member may restart in its turn. */
   public boolean isReady() {
-    return isAdmitted() && !link.owesAPact();
+    return (isAdmitted() && !link.owesAPact()) || link.standsBy();
   }
 
   /** Completes, on any thread, once a closed member has let go of its folder. */

@@ -10,6 +10,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -25,14 +27,17 @@ final class RatisInbox {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
+  private final VoterFiles voters;
+  private boolean mayStand = true;
   private long votedTerm;
   private long latestTerm;
   private long latestCall;
 
-  RatisInbox(RaftServer.Division division, ReplicaFeed feed) {
+  RatisInbox(RaftServer.Division division, ReplicaFeed feed, VoterFiles voters) {
     this.server = division.getRaftServer();
     this.division = division;
     this.feed = feed;
+    this.voters = voters;
   }
 
   synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
@@ -43,7 +48,9 @@ final class RatisInbox {
     }
     // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
     // and with it two empty members can elect the one that has everything.
-    RequestVoteReplyProto reply = server.requestVote(request).toBuilder().clearLastEntry().build();
+    // Ratis would also tell an arbiter that has lost its vote to shut down.
+    RequestVoteReplyProto reply =
+        server.requestVote(request).toBuilder().clearLastEntry().clearShouldShutdown().build();
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
       votedTerm = request.getCandidateTerm();
     }
@@ -76,9 +83,13 @@ final class RatisInbox {
       }
       for (LogEntryProto entry : request.getEntriesList()) {
         stopIfForked(TermIndex.valueOf(entry));
+        if (JoiningOrder.addsArbiter(entry)) {
+          voters.recordThreeAt(entry.getIndex() - 1);
+        }
       }
     }
     AppendEntriesReplyProto reply = server.appendEntries(withSafeCommit(request));
+    standOnlyIfListed();
     // This member's own time-out does not come through here, and may have begun an election.
     if (reply.getServerReply().getSuccess() && term() != request.getLeaderTerm()) {
       throw new IOException("a later term began during the append");
@@ -96,12 +107,31 @@ final class RatisInbox {
         feed.snapshots().dropReceived();
       }
     }
-    return server.installSnapshot(chunk);
+    InstallSnapshotReplyProto reply = server.installSnapshot(chunk);
+    standOnlyIfListed();
+    return reply;
   }
 
   synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
       throws IOException {
     return server.startLeaderElection(request);
+  }
+
+  /** Ratis shuts down a member that begins an election while its log does not list it. */
+  private void standOnlyIfListed() throws IOException {
+    boolean isListed =
+        division.getRaftConf().getCurrentPeers().stream()
+            .anyMatch(peer -> peer.getId().equals(server.getId()));
+    if (isListed != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
+      ClientId client = ClientId.randomId();
+      server.leaderElectionManagement(
+          isListed
+              ? LeaderElectionManagementRequest.newResume(
+                  client, server.getId(), RatisSettings.GROUP, 0)
+              : LeaderElectionManagementRequest.newPause(
+                  client, server.getId(), RatisSettings.GROUP, 0));
+      mayStand = isListed;
+    }
   }
 
   /** Ratis would forget each change of members that the log holds after a late append's start. */

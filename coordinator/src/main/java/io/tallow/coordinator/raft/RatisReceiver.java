@@ -110,13 +110,13 @@ final class RatisReceiver implements Network.Handler {
     if (request.getPreVote() && peers.candidacy().discouragesRivals()) {
       return refuse("it stands itself, with a log that is as good");
     }
-    boolean isUnlisted =
-        delivery.sender().name().equals(RaftConfig.ARBITER)
-            && !self.listsArbiter()
-            && peers.areFourVoters();
+    boolean isArbiter = delivery.sender().name().equals(RaftConfig.ARBITER);
+    boolean isUnlisted = isArbiter && !self.listsArbiter() && peers.areFourVoters();
     Callable<MessageLite> vote =
         () -> isUnlisted ? self.inbox().voteOnUnlisted(request) : self.inbox().vote(request);
-    if (self.isAdmitted() && delivery.senderAdmitted()) {
+    // The arbiter needs the votes of two coordinators, and one of any two took part in each
+    // decision.
+    if (self.isAdmitted() && (delivery.senderAdmitted() || isArbiter)) {
       return passIf(true, vote);
     }
     TermIndex candidate =

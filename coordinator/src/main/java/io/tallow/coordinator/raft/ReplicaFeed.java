@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -80,8 +81,8 @@ final class ReplicaFeed extends BaseStateMachine {
     return CompletableFuture.supplyAsync(replica::witnesses, loop);
   }
 
-  CompletableFuture<Boolean> mayAddArbiter() {
-    return CompletableFuture.supplyAsync(replica::mayAddArbiter, loop);
+  CompletableFuture<Optional<Boolean>> isArbiterApart() {
+    return CompletableFuture.supplyAsync(replica::isArbiterApart, loop);
   }
 
   long bootId() {

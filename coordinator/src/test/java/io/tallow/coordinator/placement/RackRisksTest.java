@@ -15,16 +15,17 @@ class RackRisksTest {
   private final ClusterState state = new ClusterState(ClusterState.Image.EMPTY);
 
   @Test
-  void anArbiterInACoordinatorsRackIsARisk() {
+  void anArbiterInACoordinatorsRackIsARiskWhileItVotes() {
     for (int host = 1; host <= 3; host++) {
       join("coordinator-" + host, Role.COORDINATOR, host, "r" + host);
       join("disk-" + host, Role.DISK, host, "r" + host);
     }
-    assertThat(risks()).isEmpty();
+    assertThat(risks(false)).isEmpty();
 
     join("arbiter-1", Role.ARBITER, 4, "r3");
 
-    assertThat(risks())
+    assertThat(risks(false)).isEmpty();
+    assertThat(risks(true))
         .singleElement()
         .asString()
         .startsWith("arbiter-1 and coordinator-3 share the rack r3");
@@ -35,8 +36,8 @@ class RackRisksTest {
     state.apply(new Change.NodeJoined(node), new Observer(_ -> {}, _ -> {}));
   }
 
-  private List<String> risks() {
+  private List<String> risks(boolean arbiterVotes) {
     var domains = new FailureDomains(state, 3);
-    return RackRisks.of(domains, new Strays(domains));
+    return RackRisks.of(domains, new Strays(domains), arbiterVotes);
   }
 }

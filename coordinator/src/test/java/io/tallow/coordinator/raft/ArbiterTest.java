@@ -4,6 +4,7 @@ import static io.tallow.coordinator.raft.RaftGroupFixture.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
+import io.tallow.wire.RaftRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three coordinators, numbered 0 to 2, and an arbiter, which is member 3 (S15). */
 @Timeout(90)
@@ -164,6 +166,77 @@ class ArbiterTest {
       });
       words.addAll(group.commit("after", 1));
       await(() -> group.nodes.stream().allMatch(node -> node.words.equals(words)));
+    }
+  }
+
+  @ParameterizedTest(name = "a snapshot every {0} entries")
+  @ValueSource(ints = {8, NO_SNAPSHOTS})
+  void votesOnlyWhileItIsApartFromTheCoordinators(int snapshotEntries) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, snapshotEntries)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.arbiterIsApart = false;
+      Node neighbour = group.settle();
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.failures()).isEmpty();
+      group.arbiterIsApart = true;
+      group.settle();
+      group.arbiterIsApart = false;
+      group.settle();
+      await(() -> group.followersOf(arbiter).stream().noneMatch(Node::listsArbiter));
+
+      arbiter.stop();
+      neighbour.stop();
+      List<String> words = new ArrayList<>(group.commit("of two", 20));
+      arbiter.start();
+      neighbour.start();
+      await(arbiter::isReady);
+
+      group.arbiterIsApart = true;
+      group.settle();
+      group.stopAll();
+      for (Node node : group.followersOf(neighbour)) {
+        node.start();
+      }
+      words.addAll(group.commit("of three", 1));
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+
+  @ParameterizedTest(name = "it once voted: {0}")
+  @ValueSource(booleans = {false, true})
+  void withoutAVoteItsWordDoesNotReplaceACoordinators(boolean onceVoted) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node keeper = group.nodes.get(0);
+      Node laggard = group.nodes.get(1);
+      Node forgetful = group.nodes.get(2);
+      group.arbiterIsApart = onceVoted;
+      Node arbiter = group.addArbiter();
+      group.settle();
+      forgetful.stop();
+      Path oldDisk = forgetful.backUp();
+      forgetful.start();
+      group.arbiterIsApart = false;
+      group.settle();
+      await(() -> group.followersOf(arbiter).stream().noneMatch(Node::listsArbiter));
+      laggard.stop();
+      List<String> words = group.commit("word", 5);
+      group.stopAll();
+      forgetful.rollBackTo(oldDisk);
+
+      // The two learn the term from the keeper, which is gone again before any election.
+      for (Node node : group.nodes) {
+        group.links.lose(node.address(), (_, call) -> call instanceof RaftRequest.Deliver);
+        node.start();
+      }
+      Thread.sleep(ELECTIONS_MILLIS);
+      keeper.stop();
+      group.links.heal();
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+
+      keeper.start();
+      await(() -> laggard.words.equals(words));
     }
   }
 }

@@ -64,7 +64,8 @@ record GuardModel(
           false,
           false,
           null,
-          false);
+          false,
+          null);
     }
   }
 

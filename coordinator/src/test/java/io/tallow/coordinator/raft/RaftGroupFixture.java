@@ -40,6 +40,7 @@ final class RaftGroupFixture implements AutoCloseable {
   final List<Node> nodes = new ArrayList<>();
   final List<Witness> witnesses = new CopyOnWriteArrayList<>();
   private volatile Map<Integer, String> sequence;
+  volatile boolean arbiterIsApart = true;
   final FaultyLinks links = new FaultyLinks();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -307,6 +308,10 @@ final class RaftGroupFixture implements AutoCloseable {
       return consensus.isReady();
     }
 
+    boolean listsArbiter() {
+      return consensus.member().join().listsArbiter();
+    }
+
     boolean vouches() {
       var ask = new RaftRequest.AskStanding(null);
       return CompletableFuture.supplyAsync(
@@ -357,7 +362,10 @@ final class RaftGroupFixture implements AutoCloseable {
     private boolean seesAllCaughtUp() {
       List<Consensus.Member> members =
           CompletableFuture.supplyAsync(consensus::members, loop).join();
-      return IntStream.range(0, nodes.size())
+      if (!arbiterIsApart && members.size() > 3) {
+        return false;
+      }
+      return IntStream.range(0, arbiterIsApart ? nodes.size() : 3)
           .allMatch(i ->
               nodes.get(i).consensus == null || (i < members.size() && members.get(i).caughtUp()));
     }
@@ -368,8 +376,8 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     @Override
-    public boolean mayAddArbiter() {
-      return true;
+    public Optional<Boolean> isArbiterApart() {
+      return Optional.of(arbiterIsApart);
     }
 
     @Override

@@ -184,7 +184,7 @@ public final class ColumnarEngine implements Engine {
   public CompletableFuture<ScanResult> scan(
       ScanPlan plan, List<RegionStore.Snapshot> snapshots, Executor turns, Reservation memory) {
     List<RegionView> views = new ArrayList<>(snapshots.size());
-    snapshots.forEach(snapshot -> views.add(((ColumnarRegion.Pin) snapshot).viewFor(memory)));
+    snapshots.forEach(snapshot -> views.add(((ViewedSnapshot) snapshot).viewFor(memory)));
     return scanner.scan(plan, views, resources.allot(turns, memory));
   }
 

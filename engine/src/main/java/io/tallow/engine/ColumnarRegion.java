@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.engine.codec.Effort;
 import io.tallow.engine.memtable.Memtable;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.memtable.PagePool;
 import io.tallow.engine.minutes.OpenSnapshots;
 import io.tallow.engine.minutes.RecentMinutes;
 import io.tallow.engine.object.Corrections;
@@ -57,6 +58,7 @@ final class ColumnarRegion implements RegionStore {
   private final RegionObjects folder;
   private final Versions versions;
   private final List<Memtable> frozen = new ArrayList<>();
+  private final List<RecordingSnapshot> keptSnapshots = new ArrayList<>(0);
   private final MemtableMemory.Share memory;
   private final MemtableReaders readers;
   private final RollupKeeper rollups;
@@ -138,6 +140,9 @@ final class ColumnarRegion implements RegionStore {
   @Override
   public void apply(byte[] batch) {
     minutes.apply(batch, active, latestTimeOutsideActive());
+    for (int i = 0; i < keptSnapshots.size(); i++) {
+      keptSnapshots.get(i).noteWrite(batch);
+    }
     memory.setUnflushed(unflushedBytes());
   }
 
@@ -151,9 +156,26 @@ final class ColumnarRegion implements RegionStore {
 
   @Override
   public Snapshot pin() {
+    return pin(null);
+  }
+
+  private Pin pin(@Nullable Reservation keeper) {
     Versions.Version version = versions.pin();
     List<Memtable> memtables = unflushed();
-    return new Pin(version, readers.open(memtables), viewWith(memtables, true));
+    return new Pin(version, readers.open(memtables, keeper), viewWith(memtables, true));
+  }
+
+  @Override
+  public KeptSnapshot keep(Reservation account) {
+    var laterWrites = new Memtable(resources.nanoClock().getAsLong(), new PagePool(0));
+    keptSnapshots.add(
+        new RecordingSnapshot(
+            pin(account),
+            account,
+            laterWrites,
+            stagedCorrection().isPresent(),
+            keptSnapshots::remove));
+    return keptSnapshots.getLast();
   }
 
   @Override
@@ -612,7 +634,7 @@ final class ColumnarRegion implements RegionStore {
   }
 
   /** A snapshot, which is closed on the region's thread. */
-  final class Pin implements Snapshot {
+  private final class Pin implements ViewedSnapshot {
     private final Versions.Version version;
     private final MemtableReaders.Reader reader;
     private final RegionView view;
@@ -625,7 +647,8 @@ final class ColumnarRegion implements RegionStore {
       this.view = view;
     }
 
-    RegionView viewFor(Reservation scan) {
+    @Override
+    public RegionView viewFor(Reservation scan) {
       reader.scannedBy(scan);
       return view;
     }

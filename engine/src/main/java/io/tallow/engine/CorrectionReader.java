@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import io.tallow.engine.correction.Editor;
+import io.tallow.engine.memtable.MemtableView;
 import io.tallow.engine.object.Manifest;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -49,7 +50,11 @@ final class CorrectionReader {
   }
 
   Editor.Reader of(Manifest manifest) {
-    var view = new RegionView(range, RegionView.Stamp.NONE, manifest, List.of());
+    return of(manifest, List.of());
+  }
+
+  Editor.Reader of(Manifest manifest, List<MemtableView> memtables) {
+    var view = new RegionView(range, RegionView.Stamp.NONE, manifest, memtables);
     return new Editor.Reader() {
       @Override
       public <T> CompletableFuture<T> read(ScanPlan plan, Function<ScanResult.Page, T> use) {

@@ -24,8 +24,10 @@ final class MemtableReaders {
   final class Reader {
     private final List<Memtable> memtables;
     private volatile @Nullable Reservation scan;
+    private final @Nullable Reservation keeper;
 
-    private Reader(List<Memtable> memtables) {
+    private Reader(List<Memtable> memtables, @Nullable Reservation keeper) {
+      this.keeper = keeper;
       this.memtables = memtables;
     }
 
@@ -44,8 +46,9 @@ final class MemtableReaders {
     this.memory = memory;
   }
 
-  Reader open(List<Memtable> memtables) {
-    Reader reader = new Reader(memtables);
+  /** A {@code keeper} holds the snapshot between scans, and is stopped as they are. */
+  Reader open(List<Memtable> memtables, @Nullable Reservation keeper) {
+    Reader reader = new Reader(memtables, keeper);
     readers.add(reader);
     return reader;
   }
@@ -83,7 +86,8 @@ final class MemtableReaders {
     for (Lingering each : lingering) {
       if (each.since <= time) {
         readersOf(each).stream()
-            .flatMap(reader -> Stream.ofNullable(reader.scan))
+            .flatMap(reader ->
+                Stream.concat(Stream.ofNullable(reader.scan), Stream.ofNullable(reader.keeper)))
             .forEach(scans::add);
       }
     }

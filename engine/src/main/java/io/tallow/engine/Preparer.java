@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.correction.Editor;
 import io.tallow.engine.correction.Erasure;
+import io.tallow.engine.correction.LaterReaders;
+import io.tallow.engine.correction.LaterValues;
 import io.tallow.engine.correction.NewRows;
 import io.tallow.engine.correction.Reach;
 import io.tallow.engine.memtable.MemtableView;
@@ -18,14 +20,19 @@ import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ScanPlan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Prepares one correction in one region, a piece of bounded size at a time. */
+/**
+ * Prepares one correction in one region, a piece of bounded size at a time. The pieces of its own
+ * rows are followed by those of its {@link LaterValues}, if it applies to a snapshot.
+ */
 final class Preparer implements RegionStore.Preparation {
   /** What it needs of its region. */
   interface Host {
@@ -44,12 +51,17 @@ final class Preparer implements RegionStore.Preparation {
   private final Editor editor;
   private final Host host;
   private final Reservation memory;
+  private final @Nullable ViewedSnapshot snapshot;
+  private final List<MemtableView> laterWrites;
+  private final LaterReaders laterReaders;
 
   // These pass between threads only by way of futures.
   private Editor.@Nullable Survey survey;
   private Erasure erasure = Erasure.NOTHING;
   private NewRows piece;
-  private boolean isComplete;
+  private final Deque<LaterValues> laterValues = new ArrayDeque<>();
+  private boolean hasEdited;
+  private boolean isPieceOfLaterValues;
   private boolean hasStaged;
 
   Preparer(
@@ -70,6 +82,11 @@ final class Preparer implements RegionStore.Preparation {
     reader =
         new CorrectionReader(
             resources, scanner, view.range(), request.turns(), request.accounts(), memory);
+    var basis = (RecordingSnapshot) request.basis();
+    snapshot = basis == null ? null : basis.pin();
+    laterWrites = basis == null ? List.of() : basis.laterWrites();
+    laterReaders = basis == null ? LaterReaders.NONE : basis.laterReaders();
+    RegionView rows = snapshot == null ? view : snapshot.viewFor(memory);
     editor =
         Editor.of(
             request.correction(),
@@ -77,7 +94,7 @@ final class Preparer implements RegionStore.Preparation {
             table,
             Reach.of(table, manifest, request.nowNanos(), request.restorableFrom()),
             view.range(),
-            reader.of(manifest),
+            reader.of(rows.manifest(), rows.memtables()),
             resources.masks().allowance());
 
     piece = newPiece();
@@ -94,6 +111,7 @@ final class Preparer implements RegionStore.Preparation {
         .thenComposeAsync(_ -> survey == null ? survey() : completedFuture(survey), request.turns())
         .thenCompose(found -> {
           survey = found;
+          isPieceOfLaterValues = hasEdited;
           return fillPiece();
         });
   }
@@ -105,22 +123,32 @@ final class Preparer implements RegionStore.Preparation {
           erasure = found;
           return editor.survey();
         })
-        .thenApply(found -> {
-          resources
-              .masks()
-              .requireRoom(
-                  erasure.heapBytes()
-                      + found.masks().stream().mapToLong(mask -> mask.cover().heapBytes()).sum());
-          return found;
-        });
+        .thenApplyAsync(
+            found -> {
+              laterReaders.requireUnaffectedBy(request.correction(), found);
+              if (!laterWrites.isEmpty()) {
+                Editor.Reader writes = reader.of(Manifest.EMPTY, laterWrites);
+                found
+                    .masks()
+                    .forEach(
+                        mask -> laterValues.add(new LaterValues(writes, request.table(), mask)));
+              }
+              resources
+                  .masks()
+                  .requireRoom(
+                      erasure.heapBytes()
+                          + found.masks().stream()
+                              .mapToLong(mask -> mask.cover().heapBytes())
+                              .sum());
+              return found;
+            },
+            request.turns());
   }
 
   private CompletableFuture<Boolean> fillPiece() {
     long mostBytes = Math.min(4L * resources.objectBytes(), memory.largest() / 8);
-    return editor
-        .writeSome(piece)
+    return writeSome()
         .thenCompose(more -> {
-          isComplete = !more;
           long bytes = piece.heapBytes() + editor.heldBytes();
           memory.release(memory.held() - bytes);
           memory.growTo(bytes);
@@ -128,8 +156,46 @@ final class Preparer implements RegionStore.Preparation {
         });
   }
 
+  /** Gives whether the piece can take more rows of the same kind. */
+  private CompletableFuture<Boolean> writeSome() {
+    if (!isPieceOfLaterValues) {
+      return editor
+          .writeSome(piece)
+          .thenApply(more -> {
+            hasEdited = !more;
+            return more;
+          });
+    }
+    return laterValues
+        .getFirst()
+        .writeSome(piece)
+        .thenApply(more -> {
+          if (!more) {
+            laterValues.removeFirst();
+          }
+          return !laterValues.isEmpty();
+        });
+  }
+
   @Override
   public RegionStore.@Nullable Rewrite stage() {
+    return isPieceOfLaterValues ? storeLaterValues() : stageOwnRows();
+  }
+
+  private RegionStore.@Nullable Rewrite storeLaterValues() {
+    MemtableView rows = finishPiece();
+    return rows.extent().rowCount() == 0
+        ? null
+        : host.store(rows, (current, objects) -> current.repeating(objects, request.nowNanos()));
+  }
+
+  private MemtableView finishPiece() {
+    MemtableView rows = piece.finish();
+    piece = newPiece();
+    return rows;
+  }
+
+  private RegionStore.@Nullable Rewrite stageOwnRows() {
     // An earlier owner may have staged a part of this very correction, which must not stay.
     if (rows() == 0
         && requireNonNull(survey).masks().isEmpty()
@@ -139,10 +205,8 @@ final class Preparer implements RegionStore.Preparation {
     }
     boolean isFirst = !hasStaged;
     hasStaged = true;
-    MemtableView rows = piece.finish();
-    piece = newPiece();
     return host.store(
-        rows,
+        finishPiece(),
         (current, objects) -> {
           Corrections.Staged earlier =
               isFirst ? withoutRows() : requireNonNull(current.corrections().staged());
@@ -177,7 +241,7 @@ final class Preparer implements RegionStore.Preparation {
 
   @Override
   public boolean isComplete() {
-    return isComplete;
+    return hasEdited && laterValues.isEmpty();
   }
 
   @Override
@@ -193,6 +257,9 @@ final class Preparer implements RegionStore.Preparation {
   @Override
   public void close() {
     memory.close();
+    if (snapshot != null) {
+      snapshot.close();
+    }
     host.release();
   }
 }

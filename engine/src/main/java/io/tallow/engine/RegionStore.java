@@ -26,6 +26,24 @@ public interface RegionStore {
     void close();
   }
 
+  /**
+   * A snapshot that one statement scans many times and then corrects. It records what happens to
+   * the region meanwhile, so that the correction can take its place before all that (S20).
+   */
+  interface KeptSnapshot extends AutoCloseable {
+    /** Gives its rows for one scan, which may outlast it. */
+    Snapshot pin();
+
+    /**
+     * Notes a later correction, or a write's look-up in the form of one. What those have read can
+     * no longer be changed before them.
+     */
+    void noteReader(Correction reader, long heapBytes);
+
+    @Override
+    void close();
+  }
+
   /** A new manifest. Scans see the same rows afterwards, unless it settles a correction. */
   interface Rewrite {
     /**
@@ -54,6 +72,7 @@ public interface RegionStore {
   /**
    * A correction to prepare.
    *
+   * @param basis the rows that it applies to, or null for all that are flushed
    * @param restorableFrom the rows that are hidden from this time on may be shown again
    * @param turns runs its work, as for a scan
    * @param accounts opens accounts in {@link Engine#scanMemory}
@@ -61,6 +80,7 @@ public interface RegionStore {
   record Request(
       long id,
       Correction correction,
+      @Nullable KeptSnapshot basis,
       TableSchema table,
       long nowNanos,
       long restorableFrom,
@@ -98,6 +118,12 @@ public interface RegionStore {
    * preparation may be under way.
    */
   Preparation prepare(Request request);
+
+  /**
+   * Begins a snapshot. Its account is stopped once later writes need too much memory, and the
+   * snapshot must then no longer be used.
+   */
+  KeptSnapshot keep(MemoryBudget.Reservation account);
 
   /** Starts to put a staged correction into effect, or to discard it. Null if it is not staged. */
   @Nullable Rewrite settle(long id, boolean takesEffect, long nowNanos);

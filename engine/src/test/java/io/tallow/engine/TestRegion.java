@@ -131,6 +131,7 @@ final class TestRegion {
         new RegionStore.Request(
             id,
             correction,
+            null,
             schema,
             now,
             schema.oldestLiveTime(now),
@@ -201,7 +202,7 @@ final class TestRegion {
       return engine.scan(plan, List.of(snapshot)).join();
     }
     try (Reservation memory = engine.scanMemory().open("")) {
-      RegionView view = ((ColumnarRegion.Pin) snapshot).viewFor(memory);
+      RegionView view = ((ViewedSnapshot) snapshot).viewFor(memory);
       Allotment allotment = resources.allot(resources.workers(), memory).withSieve(sieveBytes);
       return scanner.scan(plan, List.of(view), allotment).join();
     }

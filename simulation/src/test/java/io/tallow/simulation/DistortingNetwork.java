@@ -39,7 +39,13 @@ record DistortingNetwork(
     return request instanceof StorageRequest.Scan scan
             && isHeld.test(new DiskRequest.ConfirmOpen(0, 0))
         ? new StorageRequest.Scan(
-            scan.targets(), scan.plan(), scan.caller(), scan.vouched(), scan.use(), false)
+            scan.targets(),
+            scan.plan(),
+            scan.caller(),
+            scan.vouched(),
+            scan.use(),
+            false,
+            scan.snapshot())
         : request;
   }
 }

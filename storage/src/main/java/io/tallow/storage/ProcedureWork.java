@@ -34,6 +34,7 @@ final class ProcedureWork {
   private final Briefer briefer;
   private final BackupCopies copies;
   private final Corrector corrector;
+  private final SnapshotKeeper snapshots;
   private final Predicate<Region> hasRoom;
 
   ProcedureWork(
@@ -48,13 +49,18 @@ final class ProcedureWork {
     this.regions = regions;
     this.housekeeper = housekeeper;
     copies = new BackupCopies(services);
+    snapshots = new SnapshotKeeper(services, regions);
     corrector = new Corrector(services, regions, housekeeper);
   }
 
   CompletableFuture<?> handle(RegionRequest<?> request) {
     return switch (request) {
       case RegionRequest.ReportLoad report ->
-          CompletableFuture.completedFuture(load(report.onlyHeld()));
+          report.snapshot() == null
+              ? CompletableFuture.completedFuture(load(report.onlyHeld()))
+              : snapshots
+                  .follow(report.snapshot())
+                  .thenApply(followed -> new RegionRequest.Load(List.of(), null, followed));
       case RegionRequest.ReportRollups report ->
           CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
@@ -99,7 +105,8 @@ final class ProcedureWork {
             .toList();
     return new RegionRequest.Load(
         named.stream().map(Region::load).toList(),
-        onlyHeld ? named.stream().map(this::asHeld).toList() : null);
+        onlyHeld ? named.stream().map(this::asHeld).toList() : null,
+        false);
   }
 
   private RegionRequest.HeldRegion asHeld(Region region) {

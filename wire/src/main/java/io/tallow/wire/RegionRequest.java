@@ -13,18 +13,31 @@ import org.jspecify.annotations.Nullable;
  * regions, and what a gateway asks about their rollups.
  */
 public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> {
-  /** Asks about the regions that serve here, or only about those of them that a block holds. */
-  record ReportLoad(@Since(value = 5, hint = true) boolean onlyHeld)
+  /**
+   * Asks about the regions that serve here, or only about those of them that a block holds.
+   *
+   * @param snapshot an order in place of the question. It travels here because an owner of 0.5.0
+   *     ignores a hint, whereas it could not read a new kind of request.
+   */
+  record ReportLoad(
+      @Since(value = 5, hint = true) boolean onlyHeld,
+      @Since(value = 5, hint = true) @Nullable SnapshotOrder snapshot)
       implements RegionRequest<Load> {
     public ReportLoad() {
       this(false);
     }
+
+    public ReportLoad(boolean onlyHeld) {
+      this(onlyHeld, null);
+    }
   }
 
   record Load(
-      List<RegionLoad> regions, @Since(value = 5, hint = true) @Nullable List<HeldRegion> held) {
+      List<RegionLoad> regions,
+      @Since(value = 5, hint = true) @Nullable List<HeldRegion> held,
+      @Since(value = 5, hint = true) boolean followedOrder) {
     public Load(List<RegionLoad> regions) {
-      this(regions, null);
+      this(regions, null, false);
     }
   }
 

@@ -211,6 +211,7 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param use that of the whole statement, or null if any change may affect it
    * @param gatewayConfirms the node may leave it to the gateway to confirm that it is the owner
    *     (S13)
+   * @param snapshot the {@link SnapshotOrder#id} of the rows to read, or 0 for the present ones
    */
   record Scan(
       List<Target> targets,
@@ -218,10 +219,11 @@ public sealed interface StorageRequest<R> extends Request<R> {
       Caller caller,
       boolean vouched,
       @Since(value = 3, hint = true) @Nullable ColumnUse use,
-      @Since(5) boolean gatewayConfirms)
+      @Since(5) boolean gatewayConfirms,
+      @Since(value = 5, hint = true) long snapshot)
       implements StorageRequest<Scanned> {
     public Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched) {
-      this(targets, plan, caller, vouched, null, false);
+      this(targets, plan, caller, vouched, null, false, 0);
     }
 
     @Override

@@ -41,10 +41,6 @@ record EmptyTable(
   /** Flushed rows can be counted on full disks, but a flush would wait for room. */
   private static final Duration LONGEST_HOLD_ON_FULL_DISKS = Duration.ofSeconds(1);
 
-  private static final Correction ALL_ROWS =
-      new Correction.ByRule(
-          new Correction.Where(Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null), List.of());
-
   /** The deletion that counts the rows, and the wall time at which the table was held for it. */
   record Hold(CorrectRows.Job counting, long since) {}
 
@@ -110,7 +106,7 @@ record EmptyTable(
                     new CorrectionRounds(context, held.counting())
                         .prepare(
                             job().block().database(),
-                            Codec.encode(ALL_ROWS),
+                            Codec.encode(Correction.deletingAll()),
                             more -> whileHeld(context, held, more),
                             finish)));
   }

@@ -180,17 +180,13 @@ public final class Manifest {
     Corrections.Staged staged = requireNonNull(corrections.staged());
     Corrections added = new Corrections(staged.masks(), null);
     int position = runsThrough(staged.read());
-    long flushTime =
-        position > 0
-            ? runs.get(position - 1).lastFlush()
-            : runs.isEmpty() ? nowNanos : runs.getFirst().firstFlush();
     List<Run> all = new ArrayList<>();
     for (Run run : runs) {
       List<StoredObject> left =
           run.objects().stream().filter(each -> !isAllHidden(each, added)).toList();
       all.add(new Run(left, run.firstFlush(), run.lastFlush()));
     }
-    all.add(position, new Run(staged.rows(), flushTime, flushTime));
+    all.add(position, runAt(position, staged.rows(), nowNanos));
     boolean keepsDigest = position >= digestedRuns;
     for (Corrections.Applied each : staged.masks()) {
       Cover cover = each.mask().cover();
@@ -208,6 +204,29 @@ public final class Manifest {
             rollups)
         .keeping(_ -> true)
         .withEachRollup(each -> each.corrected(staged.times(), nowNanos));
+  }
+
+  /**
+   * Adds a run just after the place of the staged correction. It must only repeat values that the
+   * region has, so that no summary is outdated, and it is harmless if the correction is discarded.
+   */
+  public Manifest repeating(List<StoredObject> rows, long nowNanos) {
+    if (rows.isEmpty()) {
+      return this;
+    }
+    int position = runsThrough(requireNonNull(corrections.staged()).read());
+    List<Run> all = new ArrayList<>(runs);
+    all.add(position, runAt(position, rows, nowNanos));
+    int digested = position < digestedRuns ? digestedRuns + 1 : digestedRuns;
+    return new Manifest(all, digest, digested, formerMinutes, sections, corrections, rollups);
+  }
+
+  private Run runAt(int position, List<StoredObject> rows, long nowNanos) {
+    long flushTime =
+        position > 0
+            ? runs.get(position - 1).lastFlush()
+            : runs.isEmpty() ? nowNanos : runs.getFirst().firstFlush();
+    return new Run(rows, flushTime, flushTime);
   }
 
   /** Returns it without some rows. No correction may be staged. */

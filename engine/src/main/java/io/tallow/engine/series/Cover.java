@@ -142,6 +142,10 @@ public final class Cover {
     return minTime;
   }
 
+  public long maxTime() {
+    return maxTime;
+  }
+
   /** Returns about its size in memory, which is a little more than that in a manifest. */
   public long heapBytes() {
     return FIXED_BYTES

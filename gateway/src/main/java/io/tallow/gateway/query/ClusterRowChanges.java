@@ -10,6 +10,7 @@ import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.wire.Author;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -46,6 +47,11 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
             ? null
             : new LastCheck(() -> inTurn(completedFuture(lastCheck)).thenCompose(Supplier::get));
     return run(table, correction, earlierRows, idempotencyKey, check);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RowChanges.Snapshot>> snapshot(TableSchema table) {
+    return TableSnapshot.take(router, statement, table);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tallow.gateway.routing.ReadContext;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.memory.Scratch;
@@ -75,6 +76,8 @@ final class RunningStatement {
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
   private final List<SpillFile> spillFiles = new ArrayList<>(0);
   private long heldBytes;
+  private long snapshot;
+  private long tableOfSnapshot;
   private final long ownLimitNanos;
   private long limitNanos;
   private long workedNanos;
@@ -351,6 +354,16 @@ final class RunningStatement {
   private Deadline deadline() {
     return new Deadline(
         loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
+  }
+
+  /** Has its scans of a table read a snapshot, or with 0 the present rows again. */
+  void readSnapshot(TableSchema table, long id) {
+    tableOfSnapshot = table.id();
+    snapshot = id;
+  }
+
+  long snapshotOf(TableSchema table) {
+    return table.id() == tableOfSnapshot ? snapshot : 0;
   }
 
   ReadContext context(ReadContext.Observer observer) {

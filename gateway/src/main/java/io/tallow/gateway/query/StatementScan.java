@@ -91,7 +91,8 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   }
 
   private CompletableFuture<Optional<List<ScanResult>>> send(List<Route> regions) {
-    return router.scan(table, regions, plan, use, statement.context(this));
+    return router.scan(
+        table, regions, plan, use, statement.snapshotOf(table), statement.context(this));
   }
 
   @Override

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Questions {
   private Questions() {}
 
-  record Scan(ScanPlan plan, @Nullable ColumnUse use, ReadContext context)
+  record Scan(ScanPlan plan, @Nullable ColumnUse use, long snapshot, ReadContext context)
       implements ReadDelivery.Question<Scanned, ScanResult> {
     @Override
     public StorageRequest<Scanned> about(
         List<Target> targets, boolean vouched, boolean gatewayConfirms) {
       return new StorageRequest.Scan(
-          targets, plan, context.caller(), vouched, use, gatewayConfirms);
+          targets, plan, context.caller(), vouched, use, gatewayConfirms, snapshot);
     }
 
     @Override

@@ -452,7 +452,8 @@ final class ReadDelivery<R, T> {
       boolean overloaded = error.code() == ErrorCode.OVERLOADED;
       // A node that is overloaded is asked again only while it would have time to answer.
       boolean late = context.patience().remaining().compareTo(OVERLOAD_PAUSE.multipliedBy(2)) < 0;
-      if (!error.code().isTemporary() || (overloaded && late && sent)) {
+      boolean lacksSnapshot = error.code() == ErrorCode.SERIALIZATION_FAILURE;
+      if (!error.code().isTemporary() || lacksSnapshot || (overloaded && late && sent)) {
         fail(error);
         return;
       }

@@ -197,17 +197,18 @@ public final class Router {
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table, List<Route> regions, ScanPlan plan, ReadContext context) {
-    return scan(table, regions, plan, null, context);
+    return scan(table, regions, plan, null, 0, context);
   }
 
-  /** The same, but changes that spare {@code use} do not count. */
+  /** The same, but changes that spare {@code use} do not count. A snapshot of 0 is the present. */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table,
       List<Route> regions,
       ScanPlan plan,
       @Nullable ColumnUse use,
+      long snapshot,
       ReadContext context) {
-    return read(table, regions, new Questions.Scan(plan, use, context), context);
+    return read(table, regions, new Questions.Scan(plan, use, snapshot, context), context);
   }
 
   /** Flushes regions, and compacts them if asked. Gives false if the table has changed. */

@@ -418,6 +418,10 @@ public final class MemoryBudget {
       }
     }
 
+    public boolean isStopped() {
+      return stopped != null;
+    }
+
     /** Throws if the work was stopped. It is cheap enough for each row. */
     public void check() {
       TallowException reason = stopped;

@@ -8,6 +8,7 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.version.Since;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,8 +20,17 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Correction {
 
+  static Correction deletingAll() {
+    return new ByRule(new Where(Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null), List.of());
+  }
+
   /** No other row is changed. */
   Where where();
+
+  /** Null unless its statement has read other rows than those that it changes. */
+  @Nullable Basis basis();
+
+  Correction basedOn(Basis snapshot);
 
   /** Returns the conditions of its deletes that may also cover expired buckets of rollups. */
   default List<Where> deleteConditions() {
@@ -32,9 +42,15 @@ public sealed interface Correction {
 
   /** Returns the keys within a range whose rows or buckets it may change. */
   default List<KeyRange> keysIn(TableSchema table, KeyRange range) {
-    return this instanceof Listed listed && !listed.expired().isEmpty()
+    return readsOwnTable() || (this instanceof Listed listed && !listed.expired().isEmpty())
         ? List.of(range)
         : where().scanOf(table).keyRanges(range);
+  }
+
+  /** Every region must hear of such a correction, since it may have read any row. */
+  default boolean readsOwnTable() {
+    Basis basis = basis();
+    return basis != null && basis.readsOwnTable();
   }
 
   default boolean deletesRows() {
@@ -43,6 +59,14 @@ public sealed interface Correction {
       case Listed listed -> listed.edits().stream().anyMatch(edit -> edit.after() == null);
     };
   }
+
+  /**
+   * The snapshot whose rows a correction applies to. Writes since then count as later (S20).
+   *
+   * @param snapshot 0 if there is none
+   * @param readsOwnTable whether a subquery or a join has read the corrected table
+   */
+  record Basis(long snapshot, boolean readsOwnTable) {}
 
   /** The conditions of a {@link ScanPlan}. */
   record Where(
@@ -82,7 +106,20 @@ public sealed interface Correction {
   record Assignment(int columnId, Expression value) {}
 
   /** Changes any number of rows, where they are stored. With no assignments it deletes them. */
-  record ByRule(Where where, List<Assignment> assignments) implements Correction {}
+  record ByRule(
+      Where where,
+      List<Assignment> assignments,
+      @Since(value = 5, hint = true) @Nullable Basis basis)
+      implements Correction {
+    public ByRule(Where where, List<Assignment> assignments) {
+      this(where, assignments, null);
+    }
+
+    @Override
+    public ByRule basedOn(Basis snapshot) {
+      return new ByRule(where, assignments, snapshot);
+    }
+  }
 
   /**
    * Changes rows whose new values the sender has worked out. It fails as a whole, with {@link
@@ -99,18 +136,24 @@ public sealed interface Correction {
       List<Expression.Column> compared,
       List<Expression.Column> assigned,
       List<Edit> edits,
-      List<Where> expired)
+      List<Where> expired,
+      @Since(value = 5, hint = true) @Nullable Basis basis)
       implements Correction {
     public Listed(
         List<Integer> tagIds,
         List<Expression.Column> compared,
         List<Expression.Column> assigned,
         List<Edit> edits) {
-      this(tagIds, compared, assigned, edits, List.of());
+      this(tagIds, compared, assigned, edits, List.of(), null);
     }
 
     public Listed withExpired(List<Where> deletes) {
-      return new Listed(tagIds, compared, assigned, edits, deletes);
+      return new Listed(tagIds, compared, assigned, edits, deletes, basis);
+    }
+
+    @Override
+    public Listed basedOn(Basis snapshot) {
+      return new Listed(tagIds, compared, assigned, edits, expired, snapshot);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tallow.sql.api;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,6 +19,23 @@ public interface RowChanges {
    * @param isRepeat whether an earlier try under the same key changed them
    */
   record Count(long rows, boolean isRepeat) {}
+
+  /** A table's rows at one moment. See {@link Correction.Basis}. */
+  interface Snapshot extends AutoCloseable {
+    long id();
+
+    /** Says whether the statement's scans of the table read these rows, or the present ones. */
+    void setRead(boolean isRead);
+
+    /** A region's next owner may be of 0.5.0, which takes a snapshot for the present rows. */
+    CompletableFuture<Boolean> hasSameOwners();
+
+    @Override
+    void close();
+  }
+
+  /** Gives none if one of the table's owners cannot take part just now. */
+  CompletableFuture<Optional<Snapshot>> snapshot(TableSchema table);
 
   /** Gives the rows that a try under this key has changed, if one took effect. */
   CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey);

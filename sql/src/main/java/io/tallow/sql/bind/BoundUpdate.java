@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param returning over the rows as they will be
  * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
  * @param comparedTimes the columns of other tables that it compares with the table's time
- * @param readsCutTable whether a subquery or a join reads a table whose shorter TTL hides rows
+ * @param otherReads the tables that its subqueries and joins read
  */
 public record BoundUpdate(
     TableSchema table,
@@ -48,7 +48,7 @@ public record BoundUpdate(
     Relation returning,
     @Nullable TallowException unreadSubquery,
     List<Projection> comparedTimes,
-    boolean readsCutTable) {
+    List<TableSchema> otherReads) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -100,12 +100,21 @@ public record BoundUpdate(
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
         subqueries.failure(),
         ComparedTimes.in(found.node(), source),
+        otherReadsIn(found.node(), source));
+  }
+
+  private static List<TableSchema> otherReadsIn(Node rows, Node.Table source) {
+    List<TableSchema> found = new ArrayList<>();
+    var _ =
         Nodes.any(
-            found.node(),
-            node ->
-                node instanceof Node.Table other
-                    && !other.equals(source)
-                    && other.schema().ttlCut() != null));
+            rows,
+            node -> {
+              if (node instanceof Node.Table other && !other.equals(source)) {
+                found.add(other.schema());
+              }
+              return false;
+            });
+    return found;
   }
 
   static List<Column> assignedBy(

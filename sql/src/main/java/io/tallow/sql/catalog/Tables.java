@@ -74,6 +74,7 @@ public final class Tables {
   private final Map<Integer, Supplier<Page>> outcomes = new HashMap<>();
   private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
   private boolean refreshed;
+  private boolean hasRunFirstStep;
   private boolean hasRestatedViews;
   private int viewUses;
   private long valuesRead;
@@ -299,8 +300,15 @@ public final class Tables {
         read.get().handle(this::outcomeOf).thenAccept(each -> outcomes.put(id, each)));
   }
 
-  public boolean wereReadForValues() {
-    return !outcomes.isEmpty();
+  /**
+   * Runs a step before anything is read. Binding then begins again, as after {@link #awaitRows}.
+   */
+  public void awaitFirst(Supplier<CompletableFuture<?>> step) {
+    if (!hasRunFirstStep) {
+      hasRunFirstStep = true;
+      readForValues.putAll(named);
+      throw new Pending(step.get());
+    }
   }
 
   /** The binder decides what a failure means, unless the statement must start again anyway. */

@@ -53,6 +53,11 @@ record Effect(
     return new Effect(table, correction, rows, columns, returned, check, afterwards, written);
   }
 
+  Effect basedOn(Correction.Basis basis) {
+    Correction based = correction == null ? null : correction.basedOn(basis);
+    return new Effect(table, based, rows, columns, returned, lastCheck, afterwards, written);
+  }
+
   Effect writing(GivenRows given) {
     return new Effect(table, correction, rows, columns, returned, lastCheck, afterwards, given);
   }

@@ -3,6 +3,7 @@ package io.tallow.sql.modify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.Backend;
@@ -14,7 +15,9 @@ import io.tallow.sql.bind.Context;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.Tables;
+import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.NamesUsed;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +29,12 @@ final class ModificationRun {
   private final SqlLimits limits;
   private final Modification statement;
   private final @Nullable String key;
-  private final SecondReading secondReading = new SecondReading();
   private final Admission admission = new Admission();
+
+  /** That of the present attempt, if the statement reads other rows than those that it changes. */
+  private @Nullable Isolation isolation;
+
+  private int failedAttempts;
 
   ModificationRun(Context context, SqlLimits limits, Modification statement, @Nullable String key) {
     this.context = context;
@@ -39,13 +46,19 @@ final class ModificationRun {
 
   /** The key comes first, since a repeat might by now find other rows, or no table. */
   CompletableFuture<Result> attempt() {
-    return unlessRepeat(() -> Replanning.run(session, this::bind));
+    return unlessRepeat(() -> Replanning.run(session, this::bind))
+        .whenComplete((_, failure) -> {
+          failedAttempts += failure == null || RowLocks.isReadTooEarly(failure) ? 0 : 1;
+          endIsolation();
+        });
+  }
+
+  private Backend.Access access() {
+    return statement instanceof Modification.Upsert ? Backend.Access.WRITE : Backend.Access.ADMIN;
   }
 
   private CompletableFuture<Result> unlessRepeat(Supplier<CompletableFuture<Result>> work) {
-    Backend.Access access =
-        statement instanceof Modification.Upsert ? Backend.Access.WRITE : Backend.Access.ADMIN;
-    String database = new Catalog(session).authorize(statement.table(), access);
+    String database = new Catalog(session).authorize(statement.table(), access());
     return key == null
         ? work.get()
         : session
@@ -57,16 +70,20 @@ final class ModificationRun {
   }
 
   private Supplier<CompletableFuture<Result>> bind(Tables tables) {
+    if (judgesByOtherRows()) {
+      TableSchema table = tables.stored(statement.table(), access());
+      tables.awaitFirst(() -> beginIsolation(table));
+    }
     Supplier<CompletableFuture<Result>> work =
         switch (statement) {
           case Modification.Update update -> {
             Updates first = Updates.bind(context.again(), limits, tables, update);
-            yield () -> secondReading.effectOf(first).thenCompose(this::finish);
+            yield () -> first.effect().thenCompose(effect -> finish(first, effect));
           }
           case Modification.Upsert upsert -> {
             var bound = new Upserts(context.again(), limits, tables, upsert);
             yield Replanning.confirmingRefusals(
-                session, tables, () -> bound.run(key, this::finish));
+                session, tables, () -> bound.run(key, effect -> finish(bound, effect)));
           }
         };
     if (!(statement instanceof Modification.Update update && update.assignments().isEmpty())) {
@@ -76,19 +93,72 @@ final class ModificationRun {
     return session.transaction().defersDefinitions() ? () -> unlessRepeat(work) : work;
   }
 
-  private CompletableFuture<Result> finish(Effect effect) {
+  private boolean judgesByOtherRows() {
+    boolean keepsStoredValues =
+        statement instanceof Modification.Upsert upsert && Backfill.keepsStoredValues(upsert);
+    return !keepsStoredValues && NamesUsed.has(statement, From.Table.class::isInstance);
+  }
+
+  private CompletableFuture<?> beginIsolation(TableSchema table) {
+    endIsolation();
+    // No other client can write to a table that the block has made or emptied.
+    if (session.defers(table) && !session.carries(table)) {
+      return completedFuture(table);
+    }
+    isolation = new Isolation(session, table);
+    return isolation.begin(failedAttempts);
+  }
+
+  private void endIsolation() {
+    if (isolation != null) {
+      isolation.close();
+      isolation = null;
+    }
+  }
+
+  private CompletableFuture<Boolean> readAgain(TableSchema table, Correction staged) {
+    return Replanning.run(
+        session,
+        tables -> {
+          Reading later =
+              switch (statement) {
+                case Modification.Update update ->
+                    Updates.bind(context.again(), limits, tables, update);
+                case Modification.Upsert upsert ->
+                    new Upserts(context.again(), limits, tables, upsert);
+              };
+          return () ->
+              later.table().id() == table.id() ? later.confirms(staged) : completedFuture(false);
+        });
+  }
+
+  private CompletableFuture<Result> finish(Reading reading, Effect found) {
+    Effect effect =
+        isolation == null
+            ? found
+            : isolation.guard(reading, found, staged -> readAgain(found.table(), staged));
     session.checkResult(effect.columns());
     return lock(effect)
         .thenCompose(_ -> admission.of(session, effect))
         .thenCompose(_ -> effect.carryOut(session, key))
-        .thenCompose(count -> effect.afterwards().get().thenApply(_ -> resultOf(effect, count)));
+        .thenCompose(count -> {
+          endIsolation();
+          return effect.afterwards().get().thenApply(_ -> resultOf(effect, count));
+        });
   }
 
+  /** Locks concern the present rows, and not those of a snapshot. */
   private CompletableFuture<?> lock(Effect effect) {
     var locks = new RowLocks(session, effect.table());
-    return locks.apply() && effect.correction() instanceof Correction.Listed listed
-        ? locks.requireFor(listed)
-        : completedFuture(effect);
+    if (!locks.apply() || !(effect.correction() instanceof Correction.Listed listed)) {
+      return completedFuture(effect);
+    }
+    Isolation present = isolation;
+    if (present == null) {
+      return locks.requireFor(listed);
+    }
+    present.setSnapshotRead(false);
+    return locks.requireFor(listed).thenRun(() -> present.setSnapshotRead(true));
   }
 
   private Result resultOf(Effect effect, RowChanges.Count count) {

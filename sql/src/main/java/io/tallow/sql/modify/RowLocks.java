@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record RowLocks(Session session, TableSchema table) {
   static final int MOST_ROWS = 200;
+  private static final String READ_TOO_EARLY = "rows were read before they were locked";
   private static final String AGAINST_BLOCKS = "changed";
   private static final String AGAINST_STATEMENTS = "selected";
 
@@ -72,8 +73,11 @@ record RowLocks(Session session, TableSchema table) {
   }
 
   static TallowException readTooEarly() {
-    return new TallowException(
-        ErrorCode.SERIALIZATION_FAILURE, "rows were read before they were locked");
+    return new TallowException(ErrorCode.SERIALIZATION_FAILURE, READ_TOO_EARLY);
+  }
+
+  static boolean isReadTooEarly(Throwable failure) {
+    return READ_TOO_EARLY.equals(TallowException.of(failure).getMessage());
   }
 
   CompletableFuture<?> requireFor(Statement.LockingQuery query, Collection<RowKey> keys) {

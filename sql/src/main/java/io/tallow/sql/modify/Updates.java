@@ -46,7 +46,8 @@ record Updates(
     Tables tables,
     ColumnIds ids,
     Modification.Update update,
-    BoundUpdate bound) {
+    BoundUpdate bound)
+    implements Reading {
 
   static Updates bind(
       Context context, SqlLimits limits, Tables tables, Modification.Update update) {
@@ -69,14 +70,26 @@ record Updates(
     return new AmbiguousTimes(this).refuse().thenCompose(_ -> cheapestEffect());
   }
 
-  /** Whether what it does to a row depends on any other stored row. */
-  boolean readsOtherRows() {
-    return tables.wereReadForValues()
-        || Nodes.any(
-            bound.rows(), node -> node instanceof Node.Table && !node.equals(bound.source()));
+  @Override
+  public TableSchema table() {
+    return bound.table();
   }
 
-  boolean changesKey() {
+  @Override
+  public boolean readsOwnTable() {
+    return bound.otherReads().stream().anyMatch(other -> other.id() == table().id());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirms(Correction staged) {
+    return switch (staged) {
+      case Correction.ByRule rule -> new StagedRule(rule, this).isConfirmed();
+      case Correction.Listed rows ->
+          listed().thenApply(later -> SecondReading.repeats(context.session(), rows, later));
+    };
+  }
+
+  private boolean changesKey() {
     return bound.assigned().stream().anyMatch(column -> column.role() != ColumnRole.FIELD);
   }
 
@@ -200,7 +213,7 @@ record Updates(
         : value.mapChildren(child -> over(inputs, child));
   }
 
-  CompletableFuture<Effect> listed() {
+  private CompletableFuture<Effect> listed() {
     TableSchema table = bound.table();
     List<Column> key = table.rowKey();
     List<Column> compared = fieldsNamed();
@@ -244,7 +257,7 @@ record Updates(
 
   /** They would be judged by a subquery that cannot see their like. A rule cannot spare them. */
   private boolean sparesHiddenRows() {
-    if (!bound.readsCutTable()) {
+    if (bound.otherReads().stream().allMatch(other -> other.ttlCut() == null)) {
       return false;
     }
     Session session = context.session();

@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out the effect of an upsert, from the rows that it gives and those that have their keys.
  */
-final class Upserts {
+final class Upserts implements Reading {
   private interface Work {
     CompletableFuture<Result> run(
         @Nullable String key, Function<Effect, CompletableFuture<Result>> finish);
@@ -66,6 +66,7 @@ final class Upserts {
   private final Work work;
   private final BoundUpsert bound;
   private final NewRows completion;
+  private final boolean readsOwnTable;
 
   /** False if ON CONFLICT names a unique index, so that a taken primary key is an error. */
   private final boolean mergesByKey;
@@ -76,6 +77,7 @@ final class Upserts {
       ColumnIds ids = new ColumnIds();
       InsertSelect select = InsertSelect.bind(context, tables, ids, query);
       targets = select.targets();
+      readsOwnTable = select.read().contains(targets.table());
       work =
           (key, finish) -> {
             Plan source =
@@ -83,7 +85,7 @@ final class Upserts {
             // A query of the target would come upon the pieces that are already stored.
             return Backfill.keepsStoredValues(upsert)
                     && upsert.returning().isEmpty()
-                    && !select.read().contains(select.targets().table())
+                    && !readsOwnTable()
                     && !session.defers(select.targets().table())
                 ? new Backfill(session, upsert, key, this::effectOfRows)
                     .run(source, tables.named(), finish)
@@ -98,6 +100,7 @@ final class Upserts {
               tables.stored(upsert.table(), Backend.Access.WRITE),
               (Statement.Insert) upsert.insert());
       targets = values.targets();
+      readsOwnTable = false;
       work =
           (_, finish) ->
               effectOf(
@@ -118,6 +121,29 @@ final class Upserts {
         conflict == null
             || bound.arbiters().isEmpty()
             || (conflict.key().isEmpty() && conflict.constraint() == null);
+  }
+
+  @Override
+  public TableSchema table() {
+    return table;
+  }
+
+  @Override
+  public boolean readsOwnTable() {
+    return readsOwnTable;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirms(Correction staged) {
+    var found = new CompletableFuture<Effect>();
+    return work.run(
+            null,
+            effect -> {
+              found.complete(effect);
+              return completedFuture(Result.done(""));
+            })
+        .thenCompose(_ -> found)
+        .thenApply(later -> SecondReading.repeats(session, (Correction.Listed) staged, later));
   }
 
   List<ResultColumn> returnedColumns() {

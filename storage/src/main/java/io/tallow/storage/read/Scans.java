@@ -191,7 +191,10 @@ public final class Scans {
         region.scanned(request.plan(), fields);
         targets.add(region);
         // Pinned before the version check, so that no row of a later version is seen (S5).
-        snapshots.add(region.store().pin());
+        snapshots.add(
+            request.snapshot() == 0
+                ? region.store().pin()
+                : region.snapshots().require(request.snapshot()).pin());
       }
       pinnedAt = services.clock().agreedNanos();
       unconfirmed = request.gatewayConfirms() ? log.openLog() : null;

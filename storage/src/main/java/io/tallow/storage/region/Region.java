@@ -31,6 +31,7 @@ public final class Region {
   private final RecentBatches recentBatches;
   private final SealedTimes sealedTimes = new SealedTimes(this);
   private final Deletions deletions = new Deletions(this);
+  private final Snapshots snapshots = new Snapshots(this);
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -87,6 +88,10 @@ public final class Region {
 
   public SealedTimes sealedTimes() {
     return sealedTimes;
+  }
+
+  public Snapshots snapshots() {
+    return snapshots;
   }
 
   public Deletions deletions() {

@@ -40,6 +40,9 @@ public final class Corrector {
    */
   private static final int CORRECTIONS_PER_COMPACTION = 12;
 
+  /** How much larger a correction is on the heap than in its message. */
+  private static final int DECODED_GROWTH = 12;
+
   private final Services services;
   private final Housekeeper housekeeper;
 
@@ -96,6 +99,7 @@ public final class Corrector {
         .thenCompose(_ ->
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
+          work.settled(request.takesEffect());
           // An owner that has inherited the stage does not know whether it changes rows.
           if (request.takesEffect() || work.hasChangedRows) {
             region.corrected();
@@ -182,6 +186,11 @@ public final class Corrector {
     boolean hasChangedRows;
     int uncompacted;
     private @Nullable CompletableFuture<Long> prepared;
+
+    /** Null once it is settled. What an earlier owner has staged may have read anything. */
+    private @Nullable Correction reader = Correction.deletingAll();
+
+    private long readerBytes;
     private RegionStore.@Nullable Preparation preparation;
 
     Work(Region region, long id) {
@@ -204,7 +213,11 @@ public final class Corrector {
         prepared =
             idle.thenCompose(_ -> shedMasks(region))
                 .thenCompose(_ -> services.loop().adopt(correction))
-                .thenAccept(decoded -> region.deletions().preparationBegan(id, decoded))
+                .thenAccept(decoded -> {
+                  region.deletions().preparationBegan(id, decoded);
+                  reader = decoded;
+                  readerBytes = (long) DECODED_GROWTH * request.correction().length;
+                })
                 .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
                 .thenCompose(
                     _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
@@ -227,6 +240,7 @@ public final class Corrector {
     private RegionStore.@Nullable Rewrite open(
         RegionRequest.PrepareCorrection request, Correction correction, Job job) {
       long now = services.clock().agreedNanos();
+      long snapshot = correction.basis() == null ? 0 : correction.basis().snapshot();
       preparation =
           region
               .store()
@@ -234,6 +248,7 @@ public final class Corrector {
                   new RegionStore.Request(
                       id,
                       correction,
+                      snapshot == 0 ? null : region.snapshots().require(snapshot),
                       region.schema(),
                       now,
                       new RegionExpiry(region, services.clock()).restorableFrom(now),
@@ -254,6 +269,13 @@ public final class Corrector {
             hasChangedRows = open.rows() > 0;
             return open.isComplete() ? completedFuture(open.rows()) : stageAll(open);
           });
+    }
+
+    void settled(boolean tookEffect) {
+      if (tookEffect && reader != null) {
+        region.snapshots().noteReader(reader, readerBytes);
+      }
+      reader = null;
     }
 
     void end() {

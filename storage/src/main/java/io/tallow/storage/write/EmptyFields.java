@@ -1,5 +1,7 @@
 package io.tallow.storage.write;
 
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.RowLookup;
 import io.tallow.storage.region.Change;
 import io.tallow.storage.region.Filling;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,17 @@ final class EmptyFields {
 
   boolean isEmpty() {
     return byRow.isEmpty();
+  }
+
+  Set<RowLookup.Key> rows() {
+    return byRow.keySet();
+  }
+
+  List<Expression.Column> fields() {
+    return region.schema().columns().stream()
+        .filter(column -> IntStream.of(ids).anyMatch(id -> id == column.id()))
+        .map(column -> new Expression.Column(column.id(), ValueType.of(column)))
+        .toList();
   }
 
   /** Gives the number of rows in which one of the fields has a value. */

@@ -7,9 +7,11 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;
+import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.RowLookup;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.storage.region.Region;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}.
  */
 final class RowConditions {
+  private static final int HEAP_BYTES_PER_ROW = 256;
+
   private final Region region;
   private final Set<RowLookup.Key> corrected = new LinkedHashSet<>();
   private final Set<RowLookup.Key> inMicroseconds = new LinkedHashSet<>();
@@ -98,6 +102,33 @@ final class RowConditions {
                 series.computeIfAbsent(RowRules.tagsOf(row, tagIds), tags -> tags), rows.time()));
       }
     }
+  }
+
+  /** Keeps a correction of an earlier snapshot from changing what the logged batch relied on. */
+  void noteInSnapshots() {
+    if (region.snapshots().isEmpty()) {
+      return;
+    }
+    noteInSnapshots(corrected, List.of());
+    if (empty != null) {
+      noteInSnapshots(empty.rows(), empty.fields());
+    }
+  }
+
+  private void noteInSnapshots(Set<RowLookup.Key> rows, List<Expression.Column> fields) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<Correction.Edit> read =
+        rows.stream()
+            .map(row -> new Correction.Edit(row.tags(), row.time(), List.of(), List.of()))
+            .toList();
+    List<Integer> tagIds = ScanPlan.Table.of(region.schema()).tagIds();
+    region
+        .snapshots()
+        .noteReader(
+            new Correction.Listed(tagIds, fields, List.of(), read),
+            (long) HEAP_BYTES_PER_ROW * rows.size());
   }
 
   void close() {

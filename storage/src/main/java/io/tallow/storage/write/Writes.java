@@ -100,6 +100,7 @@ public final class Writes {
     private final Job job;
     private long bytes;
     private long displaced;
+    private boolean hasPassedPauses;
     private Window.@Nullable Place place;
     private @Nullable List<Long> closed;
 
@@ -197,7 +198,7 @@ public final class Writes {
         refuse(Outcome.NOT_SERVING);
         return;
       }
-      if (startsToCheckRows()) {
+      if (startsToAwaitPauses() || startsToCheckRows()) {
         return;
       }
       List<ChangeLog.Item> admitted = new ArrayList<>(outcomes.length);
@@ -209,6 +210,25 @@ public final class Writes {
       } else {
         after(log.append(admitted), this::logged);
       }
+    }
+
+    /**
+     * A pause need not hold a write that arrived before it, so pauses in a row cannot starve one.
+     */
+    private boolean startsToAwaitPauses() {
+      CompletableFuture<?> all = null;
+      for (int i = 0; i < outcomes.length && !hasPassedPauses; i++) {
+        Region region = regions.serving(batches.get(i).target());
+        CompletableFuture<?> pause = region == null ? null : region.snapshots().pause();
+        if (pause != null) {
+          all = all == null ? pause : CompletableFuture.allOf(all, pause);
+        }
+      }
+      hasPassedPauses = true;
+      if (all != null) {
+        after(all, _ -> checkVersions(requireNonNull(place)));
+      }
+      return all != null;
     }
 
     /**
@@ -294,6 +314,10 @@ public final class Writes {
     private void logged(Outcome ofAdmitted) {
       for (int i = 0; i < outcomes.length; i++) {
         outcomes[i] = outcomes[i] == Outcome.DONE ? ofAdmitted : outcomes[i];
+        RowConditions met = conditions == null ? null : conditions[i];
+        if (met != null && outcomes[i] == Outcome.DONE) {
+          met.noteInSnapshots();
+        }
       }
       answer();
     }

@@ -1,0 +1,125 @@
+package io.tallow.gateway.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.tallow.gateway.catalog.TableView;
+import io.tallow.gateway.routing.Router;
+import io.tallow.model.TableSchema;
+import io.tallow.sql.api.RowChanges;
+import io.tallow.wire.NodeIdentity;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Route;
+import io.tallow.wire.SnapshotOrder;
+import io.tallow.wire.StorageRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A table's rows at one moment, which its owners keep for one statement (S20).
+ *
+ * <p>With several owners, all first pause the table's writes. Otherwise the snapshot could hold a
+ * write, but lack one that was acknowledged before that write was sent.
+ */
+final class TableSnapshot implements RowChanges.Snapshot {
+  private static final Duration LIMIT = Duration.ofSeconds(1);
+
+  private final Router router;
+  private final RunningStatement statement;
+  private final TableSchema table;
+  private final long id;
+  private final Map<NodeIdentity, List<StorageRequest.Target>> owners;
+
+  private TableSnapshot(Router router, RunningStatement statement, TableSchema table) {
+    this.router = router;
+    this.statement = statement;
+    this.table = table;
+    id = router.loop().random().nextLong() | 1;
+    owners = presentOwners();
+  }
+
+  static CompletableFuture<Optional<RowChanges.Snapshot>> take(
+      Router router, RunningStatement statement, TableSchema table) {
+    var snapshot = new TableSnapshot(router, statement, table);
+    return statement
+        .resume(snapshot.begin())
+        .thenApply(isTaken ->
+            isTaken
+                ? Optional.<RowChanges.Snapshot>of(snapshot)
+                : Optional.<RowChanges.Snapshot>empty())
+        .whenComplete((taken, failure) -> {
+          if (failure != null || taken.isEmpty()) {
+            snapshot.close();
+          }
+        });
+  }
+
+  /** Empty while one of the regions has no owner. */
+  private Map<NodeIdentity, List<StorageRequest.Target>> presentOwners() {
+    TableView view = router.mirror().table(table.id());
+    Map<NodeIdentity, List<StorageRequest.Target>> found = new LinkedHashMap<>();
+    for (Route route : view == null ? List.<Route>of() : view.routes()) {
+      NodeIdentity owner = route.owner();
+      if (owner == null) {
+        return Map.of();
+      }
+      found
+          .computeIfAbsent(owner, _ -> new ArrayList<>())
+          .add(
+              new StorageRequest.Target(
+                  route.regionId(), route.epoch(), table.id(), table.version()));
+    }
+    return found;
+  }
+
+  private CompletableFuture<Boolean> begin() {
+    if (owners.size() <= 1) {
+      return owners.isEmpty() ? completedFuture(false) : order(SnapshotOrder.Action.TAKE, LIMIT);
+    }
+    return order(SnapshotOrder.Action.PAUSE, SnapshotOrder.LONGEST_PAUSE)
+        .thenCompose(arePaused ->
+            arePaused ? order(SnapshotOrder.Action.TAKE_PAUSED, LIMIT) : completedFuture(false));
+  }
+
+  /** Gives whether all owners have followed it. */
+  private CompletableFuture<Boolean> order(SnapshotOrder.Action action, Duration limit) {
+    CompletableFuture<Boolean> all = completedFuture(true);
+    for (var owner : owners.entrySet()) {
+      var order = new SnapshotOrder(id, action, owner.getValue(), statement.job().tenant());
+      all =
+          router
+              .call(owner.getKey().address(), new RegionRequest.ReportLoad(false, order), limit)
+              .handle((reply, failure) -> failure == null && reply.followedOrder())
+              .thenCombine(all, Boolean::logicalAnd);
+    }
+    return all;
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public void setRead(boolean isRead) {
+    statement.readSnapshot(table, isRead ? id : 0);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasSameOwners() {
+    statement.renewPatience();
+    return statement
+        .await(router.mirror().confirmed())
+        .thenApply(_ -> owners.equals(presentOwners()));
+  }
+
+  @Override
+  public void close() {
+    setRead(false);
+    var _ = order(SnapshotOrder.Action.DROP, LIMIT);
+  }
+}

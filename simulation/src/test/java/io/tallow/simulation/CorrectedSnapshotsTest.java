@@ -1,0 +1,171 @@
+package io.tallow.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A correction that reads other rows gives what some order of it and the other clients gives. */
+final class CorrectedSnapshotsTest extends SqlStage {
+  private static final String LATEST =
+      "(SELECT farm, max(time) AS latest FROM t GROUP BY 1) l WHERE l.farm = t.farm";
+
+  @BeforeEach
+  void createTables() {
+    run(
+        "CREATE TABLE farms (name TEXT PRIMARY KEY, cap BIGINT)",
+        "CREATE TABLE t (time TIMESTAMPTZ, farm TEXT, kw BIGINT, mark BIGINT, PRIMARY KEY (farm, time)) WITH (regions = 12)",
+        "INSERT INTO farms SELECT 'f' || g, 100 FROM generate_series(0, 39) g",
+        "INSERT INTO t SELECT to_timestamp(0), name, 800, 0 FROM farms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET kw = least(kw, cap) FROM farms WHERE name = farm",
+        "UPDATE t SET kw = least(kw, (SELECT max(cap) FROM farms))",
+        "INSERT INTO t SELECT to_timestamp(0), name, cap, 0 FROM farms ON CONFLICT (farm, time) DO UPDATE SET kw = least(t.kw, EXCLUDED.kw)",
+        "INSERT INTO t VALUES (to_timestamp(0), 'f0', 0, 0) ON CONFLICT (farm, time) DO UPDATE SET kw = least(t.kw, (SELECT max(cap) FROM farms))"
+      })
+  void aResentRowIsNotCutToAnOlderCap(String statement) {
+    overtake(
+        statement,
+        "INSERT INTO farms VALUES ('f0', 500)",
+        "INSERT INTO t VALUES (to_timestamp(0), 'f0', 800, 0)");
+    assertThat(count("t WHERE farm = 'f0' AND kw IN (500, 800)")).isOne();
+  }
+
+  @Test
+  void aRowThatWasWrittenAfterItCeasedToBeTheLatestIsNotMarked() {
+    run(
+        "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS hour, farm, sum(mark) AS n FROM t GROUP BY 1, 2");
+    var answer =
+        client.sql(DATABASE, "UPDATE t SET mark = 1 FROM " + LATEST + " AND time = latest");
+    for (int turn = 1; turn <= 300 && !answer.isDone(); turn++) {
+      run(rowsAt(turn), rowsAt(turn - 1));
+    }
+    assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
+    assertThat(count("t, " + LATEST + " AND time < latest AND mark = 1")).isZero();
+    assertThat(count("v WHERE n > 0")).isEqualTo(count("t WHERE mark = 1"));
+  }
+
+  @Test
+  void theLatestRowsAreUpdatedHoweverFastOthersFollow() {
+    var answer =
+        client.sql(DATABASE, "UPDATE t SET mark = 1 FROM " + LATEST + " AND time = latest");
+    for (int turn = 1; turn <= 3000 && !answer.isDone(); turn++) {
+      var _ = client.write(DATABASE, "t,farm=f0 kw=1i " + turn);
+      stage.world.runFor(Duration.ofNanos(300_000));
+    }
+    assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
+    assertThat(rows("SELECT count(*), count(DISTINCT farm) FROM t WHERE mark = 1"))
+        .hasToString("[[40, 40]]");
+  }
+
+  @Test
+  void aRowIsNeverReadWithoutItsParentOnAnotherOwner() {
+    run("CREATE TABLE chain (id BIGINT PRIMARY KEY, parent BIGINT) WITH (regions = 12)");
+    boolean[] isOver = {false};
+    List<CompletableFuture<Long>> chains =
+        LongStream.range(0, 20).mapToObj(n -> extend(n << 20, n << 20, isOver)).toList();
+    for (int i = 0; i < 10; i++) {
+      assertThat(rows("DELETE FROM chain WHERE parent NOT IN (SELECT id FROM chain) RETURNING id"))
+          .isEmpty();
+    }
+    isOver[0] = true;
+    assertThat(chains.stream().mapToLong(stage::await).sum()).isEqualTo(count("chain"));
+  }
+
+  private CompletableFuture<Long> extend(long id, long parent, boolean[] isOver) {
+    return client
+        .sql(DATABASE, "INSERT INTO chain VALUES (%d, %d)".formatted(id, parent))
+        .thenCompose(_ ->
+            isOver[0] ? completedFuture(0L) : extend(/* id= */ id + 1, /* parent= */ id, isOver))
+        .thenApply(later -> later + 1);
+  }
+
+  @Test
+  void aLaterWriteKeepsOnlyItsOwnFieldsOfADeletedRow() {
+    overtake(
+        "DELETE FROM t WHERE farm IN (SELECT name FROM farms)",
+        "INSERT INTO t (time, farm, mark) VALUES (to_timestamp(0), 'f0', 7)");
+    assertThat(rows("SELECT kw, mark FROM t")).hasToString("[[null, 7]]");
+    awaitUpkeep();
+    assertThat(rows("SELECT kw, mark FROM t")).hasToString("[[null, 7]]");
+  }
+
+  @Test
+  void aWriteThatReliedOnADeletedRowGoesWithIt() {
+    run("ALTER TABLE t ALTER kw SET NOT NULL");
+    overtake(
+        "DELETE FROM t WHERE farm IN (SELECT name FROM farms)",
+        "INSERT INTO t (time, farm, mark) VALUES (to_timestamp(0), 'f0', 7)");
+    assertThat(count("t")).isZero();
+  }
+
+  @Test
+  void aLaterNullIsNotFilledFromAnOlderCap() {
+    run("UPDATE t SET mark = NULL");
+    overtake(
+        "UPDATE t SET mark = cap FROM farms WHERE name = farm",
+        "INSERT INTO farms VALUES ('f0', 500)",
+        "INSERT INTO t VALUES (to_timestamp(0), 'f0', 800, NULL) ON CONFLICT (farm, time) DO UPDATE SET kw = EXCLUDED.kw, mark = EXCLUDED.mark");
+    assertThat(count("t WHERE farm = 'f0' AND mark = 100")).isZero();
+  }
+
+  @Test
+  void noIncrementIsLostBesideAStreamOfOthers() {
+    var answer = client.sql(DATABASE, "UPDATE t SET mark = mark + (SELECT max(cap) FROM farms)");
+    Deque<CompletableFuture<TextClient.Answer>> others = new ArrayDeque<>();
+    int sent = 0;
+    for (; sent < 60 && !answer.isDone(); sent++) {
+      others.add(client.sql(DATABASE, "UPDATE t SET mark = mark + 1"));
+      if (others.size() > 2) {
+        assertThat(stage.await(others.remove()).error()).isEmpty();
+      }
+    }
+    assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
+    others.forEach(stage::await);
+    assertThat(count("t WHERE mark = " + (100 + sent))).isEqualTo(40);
+  }
+
+  @Test
+  void statementsThatReadEachOthersRowsRunOneAfterAnother() {
+    IntStream.range(0, 6)
+        .mapToObj(n ->
+            client.sql(
+                DATABASE,
+                "UPDATE t SET mark = 1 WHERE farm = 'f%d' AND (SELECT sum(mark) FROM t) < 2"
+                    .formatted(n)))
+        .toList()
+        .forEach(answer -> assertThat(stage.await(answer).error()).isEmpty());
+    assertThat(count("t WHERE mark = 1")).isEqualTo(2);
+  }
+
+  private static String rowsAt(int second) {
+    return IntStream.range(0, 40)
+        .mapToObj(farm -> "(to_timestamp(%d), 'f%d', 0)".formatted(second, farm))
+        .collect(Collectors.joining(", ", "INSERT INTO t (time, farm, mark) VALUES ", ""));
+  }
+
+  /** Runs some writes after a statement has read its rows, and before they are staged. */
+  private void overtake(String statement, String... writes) {
+    stage.hold("plan", true);
+    var answer = client.sql(DATABASE, statement);
+    stage.world.runFor(Duration.ofMillis(300));
+    run(writes);
+    stage.hold("plan", false);
+    assertThat(stage.await(answer).error()).isEmpty();
+  }
+}

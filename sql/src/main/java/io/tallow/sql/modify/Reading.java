@@ -1,0 +1,18 @@
+package io.tallow.sql.modify;
+
+import io.tallow.model.TableSchema;
+import io.tallow.model.scan.Correction;
+import java.util.concurrent.CompletableFuture;
+
+/** An UPDATE, a DELETE or an upsert, bound to the rows as they are at one time. */
+interface Reading {
+  TableSchema table();
+
+  /** Whether a subquery, a join or the source of its rows reads the table that it changes. */
+  boolean readsOwnTable();
+
+  /**
+   * Whether it would do the same to each stored row that an earlier reading's correction changes.
+   */
+  CompletableFuture<Boolean> confirms(Correction staged);
+}

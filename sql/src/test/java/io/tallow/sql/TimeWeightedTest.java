@@ -168,7 +168,7 @@ class TimeWeightedTest {
           (SELECT f.time, h.power FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s @ no plain end
           (SELECT time, (SELECT power FROM fleet WHERE time = f.time AND time < END) AS power FROM fleet f) s @ no plain end
           (SELECT * FROM fleet ORDER BY time LIMIT 2) s @ no plain end
-          fleet WHERE case WHEN power >= 0 THEN time end < END @ no plain end
+          fleet WHERE case WHEN power >= 0 THEN time end < END @ time >= start
           (SELECT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
           (SELECT DISTINCT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
           (SELECT case WHEN time < END THEN time end AS time, power FROM fleet) s @ FILTER or CASE

@@ -182,6 +182,18 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @Test
+  void aLoneBoundDoesNotWidenTheRangeToFill() throws SQLException {
+    for (String source : new String[] {"(VALUES (1), (2)) d JOIN fleet ON " + HOUR, "one_hour"}) {
+      String query =
+          "WITH one_hour AS (SELECT * FROM fleet WHERE %s) SELECT count(*) FROM (SELECT time_bucket_gapfill('10 minutes', time) FROM %s WHERE %%s GROUP BY 1) filled"
+              .formatted(HOUR, source);
+      expect(query.formatted("time <= '2026-01-02'"), "[[6]]");
+      expect(query.formatted("time >= '2026-01-01'"), "[[6]]");
+      expect(query.formatted("time < '2026-01-01 10:40Z'"), "[[4]]");
+    }
+  }
+
+  @Test
   void aBoundKeepsItsNanoseconds() throws SQLException {
     String query =
         "SELECT round(1000 * integral(1, time, INTERVAL '1 microsecond', 'locf'))::int FROM fleet WHERE turbine = 't2'"

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +31,7 @@ class WrappedQueriesTest extends InDatabase {
   private static final Instant START = Instant.parse("2025-01-06T00:00:00Z");
   private static final long SEED = Long.getLong("tallow.seed", 8);
   private static final int QUERIES = Integer.getInteger("tallow.queries", 240);
-  private static final Pattern RANGE = Pattern.compile("RANGE(?:\\((.*?)\\))?");
+  private static final Pattern RANGE = Pattern.compile("(?:PLAIN_)?RANGE(?:\\((.*?)\\))?");
   private static final String HALF_HOUR = "time_bucket_gapfill('30 minutes', time, %s, %s)";
   private static final String STATES =
       "INSERT INTO states VALUES (0, 'off'), (1, 'idle'), (2, 'on')";
@@ -37,7 +39,8 @@ class WrappedQueriesTest extends InDatabase {
 
   /**
    * Gives the fleet's rows, later by some minutes. RANGE stands for conditions on the fleet's time,
-   * and RANGE(x) for the same conditions on x.
+   * and RANGE(x) for the same conditions on x. RANGE(x, y) starts on x and ends on y. A PLAIN_RANGE
+   * has no subqueries.
    *
    * @param hidesRange whether a time-weighted aggregate may refuse it, though never get it wrong
    */
@@ -50,6 +53,11 @@ class WrappedQueriesTest extends InDatabase {
       return new Source(sql, 0, true);
     }
   }
+
+  /** Only a held value needs its end. Other methods stop at the last sample that the join keeps. */
+  private static final Source BY_PARTNERS_TIME =
+      Source.hidingRange(
+          "SELECT a.* FROM fleet a ASOF JOIN fleet b USING (farm, turbine, time) WHERE RANGE(a.time, b.time) AND a.time < now()");
 
   private static final List<Source> SOURCES =
       List.of(
@@ -87,7 +95,12 @@ class WrappedQueriesTest extends InDatabase {
           Source.hidingRange(
               "SELECT COLUMNS FROM (SELECT DISTINCT *, date_trunc('minute', time) AS minute FROM fleet) d WHERE RANGE(minute)"),
           Source.hidingRange(
-              "SELECT COLUMNS FROM (SELECT *, max(time) OVER (PARTITION BY time) AS same FROM fleet) w WHERE RANGE(same)"));
+              "SELECT COLUMNS FROM (SELECT *, max(time) OVER (PARTITION BY time) AS same FROM fleet) w WHERE RANGE(same)"),
+          new Source(
+              "SELECT a.time, a.farm, a.turbine, b.power, a.status FROM fleet a LEFT JOIN fleet b ON (b.farm, b.turbine, b.time) = (a.farm, a.turbine, date_trunc('minute', a.time)) AND PLAIN_RANGE(b.time) WHERE PLAIN_RANGE(a.time)"),
+          new Source(
+              "SELECT time, farm, turbine, CASE WHEN extract(hour FROM time) BETWEEN 0 AND 5 THEN power WHEN extract(hour FROM time) BETWEEN 6 AND 23 THEN power END AS power, status FROM fleet WHERE RANGE"),
+          BY_PARTNERS_TIME);
 
   private final Random random = new Random(SEED);
   private final MinuteModel model = new MinuteModel(random);
@@ -135,7 +148,7 @@ class WrappedQueriesTest extends InDatabase {
       Source source = SOURCES.get(query % SOURCES.size());
       int from = random.nextInt(MINUTES);
       int to = from + 1 + random.nextInt(200);
-      String method = pick("locf", "linear", "counter");
+      String method = source.equals(BY_PARTNERS_TIME) ? "locf" : pick("locf", "linear", "counter");
       String key = pick("farm", "turbine", "status::text", HALF_HOUR);
       boolean isFiltered = random.nextBoolean();
       boolean isJoined = random.nextBoolean();
@@ -265,7 +278,8 @@ class WrappedQueriesTest extends InDatabase {
                   keepsSilent ? "id" : "farm",
                   fill,
                   place.replace("#", "(SELECT * FROM SOURCE WHERE RANGE) shown"),
-                  range("time", from + source.shift, to + source.shift)),
+                  range("time", from + source.shift, to + source.shift)
+                      + (place.contains("assets") ? pick("", " WHERE time <= now()") : "")),
           null,
           source,
           shownFrom,
@@ -283,10 +297,7 @@ class WrappedQueriesTest extends InDatabase {
         RANGE
             .matcher(
                 source.sql.replace("COLUMNS", COLUMNS).replace("SEAM", at(random.nextInt(MINUTES))))
-            .replaceAll(found ->
-                isRangeInside
-                    ? range(Objects.requireNonNullElse(found.group(1), "time"), from, to)
-                    : "true");
+            .replaceAll(found -> isRangeInside ? spelled(found, from, to) : "true");
     String sql =
         reading(
             input,
@@ -334,7 +345,9 @@ class WrappedQueriesTest extends InDatabase {
         differences.add("%s%nover %s%ngave %s%nfor  %s%n".formatted(sql, input, found, wanted));
       }
     } catch (SQLException failure) {
-      if (!(source.hidesRange && isRangeInside && failure.getMessage().contains("time >= start"))) {
+      if (!(source.hidesRange
+          && isRangeInside
+          && failure.getMessage().matches(".*(time >= start|no plain end).*"))) {
         differences.add("%s%nover %s%nfailed: %s%n".formatted(sql, input, failure.getMessage()));
       }
     }
@@ -375,6 +388,15 @@ class WrappedQueriesTest extends InDatabase {
         + (value instanceof Number number
             ? String.format(Locale.ROOT, "%.4f", number.doubleValue() + 1e-8)
             : null);
+  }
+
+  private String spelled(MatchResult range, int from, int to) {
+    List<String> times =
+        List.of(Objects.requireNonNullElse(range.group(1), "time").split(", ", -1));
+    IntFunction<String> bound =
+        range.group().startsWith("PLAIN") ? WrappedQueriesTest::at : this::bound;
+    return "%s >= %s AND %s < %s"
+        .formatted(times.getFirst(), bound.apply(from), times.getLast(), bound.apply(to));
   }
 
   private String range(String time, int from, int to) {

@@ -164,11 +164,9 @@ final class GapFilling {
         .toList();
   }
 
-  /** Takes each end that the first range lacks from the second. */
+  /** A whole range stands by itself. A lone bound, such as {@code time <= now()}, only narrows. */
   private static TimeRange orElse(TimeRange stated, TimeRange inherited) {
-    return new TimeRange(
-        stated.first() == Long.MIN_VALUE ? inherited.first() : stated.first(),
-        stated.last() == Long.MAX_VALUE ? inherited.last() : stated.last());
+    return isBounded(stated) ? stated : stated.intersect(inherited);
   }
 
   private static TimeRange rangeOf(List<Expression> conditions, Expression time) {

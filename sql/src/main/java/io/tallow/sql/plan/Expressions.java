@@ -119,6 +119,15 @@ public final class Expressions {
     return false;
   }
 
+  /** All parts of an expression, each after its own parts. */
+  static List<Expression> parts(Expression whole) {
+    List<Expression> parts = new ArrayList<>(List.of(whole));
+    for (int next = 0; next < parts.size(); next++) {
+      parts.addAll(parts.get(next).children());
+    }
+    return parts.reversed();
+  }
+
   public static boolean contains(Expression whole, Expression part) {
     return whole.equals(part) || whole.children().stream().anyMatch(each -> contains(each, part));
   }

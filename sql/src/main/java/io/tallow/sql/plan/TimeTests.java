@@ -7,6 +7,7 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells the tests that pick stretches of time from those that pick samples by their values. A test
  * may reach the time through a column that a subquery has computed, as in {@code WHERE day = ...},
- * so this knows which columns follow from the time.
+ * so this knows which columns follow from the time. Whatever reads the time depends on it, except a
+ * distance to another time of the row, such as {@code received - time}.
  */
 final class TimeTests {
   private enum Origin {
@@ -28,19 +30,38 @@ final class TimeTests {
     OTHER_ROWS
   }
 
+  private static final Set<Operation> DISTANCES =
+      EnumSet.of(Operation.NOT_EQUAL, Operation.SUBTRACT, Operation.DAYS_BETWEEN, Operation.AGE);
+
+  private final Node rows;
+  private final Set<Column> times;
   private final Predicate<Column> isOfSample;
+  private final KnownRange range;
   private final Map<Column, Origin> origins = new HashMap<>();
 
   /** The columns that a test of the time turns to null. */
   private final Set<Column> blanked = new HashSet<>();
 
+  /** Nested tests for null would otherwise be judged again at each level. */
+  private final Map<Expression, Boolean> blanking = new HashMap<>();
+
   /** The columns that count rows in the order of time, each with whether it starts at the last. */
   private final Map<Column, Boolean> ranks = new HashMap<>();
 
-  TimeTests(Node rows, Set<Column> times, Predicate<Column> isOfSample) {
+  TimeTests(Node rows, Set<Column> times, Predicate<Column> isOfSample, KnownRange range) {
+    this.rows = rows;
+    this.times = times;
     this.isOfSample = isOfSample;
+    this.range = range;
     times.forEach(time -> origins.put(time, Origin.OWN));
-    trace(rows);
+    if (!times.isEmpty()) {
+      trace(rows);
+    }
+  }
+
+  /** The tests of these times too, for only the rows in a range. */
+  TimeTests with(Set<Column> others, KnownRange known) {
+    return new TimeTests(rows, Set.copyOf(Expressions.concat(times, others)), isOfSample, known);
   }
 
   private void trace(Node node) {
@@ -81,7 +102,7 @@ final class TimeTests {
   }
 
   private void define(Column column, Expression value) {
-    if (isOfTimeAlone(value) || picksTimes(value)) {
+    if (dependsOnTime(range.within(value))) {
       origins.putIfAbsent(column, readsOtherRows(value) ? Origin.OTHER_ROWS : Origin.OWN);
     }
     if (blanks(value)) {
@@ -94,8 +115,8 @@ final class TimeTests {
 
   private void defineOverRows(Column column, List<Expression> inputs) {
     if (!inputs.isEmpty()
-        && inputs.getFirst().type() == column.type()
-        && isOfTimeAlone(inputs.getFirst())) {
+        && (inputs.getFirst().type() == column.type() || !isMoment(inputs.getFirst()))
+        && dependsOnTime(range.within(inputs.getFirst()))) {
       origins.putIfAbsent(column, Origin.OTHER_ROWS);
     }
   }
@@ -123,66 +144,50 @@ final class TimeTests {
     return Expressions.reads(value, column -> origins.get(column) == Origin.OTHER_ROWS);
   }
 
-  /** Not so a distance to another time, such as {@code received - time} or {@code time - lag}. */
-  private boolean isOfTimeAlone(Expression value) {
-    return readsTime(value)
-        && !Expressions.reads(value, each -> !origins.containsKey(each) && isOfSample.test(each))
-        && !(readsOtherRows(value)
-            && Expressions.columns(List.of(value)).stream().filter(origins::containsKey).count()
-                > 1);
+  /** Whether a value may tell when its row is from. */
+  boolean dependsOnTime(Expression value) {
+    return switch (value) {
+      case Column column -> origins.containsKey(column);
+      case Expression.Call call when call.operation() == Operation.IS_NULL ->
+          blanks(call.argument(0));
+      case Expression.Call call when isDistance(call) ->
+          call.arguments().stream().anyMatch(this::hasTestOfTime);
+      default -> value.children().stream().anyMatch(this::dependsOnTime);
+    };
   }
 
-  /** Whether a test anywhere in an expression asks when a row is from. */
-  boolean picksTimes(Expression value) {
-    return innermost(value, origins::containsKey).stream().anyMatch(this::decidesByTime);
+  private boolean hasTestOfTime(Expression value) {
+    return value.type() == ValueType.BOOLEAN
+        ? dependsOnTime(value)
+        : value.children().stream().anyMatch(this::hasTestOfTime);
   }
 
-  /** Whether a condition is such a test, or joins one to others. */
-  private boolean decidesByTime(Expression condition) {
-    Expression nullable = Expressions.operandOf(Operation.IS_NULL, condition);
-    if (nullable != null) {
-      return blanks(nullable);
-    }
-    List<Expression> parts = conditionsIn(condition);
-    return parts.isEmpty()
-        ? isOfTimeAlone(condition)
-        : parts.stream().anyMatch(this::decidesByTime);
+  private boolean isDistance(Expression.Call call) {
+    return (DISTANCES.contains(call.operation()) || Comparison.of(call) != null)
+        && call.arguments().size() > 1
+        && (isMeasuredFrom(call.argument(0), call.argument(1))
+            || isMeasuredFrom(call.argument(1), call.argument(0)));
   }
 
-  private static List<Expression> conditionsIn(Expression value) {
-    return value.children().stream().filter(each -> each.type() == ValueType.BOOLEAN).toList();
+  /** Whether the other operand moves along with the time: a field, or the time of another row. */
+  private boolean isMeasuredFrom(Expression time, Expression other) {
+    return readsTime(time)
+        && (readsOtherRows(other)
+            || Expressions.reads(
+                other, each -> !origins.containsKey(each) && isOfSample.test(each)));
   }
 
-  /** Whether a value is null at some times because of a test of the time, as under a FILTER. */
+  /** Whether the time may decide that a value is null, as it does under a FILTER on the time. */
   boolean blanks(Expression value) {
-    if (!(value instanceof Expression.Call(Operation operation, var arguments, _))) {
-      return blanked.contains(value) || value.children().stream().anyMatch(this::blanks);
+    Boolean known = blanking.get(value);
+    if (known == null) {
+      known =
+          Expressions.reads(value, each -> origins.containsKey(each) || blanked.contains(each))
+              && range.mayHold(
+                  new Blanks(blanked::contains, this::dependsOnTime).of(range.within(value)));
+      blanking.put(value, known);
     }
-    if (operation == Operation.COALESCE) {
-      return blanks(arguments.getLast());
-    }
-    return arguments.stream().anyMatch(this::blanks)
-        || (operation == Operation.CASE
-            && mayGiveNull(value)
-            && conditionsIn(value).stream().anyMatch(this::decidesByTime));
-  }
-
-  private static boolean mayGiveNull(Expression value) {
-    return value.equals(Constant.nullOf(value.type()))
-        || (value instanceof Expression.Call call
-            && call.operation() == Operation.CASE
-            && reachable(call).stream().anyMatch(TimeTests::mayGiveNull));
-  }
-
-  /** The arguments of a CASE, without an ELSE that no value reaches. */
-  private static List<Expression> reachable(Expression.Call choice) {
-    List<Expression> conditions = new ArrayList<>();
-    for (int i = 0; i + 1 < choice.arguments().size(); i += 2) {
-      conditions.add(choice.argument(i));
-    }
-    return Cases.coverAll(conditions)
-        ? choice.arguments().subList(0, 2 * conditions.size())
-        : choice.arguments();
+    return known;
   }
 
   /** Whether a condition may hide all later samples, by their rank or by another of their times. */
@@ -201,11 +206,7 @@ final class TimeTests {
                     && test.children().stream().allMatch(TimeTests::isMoment)
                     && test.children().stream()
                         .anyMatch(
-                            each -> !readsTime(each) && !Expressions.reads(each, goesWithSample)))
-        || (written != null
-            && isMoment(written.left())
-            && readsTime(written.left())
-            && written.right() instanceof Constant);
+                            each -> !readsTime(each) && !Expressions.reads(each, goesWithSample)));
   }
 
   static boolean isMoment(Expression value) {
@@ -220,7 +221,7 @@ final class TimeTests {
     return tests;
   }
 
-  private static List<Expression> innermost(Expression value, Predicate<Column> read) {
+  static List<Expression> innermost(Expression value, Predicate<Column> read) {
     List<Expression> tests = new ArrayList<>();
     value.children().forEach(each -> tests.addAll(innermost(each, read)));
     return tests.isEmpty() && value.type() == ValueType.BOOLEAN && Expressions.reads(value, read)

@@ -6,6 +6,8 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.HiddenTimes.Effect;
+import io.tallow.sql.plan.HiddenTimes.Lookup;
 import io.tallow.sql.plan.Node.Edge;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A condition on the time must never just hide samples, since the values next to them would be
  * held in their place. So the time is followed down to its table, and each condition on that way
- * that reads it either gives a {@link Bound} or is refused.
+ * that reads it either gives a {@link Bound} or is refused. {@link HiddenTimes} judges the tests in
+ * joined rows and in the aggregates' values.
  */
 final class WeighedRange {
   /** What lies between a condition and the aggregate. Each is further than the one before. */
@@ -68,9 +72,9 @@ final class WeighedRange {
   /** What is joined to the rows, each with whether it is a scalar subquery. */
   private final IdentityHashMap<Node, Boolean> partners = new IdentityHashMap<>();
 
-  /** Joins that add columns to the rows with the time, from rows that have no part in it. */
-  private final List<Map.Entry<Node.Join, Depth>> lookups = new ArrayList<>();
-
+  private final List<Lookup> lookups = new ArrayList<>();
+  private final IdentityHashMap<Lookup, Effect> effects = new IdentityHashMap<>();
+  private final List<WeighedRange> ofBranches = new ArrayList<>();
   private final List<Node.Top> limits = new ArrayList<>();
 
   /** Columns that go with the time but give no bounds, such as those inside a union. */
@@ -80,18 +84,25 @@ final class WeighedRange {
   private final Set<Column> ofUnionsInParts = new HashSet<>();
   private final List<Bound> bounds = new ArrayList<>();
 
-  /** The columns whose null makes a value of the aggregates null. */
-  private final Set<Column> needed = new HashSet<>();
+  /** A row at which one of these is null is no sample. */
+  private final List<Expression> values;
 
-  private final List<TimeCondition> partnerLimits = new ArrayList<>();
-  private final Set<Expression> repeated = new HashSet<>();
+  /** The conditions that give no bound, and join no time to another. */
+  private final Map<Expression, Depth> others = new LinkedHashMap<>();
+
+  /** The conditions that look up partners by a function of the time. */
+  private final List<Expression> keys = new ArrayList<>();
+
+  private final Map<Expression, Expression> checked = new HashMap<>();
+  private Set<Expression> repeated = Set.of();
   private boolean endsEarly;
   private boolean hasOuterJoin;
   private boolean hidesRows;
   private boolean endsUnevenly;
 
-  private WeighedRange(Node rows, Set<Column> used) {
+  private WeighedRange(Node rows, List<Expression> values, Set<Column> used) {
     this.rows = rows;
+    this.values = values;
     this.used = used;
   }
 
@@ -102,14 +113,14 @@ final class WeighedRange {
    * @param used the columns that the aggregates and their keys read
    */
   static WeighedRange of(Node rows, Expression time, List<Expression> inputs, Set<Column> used) {
-    WeighedRange range = new WeighedRange(rows, used);
-    inputs.forEach(range::need);
+    WeighedRange range = new WeighedRange(rows, inputs, used);
     range.addReading(time, edge -> edge);
-    TimeTests tests = range.read(Depth.OPEN);
-    if (inputs.stream().map(range::withinRange).anyMatch(tests::blanks)) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate whose FILTER or CASE leaves out samples by their time (write the range in WHERE, or group by the time)");
-    }
+    range.read(Depth.OPEN);
+    HiddenTimes hidden = range.hiddenTimes(List.of());
+    inputs.forEach(each -> range.checked.put(each, hidden.checked(each, each.equals(time))));
+    range.repeated = hidden.repeated();
+    range.endsEarly = hidden.endsEarly();
+    range.hidesRows |= hidden.mayRunOut();
     return range;
   }
 
@@ -124,6 +135,11 @@ final class WeighedRange {
 
   List<Bound> bounds() {
     return bounds;
+  }
+
+  /** An input of an aggregate, without a FILTER that only repeats the range. */
+  Expression withoutRepeats(Expression input) {
+    return checked.getOrDefault(input, input);
   }
 
   boolean readsTime(Expression value) {
@@ -145,7 +161,7 @@ final class WeighedRange {
     return hidesRows;
   }
 
-  /** Whether a joined value is missing from some time on, though the range goes further. */
+  /** Whether a test hides the samples from some time on, though the range goes further. */
   boolean endsEarly() {
     return endsEarly;
   }
@@ -191,20 +207,19 @@ final class WeighedRange {
             && isOneRow(Nodes.inputs(node).getFirst()));
   }
 
-  private void need(Expression value) {
-    if (value instanceof Column column) {
-      needed.add(column);
-    } else if (value instanceof Expression.Call call && call.operation() == Operation.COALESCE) {
-      need(call.arguments().getLast());
-    } else if (Expressions.operandOf(Operation.IS_NULL, value) == null) {
-      boolean isCase = value instanceof Expression.Call call && call.operation() == Operation.CASE;
-      value.children().stream()
-          .filter(each ->
-              !isCase
-                  || each.type() == value.type()
-                  || value.children().contains(Constant.nullOf(value.type())))
-          .forEach(this::need);
-    }
+  /** Whether these columns, or their nulls, may turn one of the values to null. */
+  private boolean needs(Predicate<Column> wanted) {
+    Set<Column> made = new HashSet<>();
+    Predicate<Column> follows = wanted.or(made::contains);
+    Blanks blanks = new Blanks(follows, value -> Expressions.reads(value, follows));
+    Nodes.forEachSource(
+        rows,
+        (column, value) -> {
+          if (Expressions.reads(value, follows)) {
+            made.add(column);
+          }
+        });
+    return values.stream().map(blanks::of).anyMatch(KnownRange.ALL::mayHold);
   }
 
   private void addReading(Expression value, Reading reading) {
@@ -257,6 +272,7 @@ final class WeighedRange {
       partners.clear();
       bounds.clear();
       lookups.clear();
+      ofBranches.clear();
       walk(rows, depth);
     } while (links.size() > known);
     TimeTests tests = checkLookups();
@@ -273,11 +289,19 @@ final class WeighedRange {
         classify(condition, condition, at, tests);
       }
     });
-    if (!partnerLimits.stream().allMatch(this::repeatsRange)) {
-      throw unclearRange();
-    }
-    checkJoinedValues();
     return tests;
+  }
+
+  /** This comes last, since a branch of a union may rely on the bounds around it. */
+  private HiddenTimes hiddenTimes(List<Bound> around) {
+    List<Bound> all = Expressions.concat(around, bounds);
+    HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all);
+    ofBranches.forEach(branch -> hidden.include(branch.hiddenTimes(all)));
+    for (Lookup lookup : lookups.reversed()) {
+      hidden.checkLookup(lookup, effects.getOrDefault(lookup, Effect.NONE), keys);
+    }
+    hidden.checkConditions(others);
+    return hidden;
   }
 
   private boolean hasTime(Node node) {
@@ -357,59 +381,66 @@ final class WeighedRange {
           !isOnRight
               && !isOneRow(join.right())
               && !TimeTests.innermost(join.right(), times::contains).isEmpty();
-      if (kind == Node.Kind.INNER && !isOnRight) {
-        lookups.add(Map.entry(join.with(join.left(), join.right(), List.of()), depth));
+      if (!isOnRight || !hasTime(join.left())) {
+        Node.Side side = isOnRight ? Node.Side.RIGHT : Node.Side.LEFT;
+        boolean isFull = kind == Node.Kind.FULL;
+        Node.Join turned =
+            Node.Join.of(
+                isFull ? kind : Node.Kind.INNER,
+                join.side(side),
+                join.side(side.other()),
+                isFull ? join.conditions() : List.of());
+        lookups.add(new Lookup(turned, inner));
       }
       walk(join.left(), inner);
       walk(join.right(), inner);
       return;
     }
     partners.put(join.right(), kind == Node.Kind.SINGLE);
-    lookups.add(Map.entry(join, depth));
+    lookups.add(new Lookup(join, depth));
     walk(join.left(), depth);
   }
 
   private TimeTests timeTests() {
-    return new TimeTests(rows, Set.copyOf(Expressions.concat(times, otherTimes)), this::isOfSample);
+    return new TimeTests(
+        rows, Set.copyOf(Expressions.concat(times, otherTimes)), this::isOfSample, KnownRange.ALL);
   }
 
   /** An outer join or a subquery hides no row until a condition asks what it has found. */
   private TimeTests checkLookups() {
     TimeTests tests = timeTests();
     Set<Column> tested = Nodes.withSources(Expressions.columns(conditions.keySet()), rows);
-    for (var each : lookups) {
-      Node.Join join = each.getKey();
+    for (Lookup lookup : lookups) {
+      Node.Join join = lookup.join();
       Set<Column> asked = new HashSet<>(tested);
-      asked.removeIf(Nodes.of(join).negate().or(Nodes.of(join.left())));
+      asked.removeIf(column -> !lookup.adds(column));
       boolean alwaysFinds = join.right() instanceof Node.Group group && group.keys().isEmpty();
-      if (!asked.isEmpty() || (join.kind() == Node.Kind.INNER && !alwaysFinds)) {
+      boolean drops = !asked.isEmpty() || (join.kind() == Node.Kind.INNER && !alwaysFinds);
+      if (!drops && !needs(lookup::adds)) {
+        continue;
+      }
+      Operation absence = join.kind().showsRight() ? Operation.IS_NULL : Operation.NOT;
+      boolean excludes =
+          asked.stream().anyMatch(each -> conditions.containsKey(Expressions.test(absence, each)));
+      effects.put(lookup, excludes ? Effect.EXCLUDES : Effect.NEEDS_PARTNER);
+      if (drops || !join.kind().showsRight()) {
         TimeTests.innermost(join.with(Node.Side.LEFT, Node.ONE_ROW), tests::readsTime)
-            .forEach(test -> checkLookup(join, test, asked, each.getValue()));
+            .forEach(test -> checkLookup(lookup, test, asked));
       }
     }
     return lookups.isEmpty() ? tests : timeTests();
   }
 
   /** A lookup may match samples one by one, but may not pick stretches of time. */
-  private void checkLookup(Node.Join join, Expression test, Set<Column> asked, Depth depth) {
-    Operation absence = join.kind().showsRight() ? Operation.IS_NULL : Operation.NOT;
-    boolean excludes =
-        asked.stream().anyMatch(each -> conditions.containsKey(Expressions.test(absence, each)));
+  private void checkLookup(Lookup lookup, Expression test, Set<Column> asked) {
+    Node.Join join = lookup.join();
+    Depth depth = lookup.depth();
+    boolean excludes = effects.get(lookup) == Effect.EXCLUDES;
     Column other = partnerIn(test);
     Comparison written = Comparison.of(test);
     if (other != null && (excludes || join.kind().showsRight() || isStored(join.right(), other))) {
-      hidesRows |= !excludes;
       otherTimes.add(other);
-      for (TimeCondition limit : limitsOf(join, test)) {
-        if (depth == Depth.GROUPED) {
-          hidesRows = true;
-        } else {
-          partnerLimits.add(limit);
-          if (!excludes && depth != Depth.LIMITED) {
-            repeated.add(limit.condition());
-          }
-        }
-      }
+      effects.replace(lookup, Effect.NEEDS_PARTNER, Effect.PICKS);
     } else if (!join.kind().showsRight()) {
       refuseUnlessGrouped(depth);
     } else if (join.kind() == Node.Kind.LEFT && join.conditions().contains(test)) {
@@ -421,54 +452,6 @@ final class WeighedRange {
       Comparison reach = Comparison.across(test, times::contains);
       hidesRows |= reach == null || reach.isBelow();
     }
-  }
-
-  /** A row is no sample if its value needs a partner that a lookup by time did not find. */
-  private void checkJoinedValues() {
-    Set<Column> sources = Nodes.withSources(needed, rows);
-    for (var each : lookups) {
-      Node.Join join = each.getKey();
-      if (join.kind() == Node.Kind.INNER || sources.stream().noneMatch(Nodes.of(join.right()))) {
-        continue;
-      }
-      for (Expression test :
-          TimeTests.innermost(join.with(Node.Side.LEFT, Node.ONE_ROW), times::contains)) {
-        Comparison reach = Comparison.across(test, times::contains);
-        hidesRows |=
-            reach != null
-                && TimeTests.isMoment(reach.left())
-                && (reach.isEquality() || reach.isBelow());
-        for (TimeCondition limit : limitsOf(join, test)) {
-          if (!repeatsRange(limit)) {
-            endsEarly |= limit.mayEndSeries() && each.getValue() != Depth.GROUPED;
-          } else if (each.getValue().compareTo(Depth.LIMITED) < 0) {
-            repeated.add(limit.condition());
-          }
-        }
-      }
-    }
-  }
-
-  private List<TimeCondition> limitsOf(Node.Join join, Expression match) {
-    Column other = partnerIn(match);
-    Comparison same = Comparison.across(match, times::contains);
-    Reading reading = same == null ? null : readings.get(same.left());
-    return other == null || reading == null ? List.of() : TimeCondition.in(join, other, reading);
-  }
-
-  /** The value without those tests of the time that the whole range passes. */
-  private Expression withinRange(Expression value) {
-    for (var each : readings.entrySet()) {
-      if (repeatsRange(TimeCondition.of(value, each.getKey(), each.getValue()))) {
-        return Constant.TRUE;
-      }
-    }
-    return value.mapChildren(this::withinRange);
-  }
-
-  private boolean repeatsRange(TimeCondition limit) {
-    return bounds.stream()
-        .anyMatch(each -> each.depth() != Depth.GROUPED && limit.followsFrom(each.edge()));
   }
 
   /** The column that a condition makes equal to the time itself. */
@@ -560,16 +543,27 @@ final class WeighedRange {
         && tests.readsTime(test)
         && looksUp(turned.right())) {
       hidesRows = true;
-    } else if (tests.picksTimes(test)) {
+      keys.add(test);
+    } else if (tests.dependsOnTime(test)) {
       refuseUnlessGrouped(depth);
+      if (Expressions.reads(test, this::isOfJoinedRow)) {
+        keys.add(test);
+      } else {
+        others.put(test, depth);
+      }
     } else {
+      others.put(test, depth);
       hidesRows |= tests.mayEndSeries(test, each -> isOfSample(each) || isLookedUpByTime(each));
     }
   }
 
+  private boolean isOfJoinedRow(Column column) {
+    return scalarWith(column) == null && lookups.stream().anyMatch(each -> each.adds(column));
+  }
+
   private boolean isLookedUpByTime(Column column) {
     return lookups.stream()
-        .map(each -> each.getKey().with(Node.Side.LEFT, Node.ONE_ROW))
+        .map(each -> each.join().with(Node.Side.LEFT, Node.ONE_ROW))
         .anyMatch(join ->
             Nodes.provides(join, column)
                 && Nodes.referenced(join).stream().anyMatch(times::contains));
@@ -603,25 +597,24 @@ final class WeighedRange {
     hidesRows = true;
   }
 
-  private static RuntimeException unclearRange() {
+  static RuntimeException unclearRange() {
     return Errors.unsupported(
         "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
   }
 
   private void walkBranches(Node.Union union, Depth depth) {
+    List<Column> needed = union.columns().stream().filter(each -> needs(each::equals)).toList();
     List<UnionRange.Branch> branches = new ArrayList<>();
     for (Projection branch : union.branches()) {
-      WeighedRange inner = new WeighedRange(branch.input(), Expressions.columns(branch.outputs()));
-      follow(branch.named(union.columns()), inner);
-      branch
-          .named(union.columns())
-          .forEach((column, value) -> {
-            if (needed.contains(column)) {
-              inner.need(value);
-            }
-          });
+      Map<Column, Expression> outputs = branch.named(union.columns());
+      WeighedRange inner =
+          new WeighedRange(
+              branch.input(),
+              Expressions.map(needed, column -> Expressions.replace(column, outputs)),
+              Expressions.columns(branch.outputs()));
+      follow(outputs, inner);
       TimeTests tests = inner.read(depth);
-      repeated.addAll(inner.repeated);
+      ofBranches.add(inner);
       partners.putAll(inner.partners);
       otherTimes.addAll(Expressions.concat(inner.times, inner.otherTimes));
       ofUnionsInParts.addAll(inner.ofUnionsInParts);

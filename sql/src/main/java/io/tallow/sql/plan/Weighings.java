@@ -174,7 +174,13 @@ public final class Weighings {
     List<Node.Edge> edges =
         bounds.stream().map(each -> each.edge().map(this::aboveSamples)).toList();
     List<Node.Edge> ends = ends();
-    Map<Column, Reduction> reductions = group.reductions();
+    Map<Column, Reduction> reductions =
+        Nodes.mapValues(
+            group.reductions(),
+            each ->
+                each instanceof Reduction.TimeWeighted
+                    ? Expressions.map(each, range::withoutRepeats)
+                    : each);
     var whole = new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, reductions);
     if (bounds.stream()
         .allMatch(

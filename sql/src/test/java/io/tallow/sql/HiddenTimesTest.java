@@ -1,0 +1,143 @@
+package io.tallow.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whether a row is a sample may depend on its time only through the range. */
+class HiddenTimesTest {
+  private final Client client = new Client();
+
+  /** It is noon. The turbine has sent 100 kW at every hour from 6:00 to 11:00. */
+  @BeforeEach
+  void addRows() {
+    for (int hours = 1; hours <= 6; hours++) {
+      client.backend.add(60 * hours, "marge", "t01", 100.0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          nullif(CASE WHEN time < TEN THEN power ELSE 0 END, 0) @ fleet r
+          nullif(power * (time < TEN)::int, 0) @ fleet r
+          nullif(power * sign(greatest(0, extract(epoch FROM TEN - time))), 0) @ fleet r
+          (ARRAY[power])[(time < TEN)::int] @ fleet r
+          power * array_position(ARRAY['08', '09'], to_char(time, 'HH24')) @ fleet r
+          power * (time < TEN OR NULL)::int @ fleet r
+          CASE WHEN time < TEN THEN power ELSE 2 * CASE WHEN farm = 'b' THEN power END END @ fleet r
+          coalesce(CASE WHEN time < TEN THEN power END, CASE WHEN farm = 'b' THEN power END) @ fleet r
+          CASE WHEN HOUR BETWEEN 0 AND 5 THEN 1 WHEN HOUR BETWEEN 6 AND 22 THEN power END @ fleet r
+          nullif(power, 0) @ (SELECT time, sum(CASE WHEN time < TEN THEN power ELSE 0 END) AS power FROM fleet GROUP BY 1) r
+          power @ (SELECT * FROM fleet WHERE power * extract(epoch FROM TEN - time) > 0) r
+          power @ (SELECT time, sum(power) AS power FROM fleet WHERE date_trunc('hour', time) < TEN GROUP BY 1) r
+          r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time < TEN
+          r.power @ fleet r ASOF JOIN EARLY p ON p.time >= r.time
+          r.power @ fleet r ASOF JOIN EARLY p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
+          power @ (SELECT * FROM fleet f WHERE (SELECT max(time) FROM fleet WHERE time <= f.time) < TEN) r
+          CASE WHEN p.time < TEN THEN r.power END @ fleet r ASOF JOIN fleet p ON p.time <= r.time
+          CASE WHEN p.time < TEN THEN r.power END @ fleet r LEFT JOIN fleet p ON p.time = r.time
+          CASE WHEN p.time IS NOT NULL THEN r.power END @ fleet r LEFT JOIN EARLY p ON p.time = r.time
+          CASE WHEN time IN (SELECT time FROM EARLY p) THEN power END @ fleet r
+          nullif(coalesce(p.power, 0), 0) @ fleet r LEFT JOIN EARLY p ON p.time = r.time
+          p.power @ fleet r FULL JOIN EARLY p ON p.time = r.time
+          p.power @ fleet r LEFT JOIN EARLY p ON p.time = date_trunc('hour', r.time)
+          p.power @ fleet r LEFT JOIN fleet p ON date_trunc('hour', p.time) = r.time AND p.time < TEN
+          p.power @ fleet r LEFT JOIN EARLY p ON r.time >= p.time AND r.time < p.time + INTERVAL '1 hour'
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND r.time < TEN
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time < (SELECT max(TEN) FROM fleet)
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND r.time < (SELECT max(TEN) FROM fleet)
+          p.power @ fleet r LEFT JOIN (fleet p JOIN EARLY q ON q.time = p.time) ON p.time = r.time
+          q.power @ fleet r LEFT JOIN fleet p ON p.time = r.time LEFT JOIN EARLY q ON q.time = p.time
+          (SELECT max(power) FROM fleet WHERE r.time < TEN) @ fleet r
+          power * price @ (SELECT n, n + 1 AS price FROM generate_series(0, 23) n GROUP BY 1, 2) p JOIN fleet r ON n = HOUR AND n < 10
+          power @ (SELECT f.time, p.power FROM fleet f LEFT JOIN EARLY p USING (time) UNION ALL SELECT time, power FROM fleet WHERE farm = 'b') r
+          """)
+  void aLooseEndDoesNotExcuseAHiddenOne(String value, String source) {
+    for (String range : new String[] {"true", "r.time < now()"}) {
+      assertThatThrownBy(() -> client.run(query(value, source, range)), "%s of %s", value, source)
+          .as("%s of %s", value, source)
+          .hasMessageContaining("a time-weighted aggregate whose");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CASE WHEN HOUR BETWEEN 0 AND 5 THEN 1 WHEN HOUR BETWEEN 6 AND 23 THEN power END @ fleet r
+          CASE WHEN extract(isodow FROM time) IN (6, 7) THEN 1 WHEN extract(isodow FROM time) <= 5 AND HOUR < 6 THEN 2 WHEN HOUR::int >= 6 THEN power END @ fleet r
+          CASE extract(quarter FROM time AT TIME ZONE 'Europe/Paris') WHEN 1 THEN 1 WHEN 2 THEN 2 WHEN 3 THEN power WHEN 4 THEN 4 END @ fleet r
+          CASE WHEN time::time >= '00:00' AND time::time < '06:00' THEN 1 WHEN time::time >= '06:00' THEN power END @ fleet r
+          CASE WHEN time::date BETWEEN '2024-01-01' AND '2024-06-30' THEN 1 WHEN time::date BETWEEN '2024-07-01' AND '2024-12-31' THEN power END @ fleet r
+          CASE extract(year FROM time) WHEN 2023 THEN 1 WHEN 2024 THEN power END @ fleet r
+          CASE WHEN HOUR < 6 AND power > 0 THEN 1 WHEN HOUR >= 6 AND power > 0 THEN power END @ fleet r
+          CASE WHEN power < 0 THEN NULL WHEN HOUR < 6 THEN 1 ELSE power END @ fleet r
+          CASE WHEN HOUR < 6 THEN 2 * nullif(power, -1) ELSE nullif(power, -1) END @ fleet r
+          coalesce(CASE WHEN HOUR < 6 THEN 1 END, power) @ fleet r
+          power * (ARRAY[1, 2])[HOUR::int / 12 + 1] @ fleet r
+          nullif(CASE WHEN time < TEN THEN power ELSE 0 END, 0) @ fleet r
+          power @ (SELECT time, avg(CASE WHEN HOUR <= 5 THEN 1 WHEN HOUR >= 6 THEN power END) AS power FROM fleet r GROUP BY 1) r
+          power @ (SELECT time, sum(power) AS power FROM fleet WHERE time::date = '2024-07-01' GROUP BY 1) r
+          power @ (SELECT time, sum(power) AS power FROM fleet GROUP BY 1 HAVING count(time) > 0) r
+          power * 3600 / nullif(extract(epoch FROM time - before), 0) @ (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) r
+          r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= EIGHT AND p.time < TEN
+          p.power @ fleet r ASOF JOIN (SELECT * FROM fleet WHERE time < EIGHT) p ON p.time <= r.time
+          p.power @ fleet r ASOF LEFT JOIN EARLY p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
+          p.power @ fleet r JOIN fleet p ON p.time = (SELECT max(time) FROM fleet WHERE time <= r.time)
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND '2024-07-01 09:00Z'
+          p.power @ fleet r LEFT JOIN fleet p ON date_trunc('hour', p.time) = r.time AND p.time < TEN
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time::date = '2024-07-01'
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time - INTERVAL '1 hour' AND p.time < '2024-07-01 09:00Z'
+          p.power @ fleet r LEFT JOIN fleet p ON p.time + INTERVAL '1 hour' = r.time AND p.time < '2024-07-01 09:00Z'
+          p.power @ fleet r LEFT JOIN EARLY p ON r.time >= p.time AND r.time < p.time + INTERVAL '1 hour'
+          p.power @ fleet r LEFT JOIN (SELECT date_trunc('hour', time) AS h, avg(power) AS power FROM EARLY e GROUP BY 1) p ON h = r.time
+          p.power @ fleet r LEFT JOIN (SELECT time::date AS d, avg(power) AS power FROM EARLY e GROUP BY 1) p ON d = r.time::date
+          p.power @ fleet r LEFT JOIN (fleet p JOIN EARLY q ON q.time = p.time) ON p.time = r.time
+          q.power @ fleet r LEFT JOIN fleet p ON p.time = r.time LEFT JOIN EARLY q ON q.time = p.time
+          coalesce(p.power, 100) @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time < EIGHT
+          power * price @ fleet r LEFT JOIN (VALUES (EIGHT, NULL, 1), (EIGHT, EIGHT, 2)) p (since, until, price) ON time >= since AND (until IS NULL OR time < until) AND (until IS NULL OR until > now())
+          power @ (SELECT f.time, p.power FROM fleet f LEFT JOIN EARLY p USING (time) UNION ALL SELECT time, power FROM fleet WHERE farm = 'b') r
+          """)
+  void aTestThatHidesNothingInTheRangeIsAllowed(String value, String source) {
+    assertThat(client.run(query(value, source, "r.time >= EIGHT AND r.time < TEN")))
+        .as("%s of %s", value, source)
+        .containsExactly("200");
+  }
+
+  /** The range starts half an hour after a sample. Only a wider test may hide that sample. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          CASE WHEN time >= HALF AND time < TEN THEN power END @ fleet r @ 150
+          nullif(power * (time BETWEEN HALF AND TEN)::int, 0) @ fleet r @ 150
+          CASE WHEN time >= HALF - INTERVAL '10 minutes' THEN power END @ fleet r @ 100
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('minute', r.time) AND p.time >= HALF @ 150
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF - INTERVAL '10 minutes' @ 100
+          """)
+  void aRepeatedRangeKeepsTheSampleBeforeIt(String value, String source, String expected) {
+    String sql = query(value, source, "r.time >= HALF AND r.time < TEN");
+    assertThat(client.run(sql.replace("HALF", "TIMESTAMPTZ '2024-07-01 08:30Z'")))
+        .containsExactly(expected);
+  }
+
+  private static String query(String value, String source, String range) {
+    return "SELECT integral(%s, r.time, INTERVAL '1 hour', 'locf') FROM %s WHERE %s"
+        .formatted(value, source, range)
+        .replace("EARLY", "(SELECT * FROM fleet WHERE time < TEN)")
+        .replace("HOUR", "extract(hour FROM r.time)")
+        .replace("EIGHT", "TIMESTAMPTZ '2024-07-01 08:00Z'")
+        .replace("TEN", "TIMESTAMPTZ '2024-07-01 10:00Z'");
+  }
+}

@@ -4,10 +4,12 @@
 
 **Cause.** Only a lone coordinator waited for a disk node's report, so the group used lease ids again. Its refused start also committed enough to pass for current the next time, so nothing was salvaged.
 
-**Fix.** A leader that has followed no other since its start waits for a disk node too. With `accept-loss` it always salvages.
+**Fix.** A leader waits for a disk node too, unless its catalog has a coordinator's present life on record. With `accept-loss` it always salvages.
 
 **Cost.** After all coordinators have restarted, their first answers wait for that report, which comes every 2 s.
 
-**What stays.** If that first leader is replaced before any disk node reports, its successor does not wait.
+**The first fix was not enough.** If that leader was replaced before any disk node had reported, its successor did not wait. A lone coordinator that restarted then did wait, but had committed enough to pass for current.
+So each entry of an unconfirmed leader now carries the index at the start, as a hint, and the next leader goes on from that doubt. Any entry without the hint ends it.
+A mark that had to be cleared would have outlived a leader of 0.5.0, whose stamps would then have stopped a sound cluster.
 
-**Test.** `OldCatalogGuardTest`.
+**Tests.** `OldCatalogGuardTest`, `OldFoldersTest`.

@@ -9,20 +9,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change whose client has given up never follows that client's next change. */
+@ParameterizedClass(name = "at cluster version {0}")
+@ValueSource(ints = {4, 5})
 final class LateChangeTest {
   private static final String DATABASE = "south";
 
-  private final Stage stage = new Stage(1);
-  private final Machine cutOff = stage.cluster.machines(Role.GATEWAY).getFirst();
-  private final TextClient late = new TextClient(stage.world, stage.cluster, cutOff);
-  private final TextClient prompt =
-      new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getLast());
+  private final Stage stage;
+  private final Machine cutOff;
+  private final TextClient late;
+  private final TextClient prompt;
 
-  LateChangeTest() {
+  LateChangeTest(int version) {
+    stage = Stage.heldAtVersion(version);
+    cutOff = stage.cluster.machines(Role.GATEWAY).getFirst();
+    late = new TextClient(stage.world, stage.cluster, cutOff);
+    prompt =
+        new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getLast());
     stage.stopLoad();
     stage.world.links().allowRelays(false);
   }
@@ -79,6 +87,39 @@ final class LateChangeTest {
     }
 
     assertThat(answers).allSatisfy(answer -> assertThat(stage.await(answer).error()).isEmpty());
+  }
+
+  @Test
+  void aRepeatThatOutlastsItsResultIsRefusedByTheNextLeaderToo() {
+    prompt.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+    write("t v=0i 1");
+    assertThat(
+            stage
+                .await(
+                    late.sql(
+                        DATABASE,
+                        "TRUNCATE t PURGE",
+                        "key",
+                        () -> CompletableFuture.completedFuture(null)))
+                .error())
+        .isEmpty();
+    write("t v=1i 2");
+    assertThat(stage.world.runUntil(() -> stage.ledger().results().isEmpty(), Duration.ofHours(2)))
+        .isTrue();
+    stage.leader().kill();
+    stage.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(
+            stage
+                .await(
+                    late.sql(
+                        DATABASE,
+                        "TRUNCATE t PURGE",
+                        "key",
+                        () -> CompletableFuture.completedFuture(null)))
+                .error())
+        .contains("may have taken effect");
+    assertThat(prompt.decide(DATABASE, "SELECT v FROM t").rows().rows()).hasToString("[[1]]");
   }
 
   private void write(String line) {

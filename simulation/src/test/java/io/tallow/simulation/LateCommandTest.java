@@ -14,12 +14,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late copy of an operator's request does not undo the next one (S18). */
+@ParameterizedClass(name = "at cluster version {0}")
+@ValueSource(ints = {4, 5})
 class LateCommandTest {
-  private final Stage stage = new Stage(1);
+  private final Stage stage;
+
+  LateCommandTest(int version) {
+    stage = Stage.heldAtVersion(version);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -72,7 +79,7 @@ class LateCommandTest {
     onGateway(router ->
         new ChangeDelivery(router, () -> {})
             .command(ticket -> sent.updateAndGet(_ -> request.apply(ticket))));
-    return sent.get();
+    return stage.state().version() < 5 ? sent.get().withHints() : sent.get();
   }
 
   private void deliverAgain(AdminRequest<?> request) {

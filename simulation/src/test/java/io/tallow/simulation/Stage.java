@@ -17,6 +17,7 @@ import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Procedure;
 import io.tallow.procedure.Result;
@@ -105,6 +106,16 @@ final class Stage {
     bystander = firstOwner.equals("storage-1") ? "storage-2" : "storage-1";
     load();
     world.runFor(Duration.ofMillis(300));
+  }
+
+  /** One coordinator speaks no later version. */
+  static Stage heldAtVersion(int version) {
+    return new Stage(
+        1,
+        null,
+        cluster ->
+            cluster.install(
+                cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, version)));
   }
 
   /** Three more hosts, and a table with regions on all seven. */

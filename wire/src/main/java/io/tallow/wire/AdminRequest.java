@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * another can undo carries a ticket (S18); without one, it runs however late it arrives.
  */
 public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
+  /** The same for a cluster that runs before version 5. Only a {@link Ticketed} one differs. */
+  default AdminRequest<R> withHints() {
+    return this;
+  }
+
   /** A leader of an earlier release lists all nodes in any case. */
   record ListNodes(@Since(value = 5, hint = true) boolean gatewaysOnly)
       implements AdminRequest<Reports.Nodes> {
@@ -71,10 +76,23 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   record CancelProcedure(long id) implements AdminRequest<Reports.Procedure> {}
 
   /** Stops a schema change before its next step, with its locks held, or lets it go on. */
-  record SuspendProcedure(long id, boolean suspended, @Since(5) @Nullable Ticket ticket)
-      implements AdminRequest<Reports.Procedure> {
+  record SuspendProcedure(
+      long id,
+      boolean suspended,
+      @Since(5) @Nullable Ticket ticket,
+      @Since(value = 5, hint = true) @Nullable Ticket hintedTicket)
+      implements AdminRequest<Reports.Procedure>, Ticketed {
+    public SuspendProcedure(long id, boolean suspended, @Nullable Ticket ticket) {
+      this(id, suspended, ticket, null);
+    }
+
     public SuspendProcedure(long id, boolean suspended) {
       this(id, suspended, null);
+    }
+
+    @Override
+    public SuspendProcedure withHints() {
+      return new SuspendProcedure(id, suspended, null, ticket);
     }
   }
 
@@ -83,10 +101,23 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
    * {@code held} false, lifts that hold.
    */
   record HoldStep(
-      String step, @Nullable String database, boolean held, @Since(5) @Nullable Ticket ticket)
-      implements AdminRequest<Done> {
+      String step,
+      @Nullable String database,
+      boolean held,
+      @Since(5) @Nullable Ticket ticket,
+      @Since(value = 5, hint = true) @Nullable Ticket hintedTicket)
+      implements AdminRequest<Done>, Ticketed {
+    public HoldStep(String step, @Nullable String database, boolean held, @Nullable Ticket ticket) {
+      this(step, database, held, ticket, null);
+    }
+
     public HoldStep(String step, @Nullable String database, boolean held) {
       this(step, database, held, null);
+    }
+
+    @Override
+    public HoldStep withHints() {
+      return new HoldStep(step, database, held, null, ticket);
     }
   }
 
@@ -97,10 +128,26 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
       Token.Right right,
       String hash,
       @Since(value = 5, hint = true) @Nullable Author author,
-      @Since(5) @Nullable Ticket ticket)
-      implements AdminRequest<CoordinatorRequest.Changed> {
+      @Since(5) @Nullable Ticket ticket,
+      @Since(value = 5, hint = true) @Nullable Ticket hintedTicket)
+      implements AdminRequest<CoordinatorRequest.Changed>, Ticketed {
+    public CreateToken(
+        String name,
+        @Nullable String database,
+        Token.Right right,
+        String hash,
+        @Nullable Author author,
+        @Nullable Ticket ticket) {
+      this(name, database, right, hash, author, ticket, null);
+    }
+
     public CreateToken(String name, @Nullable String database, Token.Right right, String hash) {
       this(name, database, right, hash, null, null);
+    }
+
+    @Override
+    public CreateToken withHints() {
+      return new CreateToken(name, database, right, hash, author, null, ticket);
     }
   }
 
@@ -108,10 +155,20 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
   record DropToken(
       String name,
       @Since(value = 5, hint = true) @Nullable Author author,
-      @Since(5) @Nullable Ticket ticket)
-      implements AdminRequest<CoordinatorRequest.Changed> {
+      @Since(5) @Nullable Ticket ticket,
+      @Since(value = 5, hint = true) @Nullable Ticket hintedTicket)
+      implements AdminRequest<CoordinatorRequest.Changed>, Ticketed {
+    public DropToken(String name, @Nullable Author author, @Nullable Ticket ticket) {
+      this(name, author, ticket, null);
+    }
+
     public DropToken(String name) {
       this(name, null, null);
+    }
+
+    @Override
+    public DropToken withHints() {
+      return new DropToken(name, author, null, ticket);
     }
   }
 

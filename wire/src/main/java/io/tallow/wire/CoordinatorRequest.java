@@ -201,7 +201,11 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
     public static final int SINCE = 5;
   }
 
-  /** Asks whether these versions are still their tables' current ones, linearizably (S6). */
+  /**
+   * Asks whether these versions are still their tables' current ones, linearizably (S6). Before
+   * cluster version 5, an empty list stands in for {@link TakeTicket}, since every release answers
+   * it.
+   */
   record CheckVersions(List<TableVersion> known) implements CoordinatorRequest<Versions> {}
 
   record TableVersion(long tableId, long version) {}
@@ -211,13 +215,15 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
    * left out.
    *
    * @param revised those that are one version further than the asker knew
+   * @param ticket for an empty list, from release 0.5.1 on
    */
   record Versions(
       List<Long> unchanged,
       List<TableSchema> changed,
-      @Since(3) @Nullable List<TableRevision> revised) {
+      @Since(3) @Nullable List<TableRevision> revised,
+      @Since(value = 5, hint = true) @Nullable Ticket ticket) {
     public Versions(List<Long> unchanged, List<TableSchema> changed) {
-      this(unchanged, changed, null);
+      this(unchanged, changed, null, null);
     }
   }
 
@@ -282,8 +288,20 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
       @Since(value = 4, hint = true) long databaseId,
       @Since(5) @Nullable Ticket ticket,
       @Since(5) boolean isClientsKey,
-      @Since(value = 5, hint = true) @Nullable Author author)
-      implements CoordinatorRequest<Changed> {
+      @Since(value = 5, hint = true) @Nullable Author author,
+      @Since(value = 5, hint = true) @Nullable Ticket hintedTicket,
+      @Since(value = 5, hint = true) boolean hintedClientsKey)
+      implements CoordinatorRequest<Changed>, Ticketed {
+    public ChangeSchema(
+        SchemaChange change,
+        String idempotencyKey,
+        long databaseId,
+        @Nullable Ticket ticket,
+        boolean isClientsKey,
+        @Nullable Author author) {
+      this(change, idempotencyKey, databaseId, ticket, isClientsKey, author, null, false);
+    }
+
     public ChangeSchema(
         SchemaChange change,
         String idempotencyKey,
@@ -299,6 +317,12 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
 
     public ChangeSchema(SchemaChange change, String idempotencyKey) {
       this(change, idempotencyKey, 0);
+    }
+
+    /** The same for a cluster that runs before version 5. */
+    public ChangeSchema withHints() {
+      return new ChangeSchema(
+          change, idempotencyKey, databaseId, null, false, null, ticket, isClientsKey);
     }
   }
 

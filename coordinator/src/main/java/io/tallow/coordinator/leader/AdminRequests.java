@@ -76,8 +76,9 @@ final class AdminRequests {
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());
       case AdminRequest.CancelProcedure r -> cancel(r.id());
-      case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended(), r.ticket());
-      case AdminRequest.HoldStep r -> hold(new Hold(r.step(), r.database()), r.held(), r.ticket());
+      case AdminRequest.SuspendProcedure r -> suspend(r.id(), r.suspended(), r.anyTicket());
+      case AdminRequest.HoldStep r ->
+          hold(new Hold(r.step(), r.database()), r.held(), r.anyTicket());
       case AdminRequest.CreateToken r -> createToken(r);
       case AdminRequest.DropToken r -> dropToken(r);
       case AdminRequest.ListChanges r -> report(new ChangeRecorder(workspace).list(r.databaseId()));
@@ -161,7 +162,7 @@ final class AdminRequests {
     CatalogLimits.checkName("token", request.name());
     Token existing = findToken(request.name());
     if (existing == null) {
-      takeTurn(request.ticket(), "token/" + request.name());
+      takeTurn(request.anyTicket(), "token/" + request.name());
       CatalogLimits.checkCount("tokens", catalog.tokens().size() + 1L, CatalogLimits.TOKENS);
       String database = request.database();
       long databaseId = database == null ? Token.ALL_DATABASES : catalog.database(database).id();
@@ -181,7 +182,7 @@ final class AdminRequests {
   }
 
   private CompletableFuture<CoordinatorRequest.Changed> dropToken(AdminRequest.DropToken request) {
-    takeTurn(request.ticket(), "token/" + request.name());
+    takeTurn(request.anyTicket(), "token/" + request.name());
     Token token = findToken(request.name());
     if (token != null) {
       workspace.change(new Change.TokenRemoved(token.id()));

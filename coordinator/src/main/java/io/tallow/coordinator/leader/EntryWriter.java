@@ -6,6 +6,7 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.Backoff;
 import io.tallow.procedure.Event;
 import io.tallow.wire.Codec;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class EntryWriter {
   private static final class Batch {
     final List<Change> changes = new ArrayList<>();
     final List<Event<Task>> events = new ArrayList<>();
+    final List<SpentKeys.Key> spentKeys = new ArrayList<>(0);
     final List<Runnable> actions = new ArrayList<>();
     @Nullable Entry entry;
     volatile byte @Nullable [] encoded;
@@ -56,7 +59,7 @@ final class EntryWriter {
     }
 
     int size() {
-      return changes.size() + events.size();
+      return changes.size() + events.size() + spentKeys.size();
     }
 
     boolean isEmpty() {
@@ -68,6 +71,7 @@ final class EntryWriter {
   private final Consensus consensus;
   private final long termNumber;
   private final long author;
+  private final LongSupplier unconfirmedSince;
   private final Runnable beforeClosing;
   private final Runnable afterOverfull;
   private Batch open = new Batch();
@@ -82,6 +86,7 @@ final class EntryWriter {
       Consensus consensus,
       long termNumber,
       long sequence,
+      LongSupplier unconfirmedSince,
       Runnable beforeClosing,
       Runnable afterOverfull) {
     this.afterOverfull = afterOverfull;
@@ -89,6 +94,7 @@ final class EntryWriter {
     this.consensus = consensus;
     this.termNumber = termNumber;
     this.sequence = sequence;
+    this.unconfirmedSince = unconfirmedSince;
     this.beforeClosing = beforeClosing;
     this.author = term.random().nextLong();
   }
@@ -100,6 +106,11 @@ final class EntryWriter {
 
   void add(Event<Task> event) {
     open.events.add(event);
+    added();
+  }
+
+  void add(SpentKeys.Key key) {
+    open.spentKeys.add(key);
     added();
   }
 
@@ -209,7 +220,15 @@ final class EntryWriter {
     inFlight = batch;
     closeIsDue = false;
     sequence++;
-    batch.entry = new Entry(Committed.FORMAT, sequence, author, batch.changes, batch.events);
+    batch.entry =
+        new Entry(
+            Committed.FORMAT,
+            sequence,
+            author,
+            batch.changes,
+            batch.events,
+            unconfirmedSince.getAsLong(),
+            batch.spentKeys.isEmpty() ? null : batch.spentKeys);
     propose(batch);
   }
 

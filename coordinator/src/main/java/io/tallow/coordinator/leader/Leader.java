@@ -23,6 +23,7 @@ import io.tallow.wire.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One term's leader: puts its parts together, and hands each request to the right one. */
@@ -55,6 +56,7 @@ public final class Leader {
    * Prepares to lead.
    *
    * @param copy equals {@code committed}, and becomes the working state
+   * @param unconfirmedSince for each {@link Entry}
    * @param restart called if the working state can no longer be trusted
    */
   public Leader(
@@ -64,13 +66,23 @@ public final class Leader {
       long termNumber,
       Committed committed,
       Committed copy,
+      LongSupplier unconfirmedSince,
       HostClocks clocks,
       LastHandOver lastHandOver,
       FaultySteps faultySteps,
       Runnable restart) {
     term = new Term(environment, restart);
     workspace =
-        new Workspace(term, config, consensus, termNumber, committed, copy, clocks, faultySteps);
+        new Workspace(
+            term,
+            config,
+            consensus,
+            termNumber,
+            committed,
+            copy,
+            unconfirmedSince,
+            clocks,
+            faultySteps);
     failovers = new FailoverHistory(workspace);
     membership = new Membership(workspace, consensus, failovers);
     newcomers = new Newcomers(term, workspace.state());
@@ -230,6 +242,9 @@ public final class Leader {
       case CoordinatorRequest.DiscardStage r -> storage.discardStage(r);
       case CoordinatorRequest.TrimLog r -> storage.trim(r);
       case CoordinatorRequest.NoteMissedCopies r -> storage.noteMissedCopies(r);
+      case CoordinatorRequest.CheckVersions r when r.known().isEmpty() ->
+          CompletableFuture.completedFuture(
+              new CoordinatorRequest.Versions(List.of(), List.of(), null, tickets.issue()));
       case CoordinatorRequest.CheckVersions r -> storage.checkVersions(r.known());
       case CoordinatorRequest.FetchCatalog r -> feed.fetch(r);
       case CoordinatorRequest.ChangeSchema r -> schemas.change(r);

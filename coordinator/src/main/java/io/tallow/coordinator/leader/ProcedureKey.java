@@ -1,7 +1,6 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
-import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.ErrorCode;
 import io.tallow.procedure.Result;
@@ -69,7 +68,7 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
 
   /** Has every repeat refused that no longer finds the procedure's result (S18). */
   void spend() {
-    workspace.change(new Change.KeySpent(asSpent()));
+    workspace.spend(asSpent());
   }
 
   private SpentKeys.Key asSpent() {

@@ -76,7 +76,7 @@ final class SchemaRequests {
   /** A change that is late may harm rows that were written since its client gave up (S18). */
   private long submitInTurn(CoordinatorRequest.ChangeSchema request, ProcedureKey key) {
     SchemaChange change = request.change();
-    CoordinatorRequest.Ticket ticket = request.ticket();
+    CoordinatorRequest.Ticket ticket = request.anyTicket();
     if (ticket == null) {
       return submit(change, key.ofSchemaChange(), request.author());
     }
@@ -87,7 +87,7 @@ final class SchemaRequests {
     }
     long id = submit(change, key.ofSchemaChange(), request.author());
     tickets.note(ticket, locks);
-    if (!change.onlyAdds() && request.isClientsKey()) {
+    if (!change.onlyAdds() && (request.isClientsKey() || request.hintedClientsKey())) {
       key.spend();
     }
     return id;

@@ -187,7 +187,7 @@ final class StorageRequests {
         }
       }
       return new CoordinatorRequest.Versions(
-          unchanged, changed, revised.isEmpty() ? null : revised);
+          unchanged, changed, revised.isEmpty() ? null : revised, null);
     });
   }
 }

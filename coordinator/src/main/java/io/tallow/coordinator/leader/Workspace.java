@@ -14,6 +14,7 @@ import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
+import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Event;
 import io.tallow.procedure.Executor;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ public final class Workspace implements Host<Task, Change> {
       long termNumber,
       Committed committed,
       Committed copy,
+      LongSupplier unconfirmedSince,
       HostClocks clocks,
       FaultySteps faultySteps) {
     this.faultySteps = faultySteps;
@@ -83,6 +86,7 @@ public final class Workspace implements Host<Task, Change> {
             consensus,
             termNumber,
             committed.sequence(),
+            unconfirmedSince,
             executor::runReadySteps,
             executor::entryClosed);
     priorities = new Priorities(term);
@@ -265,6 +269,15 @@ public final class Workspace implements Host<Task, Change> {
     writer.add(change);
     if (change instanceof Change.DatabaseSet) {
       term.soon(() -> chores().run(checkRestores));
+    }
+  }
+
+  void spend(SpentKeys.Key key) {
+    if (state.version() >= 5) {
+      change(new Change.KeySpent(key));
+    } else {
+      state.spentKeys().add(key);
+      writer.add(key);
     }
   }
 

@@ -108,7 +108,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** An older copy of the log cannot have a life on record that still runs. */
+  /** A leader that has just started may find a peer whose life is on record. */
   private void askWhetherPeersHaveRun() {
     for (Node peer : committed.cluster().nodes(Role.COORDINATOR)) {
       if (!peer.name().equals(config.self().name())) {
@@ -228,8 +228,9 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     resign();
     term = newTerm;
     logArrived.complete(Done.DONE);
-    guard.leading();
-    if (guard.awaitsDisk()
+    guard.leading(committed.unconfirmedSince());
+    if (guard.unconfirmedSince() != 0
+        && committed.unconfirmedSince() == 0
         && !relocation.mayBeACopy(committed.cluster())
         && committed.cluster().version() >= PeerRequest.Identify.SINCE) {
       askWhetherPeersHaveRun();
@@ -249,6 +250,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
             term,
             committed,
             copy,
+            guard::unconfirmedSince,
             clocks,
             lastHandOver,
             faultySteps,
@@ -261,9 +263,6 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   public void follow(@Nullable String name) {
     resign();
     followed = name;
-    if (name != null && !name.equals(config.self().name())) {
-      guard.groupHasRun();
-    }
     if (name != null && spare == null) {
       spare = new SpareState(environment.loop(), committed.snapshot());
     }

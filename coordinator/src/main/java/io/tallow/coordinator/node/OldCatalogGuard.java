@@ -47,9 +47,9 @@ final class OldCatalogGuard {
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private Standing standing = Standing.UNREAD;
   private long indexAtStart = -1;
+  private long unconfirmedSince;
   private boolean awaitsDisk;
   private boolean acceptanceUsed;
-  private boolean groupHasRun;
 
   OldCatalogGuard(
       Environment environment,
@@ -84,25 +84,37 @@ final class OldCatalogGuard {
     return failure;
   }
 
-  /** Call it when the whole log is applied, and before any change is made. */
-  void leading() {
-    boolean isFirst = indexAtStart < 0;
-    if (isFirst || !alone) {
-      indexAtStart = committed.get().index();
+  /**
+   * Call it when the whole log is applied, and before any change is made.
+   *
+   * @param inherited what the last leader left as {@link #unconfirmedSince}. What it committed
+   *     after that must not make up for lost changes.
+   */
+  void leading(long inherited) {
+    ClusterState state = committed.get();
+    if (inherited != 0) {
+      indexAtStart = inherited;
+    } else if (indexAtStart < 0 || !alone) {
+      indexAtStart = state.index();
     }
-    if (isFirst && !groupHasRun) {
-      awaitsDisk = !committed.get().nodes(Role.DISK).isEmpty();
-    }
+    // An older copy of the log cannot have a life on record that still runs.
+    boolean isOnRecord =
+        state.nodes(Role.COORDINATOR).stream().anyMatch(node -> node.identity().bootId() == bootId);
+    awaitsDisk = inherited != 0 || !(isOnRecord || state.nodes(Role.DISK).isEmpty());
+    unconfirmedSince = awaitsDisk ? indexAtStart : 0;
   }
 
-  /** Only the first leader after a group's start waits for a disk node, so elections stay quick. */
+  /** A peer still runs that a confirmed leader has recorded, so no disk node need be awaited. */
   void groupHasRun() {
-    groupHasRun = !alone;
-    awaitsDisk &= alone;
+    if (!alone) {
+      awaitsDisk = false;
+      unconfirmedSince = 0;
+    }
   }
 
-  boolean awaitsDisk() {
-    return awaitsDisk;
+  /** The index that a disk node has yet to confirm as the latest, or 0. */
+  long unconfirmedSince() {
+    return unconfirmedSince;
   }
 
   /** Stops this coordinator for good. Its peers must stop too, or the next leader might pass. */
@@ -170,6 +182,8 @@ final class OldCatalogGuard {
       awaitsDisk = true;
       return CompletableFuture.failedFuture(Leader.notLeader());
     }
+    // The duties leave after a new entry, so no stamp goes out while the log is in doubt.
+    unconfirmedSince = 0;
     var stamp = new CatalogStamp(bootId, committed.get().index());
     return leader
         .get()

@@ -28,7 +28,8 @@ public final class Committed {
       long sequence,
       ClusterState.Image cluster,
       Ledger.Image<Task> ledger,
-      @Since(PackedCatalog.SINCE) @Nullable PackedCatalog packed) {
+      @Since(PackedCatalog.SINCE) @Nullable PackedCatalog packed,
+      @Since(value = 5, hint = true) long unconfirmedSince) {
     public static Snapshot decode(byte[] bytes) {
       Snapshot stored = Codec.decode(bytes, Snapshot.class);
       if (stored.packed == null) {
@@ -46,7 +47,7 @@ public final class Committed {
     }
 
     private Snapshot with(ClusterState.Image image, @Nullable PackedCatalog catalog) {
-      return new Snapshot(format, sequence, image, ledger, catalog);
+      return new Snapshot(format, sequence, image, ledger, catalog, unconfirmedSince);
     }
   }
 
@@ -54,14 +55,16 @@ public final class Committed {
   private final Ledger<Task> ledger;
   private final CatalogHistory history;
   private long sequence;
+  private long unconfirmedSince;
 
   public Committed() {
-    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image(), null));
+    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image(), null, 0));
   }
 
   public Committed(Snapshot snapshot) {
     checkFormat(snapshot.format());
     sequence = snapshot.sequence();
+    unconfirmedSince = snapshot.unconfirmedSince();
     cluster = new ClusterState(snapshot.cluster());
     ledger = new Ledger<>(snapshot.ledger());
     history = new CatalogHistory(cluster);
@@ -74,6 +77,10 @@ public final class Committed {
       return false;
     }
     sequence++;
+    unconfirmedSince = entry.unconfirmedSince();
+    if (entry.spentKeys() != null) {
+      entry.spentKeys().forEach(cluster.spentKeys()::add);
+    }
     Observer observer = new Observer(touched, history::changed);
     for (Change change : entry.changes()) {
       cluster.apply(change, observer);
@@ -86,7 +93,7 @@ public final class Committed {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image(), null);
+    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image(), null, unconfirmedSince);
   }
 
   public ClusterState cluster() {
@@ -103,6 +110,11 @@ public final class Committed {
 
   public long sequence() {
     return sequence;
+  }
+
+  /** As in the latest {@link Entry}. */
+  public long unconfirmedSince() {
+    return unconfirmedSince;
   }
 
   private static void checkFormat(int format) {

@@ -2,14 +2,31 @@ package io.tallow.coordinator.replica;
 
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
+import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Event;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the Raft log: the changes and checkpoints of many steps (S1).
  *
  * @param sequence it is applied only directly after the entry that it was worked out from
  * @param author random for each leader's term, so that a leader knows its own entries
+ * @param unconfirmedSince the catalog's index at the coordinators' start, while no disk node has
+ *     confirmed that it was current then; otherwise 0
+ * @param spentKeys stands in for {@link Change.KeySpent} before cluster version 5
  */
 public record Entry(
-    int format, long sequence, long author, List<Change> changes, List<Event<Task>> events) {}
+    int format,
+    long sequence,
+    long author,
+    List<Change> changes,
+    List<Event<Task>> events,
+    @Since(value = 5, hint = true) long unconfirmedSince,
+    @Since(value = 5, hint = true) @Nullable List<SpentKeys.Key> spentKeys) {
+  public Entry(
+      int format, long sequence, long author, List<Change> changes, List<Event<Task>> events) {
+    this(format, sequence, author, changes, events, 0, null);
+  }
+}

@@ -45,7 +45,7 @@ public final class ClusterState {
       @Nullable List<Reports.Failover> failovers,
       @Since(3) StatementKeys.@Nullable Image statementKeys,
       @Since(value = 3, hint = true) boolean founding,
-      @Since(5) @Nullable List<SpentKeys.Image> spentKeys,
+      @Since(value = 5, hint = true) @Nullable List<SpentKeys.Image> spentKeys,
       @Since(5) @Nullable List<LockTable.Holding> sessionLocks,
       @Since(5) @Nullable List<RecordedChange> history,
       @Since(5) @Nullable List<PendingTables.Pending> pendingTables,

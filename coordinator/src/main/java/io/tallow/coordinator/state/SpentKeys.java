@@ -68,7 +68,7 @@ public final class SpentKeys {
   }
 
   /** The database with the most keys makes room, so that a busy one displaces no other's. */
-  void add(Key key) {
+  public void add(Key key) {
     edit(key.database(), hashes -> hashes.add(key.hash()));
     Holding largest = holdings.last();
     if (largest.count() > MOST_OF_A_DATABASE || count > MOST) {

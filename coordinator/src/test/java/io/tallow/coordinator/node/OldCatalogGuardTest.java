@@ -152,19 +152,18 @@ class OldCatalogGuardTest {
     CatalogStamp stamp = stampAfter(10);
     startWith(9);
     commit(1);
-    guard.leading();
+    guard.leading(0);
     assertThat(ask(duties(stamp))).isCompleted();
   }
 
   @Test
-  void onlyAGroupsFirstLeaderWaitsForADisk() {
+  void aGroupsLeaderWaitsForADiskUnlessAPeerIsOnRecord() {
     alone = false;
     startWith(10);
     var lease = new CoordinatorRequest.AcquireLease(DISK, 0);
     assertThat(ask(lease)).isCompletedExceptionally();
 
     guard.groupHasRun();
-    guard.leading();
     assertThat(ask(lease)).isCompleted();
   }
 
@@ -195,7 +194,7 @@ class OldCatalogGuardTest {
             () -> state,
             () -> CompletableFuture.completedFuture(++warnings));
     guard.start();
-    guard.leading();
+    guard.leading(0);
     world.runFor(Duration.ofSeconds(1));
   }
 

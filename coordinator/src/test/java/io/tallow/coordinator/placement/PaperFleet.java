@@ -121,6 +121,7 @@ final class PaperFleet implements Network {
             1,
             committed,
             new Committed(committed.snapshot()),
+            () -> 0,
             new HostClocks(loop),
             new LastHandOver(),
             new FaultySteps(),

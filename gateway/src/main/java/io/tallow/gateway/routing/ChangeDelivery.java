@@ -12,6 +12,8 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.TakeTicket;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +52,9 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
           Deadline.after(router.loop(), LONGEST_WAIT_FOR_A_BLOCK),
           ticket -> new ChangeSchema(change, key, databaseId, ticket, false, author));
     }
-    return router.isVersionOn(5)
-        ? sendInTurn(
-            taken,
-            ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null, author))
-        : send(new ChangeSchema(change, key, databaseId));
+    return sendInTurn(
+        taken,
+        ticket -> new ChangeSchema(change, key, databaseId, ticket, clientsKey != null, author));
   }
 
   /**
@@ -63,13 +63,10 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
    */
   public <R> CompletableFuture<R> command(
       Function<CoordinatorRequest.@Nullable Ticket, AdminRequest<R>> request) {
-    if (!router.isVersionOn(5)) {
-      return router.ask(request.apply(null), deadline.remaining());
-    }
-    return router
-        .ask(new TakeTicket(), deadline.remaining())
-        .thenCompose(ticket ->
-            checkClient().thenCompose(_ -> router.ask(request.apply(ticket), deadline.remaining())))
+    return takeTicket()
+        .thenApply(ticket -> request.apply(ticket.orElse(null)))
+        .thenApply(full -> router.isVersionOn(5) ? full : full.withHints())
+        .thenCompose(sent -> checkClient().thenCompose(_ -> router.ask(sent, deadline.remaining())))
         .exceptionallyCompose(failure ->
             failedFuture(
                 TallowException.of(failure).code() == ErrorCode.OVERTAKEN
@@ -80,7 +77,7 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   }
 
   private CompletableFuture<Catalog> sendUntil(
-      Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
+      Deadline last, Function<CoordinatorRequest.@Nullable Ticket, ChangeSchema> request) {
     requireClient.run();
     return new ChangeDelivery(router, requireClient)
         .sendInTurn(null, request)
@@ -92,13 +89,23 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
 
   private CompletableFuture<Catalog> sendInTurn(
       @Nullable CompletableFuture<CoordinatorRequest.Ticket> taken,
-      Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
-    return (taken != null ? taken : router.ask(new TakeTicket(), deadline.remaining()))
-        .thenCompose(ticket -> send(request.apply(ticket)))
+      Function<CoordinatorRequest.@Nullable Ticket, ChangeSchema> request) {
+    return (taken != null ? taken.thenApply(Optional::of) : takeTicket())
+        .thenApply(ticket -> request.apply(ticket.orElse(null)))
+        .thenCompose(full -> send(router.isVersionOn(5) ? full : full.withHints()))
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.OVERTAKEN && !deadline.hasPassed()
                 ? sendInTurn(null, request)
                 : failedFuture(failure));
+  }
+
+  /** Before cluster version 5, a leader of an earlier release gives none. */
+  private CompletableFuture<Optional<CoordinatorRequest.Ticket>> takeTicket() {
+    return router.isVersionOn(5)
+        ? router.ask(new TakeTicket(), deadline.remaining()).thenApply(Optional::of)
+        : router
+            .ask(new CoordinatorRequest.CheckVersions(List.of()), deadline.remaining())
+            .thenApply(reply -> Optional.ofNullable(reply.ticket()));
   }
 
   private CompletableFuture<Catalog> send(ChangeSchema request) {

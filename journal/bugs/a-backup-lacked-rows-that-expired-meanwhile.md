@@ -6,6 +6,6 @@
 
 **Fix.** Each probe says by which time rows may be deleted, and that time stays at the start of the oldest running backup (`RowsForBackups`). A node deletes by no later time than it was told, so a backup waits for nobody.
 
-**Cost.** While any backup runs or is suspended, no table frees the rows that expire meanwhile.
+**Cost.** While a backup runs or is suspended, no table [that it covers](a-backup-stopped-all-expiry.md) frees the rows that expire meanwhile.
 
 **Test.** `ExpiryBoundariesTest.aBackupHoldsTheRowsThatExpireWhileItRuns`.

@@ -8,6 +8,10 @@
 
 **Cost.** After a restart, a region keeps up to a TTL's worth of rows that expired while the host was off.
 
-**What remains.** The rows are hidden until the clock is mended (`HostClocksTest`). Changing the TTL under that clock, after the undrop window, still makes their expiry final.
+**A change of TTL, or a new view,** then still went by the clock, and made the expiry final. This was found by reading, and repeated in the simulator. Regions now report their proven time as they confirm such a change, and the leader goes by that (`ClockDoubts`).
+Each manifest records the latest time by which rows were deleted or passed over by a correction, so no deleted row or overwritten value comes back.
 
-**Test.** `LoneHostClockTest`.
+**What remains.** The rows are hidden until the clock is mended (`HostClocksTest`). No safe fix exists: the disk and the clock are those of a host that was off for a year, and on that host the same rows must not show.
+A correction under the wrong clock, followed by a longer TTL, still makes their expiry final. So does a table whose last manifest is from before 0.5.1.
+
+**Test.** `LoneHostClockTest` and `FastLoneHostTest`.

@@ -565,6 +565,13 @@ public record TableSchema(
     return cut == null ? this : withExpiry(cut.earlierTtlNanos(), expiredBefore);
   }
 
+  /** Returns this version with its earlier TTL, if that was shortened at this time or later. */
+  public TableSchema withTtlAsOf(long nanos) {
+    return ttlCut != null && ttlCut.atNanos() >= nanos
+        ? withExpiry(ttlCut.earlierTtlNanos(), expiredBefore)
+        : this;
+  }
+
   /** Returns the time before which a shorter TTL may be hiding rows. */
   public long hiddenBefore(long nowNanos) {
     return ttlCut == null ? Long.MIN_VALUE : oldestLiveTime(nowNanos);

@@ -78,6 +78,23 @@ final class BackupsUnderChangeTest {
   }
 
   @Test
+  void aNewColumnIsInTheBackupOnlyWithTheEarlierOnes() {
+    Scene scene = new Scene(-2);
+    scene.holdInSecondPass("east");
+    scene.suspend(false);
+    scene.awaitProgress("last pass, 3 of");
+    scene.suspend(true);
+
+    scene.sql("ALTER TABLE t0 ADD COLUMN earlier TEXT");
+    scene.sql("ALTER TABLE t3 ADD COLUMN later TEXT");
+    scene.finish();
+
+    scene.assertRestoresWhole();
+    assertThat(scene.sql("DESCRIBE copy.t3")).contains("later");
+    assertThat(scene.sql("DESCRIBE copy.t0")).contains("earlier");
+  }
+
+  @Test
   void aNewFieldDoesNotWaitBehindAChangeThatWaitsForASlowCopy() {
     Scene scene = new Scene(-2);
     Stage stage = scene.stage;

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -226,6 +228,98 @@ final class ExpiryBoundariesTest extends SqlStage {
 
     stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "5 seconds"})
+  void aBackupHoldsTheRowsThatALaterTtlHides(String window, @TempDir Path folder) {
+    run(
+        "ALTER DATABASE south SET (undrop_window = '" + window + "')",
+        tableWithTtl("none"),
+        days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    run(SHORTEN);
+    awaitUpkeep();
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
+  }
+
+  @Test
+  void anUndropRegainsThePeriodsOfAViewWhoseTtlWasRaised() {
+    run(tableWithTtl("1 year"), days(1, 100), viewWithTtl("10 days"), "TRUNCATE t");
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '10 years')", "UNDROP TABLE t", days(101, 101));
+    assertThat(count("v")).isEqualTo(101);
+  }
+
+  @Test
+  void aShorterTtlCanBeTakenBackAfterAReloadIsUndone() {
+    run(tableWithTtl("none"), days(1, 100), "ALTER TABLE t SET (ttl = '3 days')");
+    run("BEGIN; TRUNCATE t; " + days(1, 1) + "; COMMIT", SHORTEN, "DELETE FROM t WHERE k = 'a'");
+    awaitUpkeep();
+    run("UNDROP TABLE t", RESTORE);
+    assertThat(count("t")).isEqualTo(100);
+  }
+
+  @Test
+  void aBackupKeepsNoRowsOfOtherDatabases(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
+    suspendBackupOf(Stage.DATABASE, folder);
+    shortenWithWindow();
+    assertThat(storedBytes()).isZero();
+  }
+
+  @Test
+  void aSuspendedBackupGivesWayOnFullDisks(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
+    suspendBackupOf(DATABASE, folder);
+    shortenWithWindow();
+    assertThat(storedBytes()).isPositive();
+
+    fillDisks();
+    awaitUpkeep();
+    assertThat(stage.results("backup")).singleElement().asString().contains("the disks are full");
+    // Regions that have long had nothing to do are looked at seldom.
+    stage.world.runFor(Duration.ofMinutes(4));
+    assertThat(storedBytes()).isZero();
+  }
+
+  @Test
+  void disksThatRefuseWritesStillRewriteAFileWithSomeLiveRows() {
+    run(
+        NO_WINDOW,
+        tableWithTtl("1 year"),
+        "INSERT INTO t SELECT now() - g * INTERVAL '1 hour', 'a', g * g % 1009 FROM generate_series(50, 2400) g");
+    awaitUpkeep();
+    long before = storedBytes();
+    fillDisks();
+    run(SHORTEN);
+    awaitUpkeep();
+    assertThat(storedBytes()).isPositive().isLessThan(before);
+  }
+
+  private void suspendBackupOf(String database, Path folder) {
+    long id = stage.await(stage.start(new Operation.Backup(database, folder.toString()))).id();
+    stage.until("it has begun", () -> !stage.isAt("backup", "plan"));
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+  }
+
+  private void shortenWithWindow() {
+    run("ALTER DATABASE south SET (undrop_window = '5 seconds')", SHORTEN);
+    awaitUpkeep();
+  }
+
+  private void fillDisks() {
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(600 << 10));
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.await(client.write(DATABASE, "other n=1i")).status()).isEqualTo(503);
+  }
+
+  private long storedBytes() {
+    return (Long)
+        rows("SELECT bytes FROM system.tables WHERE table_name = 't'").getFirst().getFirst();
   }
 
   @Test

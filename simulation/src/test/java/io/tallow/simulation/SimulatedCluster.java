@@ -125,6 +125,12 @@ final class SimulatedCluster {
     consensus.mirror().start(mirror);
   }
 
+  /** Call it before any node has started. */
+  void putOnOneHost() {
+    copies = 1;
+    nodes.replaceAll((_, node) -> new Node(node.name(), node.role(), "host-1"));
+  }
+
   private void add(Role role, int count) {
     for (int i = 1; i <= count; i++) {
       String name = role.name().toLowerCase(Locale.ROOT) + "-" + i;

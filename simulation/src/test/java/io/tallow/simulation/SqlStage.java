@@ -9,10 +9,16 @@ import java.util.List;
 abstract class SqlStage {
   static final String DATABASE = "south";
 
-  final Stage stage = new Stage(1);
-  final TextClient client = new TextClient(stage.world, stage.cluster);
+  final Stage stage;
+  final TextClient client;
 
   SqlStage() {
+    this(new Stage(1));
+  }
+
+  SqlStage(Stage stage) {
+    this.stage = stage;
+    client = new TextClient(stage.world, stage.cluster);
     stage.stopLoad();
     run("CREATE DATABASE south WITH (regions = 2)");
   }

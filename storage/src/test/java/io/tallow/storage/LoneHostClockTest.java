@@ -64,7 +64,7 @@ final class LoneHostClockTest {
     for (long second = 0; second < running.toSeconds(); second++) {
       long shown = bench.world.wallNanos() + YEAR.toNanos();
       var leader = bench.world.machine("coordinator").address();
-      var alone = new Probe.Retention(shown, true);
+      var alone = new Probe.Retention(shown, true, List.of());
       bench.world.await(
           bench.send(new Probe(leader, 1000, bench.lease, 1, shown, Probe.Advice.NONE, 0, alone)));
     }

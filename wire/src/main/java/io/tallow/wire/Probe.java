@@ -39,10 +39,14 @@ public record Probe(
   /**
    * What else decides when rows are deleted.
    *
-   * @param deletableNanos no backup needs the rows that had expired by this time
+   * @param deletableNanos outside the held databases, no backup needs the rows that had expired by
+   *     this time
    * @param isOnOneHost whether no second host's clock stands behind {@code wallNanos}
    */
-  public record Retention(long deletableNanos, boolean isOnOneHost) {}
+  public record Retention(long deletableNanos, boolean isOnOneHost, List<Hold> holds) {}
+
+  /** A backup of this database needs the rows that were live at this time. */
+  public record Hold(long databaseId, long sinceNanos) {}
 
   /**
    * What the leader's view of health means for the node.

@@ -88,7 +88,21 @@ public sealed interface StorageRequest<R> extends Request<R> {
   /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */
   record Closure(long regionId, long index) {}
 
-  record Applied(List<RegionStatus> regions) {}
+  /**
+   * The answer to a command.
+   *
+   * @param doubts null unless a lone host has cause to doubt its clock
+   */
+  record Applied(
+      List<RegionStatus> regions,
+      @Since(value = 5, hint = true) @Nullable List<ClockDoubt> doubts) {
+    public Applied(List<RegionStatus> regions) {
+      this(regions, null);
+    }
+  }
+
+  /** A region has all the rows that were live at this time, and no proof that it is any later. */
+  record ClockDoubt(long regionId, long provenNanos) {}
 
   /**
    * Confirms a command (S7).

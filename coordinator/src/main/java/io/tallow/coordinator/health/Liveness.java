@@ -53,6 +53,7 @@ public final class Liveness {
   final Health health;
   final HostClocks clocks;
   private long deletableNanos = Probe.UNKNOWN_TIME;
+  private List<Probe.Hold> holds = List.of();
   private final Loop loop;
   private final ClusterState state;
   private final CoordinatorConfig config;
@@ -324,13 +325,14 @@ public final class Liveness {
         .anyMatch(reply -> reply != null && reply.expiryNanos() == null);
   }
 
-  /** Lets the storage nodes delete the rows that had expired by this time. */
-  public void allowDeletionBy(long nanos) {
+  /** Lets the storage nodes delete the rows that had expired by this time, unless they are held. */
+  public void allowDeletionBy(long nanos, List<Probe.Hold> held) {
+    holds = held;
     deletableNanos = nanos;
   }
 
   Probe.Retention retention() {
-    return new Probe.Retention(deletableNanos, isOnOneHost.get());
+    return new Probe.Retention(deletableNanos, isOnOneHost.get(), holds);
   }
 
   public void leaseLost(String node, String reason) {

@@ -157,7 +157,12 @@ final class TableRounds {
             call.owner.destination(),
             new ApplyTables(call.owner.lease(), committed.index(), call.orders),
             Reconciler.CALL_TIMEOUT,
-            (reply, _) -> ended(call, reply == null ? List.of() : reply.regions()));
+            (reply, _) -> {
+              if (reply != null) {
+                workspace.context().clockDoubts().note(reply);
+              }
+              ended(call, reply == null ? List.of() : reply.regions());
+            });
   }
 
   /** The statuses are in the order in which the regions were named, unless some are missing. */

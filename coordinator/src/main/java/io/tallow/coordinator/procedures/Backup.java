@@ -255,8 +255,10 @@ public sealed interface Backup extends Task {
           tables
               .map(Table::schema)
               .map(table ->
-                  table.withEachExpiry(
-                      each -> each.withExpiry(each.ttlNanos(), each.oldestLiveTime(expiryTime))))
+                  table.withEachExpiry(each ->
+                      each.withExpiry(
+                          each.ttlNanos(),
+                          each.withTtlAsOf(expiryTime).oldestLiveTime(expiryTime))))
               .collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
       for (Database database : databases) {

@@ -121,10 +121,23 @@ final class BackupCut {
     }
     partsOf(tableId).add(part);
     if (job.lackingRegions(context, tableId, partsOf(tableId)).findAny().isEmpty()) {
-      // The copies may hold columns that were added since the cut.
-      tables.put(tableId, context.catalog().table(tableId));
+      if (context.catalog().table(tableId).schema().version()
+          != requireNonNull(tables.get(tableId)).schema().version()) {
+        takeInNewColumns();
+      }
       lacking.remove(tableId);
     }
+  }
+
+  /**
+   * A copy may hold columns that were added since the cut. The other tables then get theirs too, or
+   * the backup would have a later change without an earlier one.
+   */
+  private void takeInNewColumns() {
+    tables.replaceAll((tableId, table) ->
+        parts.containsKey(tableId) && hasOnlyGrown(tableId)
+            ? context.catalog().table(tableId)
+            : table);
   }
 
   List<Part> partsOf(long tableId) {

@@ -44,6 +44,13 @@ final class BackupCuts {
     this.ledger = ledger;
   }
 
+  boolean isBeingBackedUp(long databaseId) {
+    return ledger.unfinished().stream()
+        .anyMatch(each ->
+            each.step() instanceof Backup.Writing writing
+                && (writing.job().isWholeCluster() || writing.job().databaseId() == databaseId));
+  }
+
   /** The job's cut, if it has one that can be completed. */
   @Nullable BackupCut of(Backup.Job job) {
     BackupCut cut = cuts.get(job.id());

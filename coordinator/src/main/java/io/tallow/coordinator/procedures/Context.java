@@ -45,6 +45,7 @@ public final class Context {
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts;
   private final RecentDrafts drafts = new RecentDrafts();
+  private final ClockDoubts clockDoubts = new ClockDoubts();
   private final FailureDomains domains;
   private final Strays strays;
   private final AbsentHosts absentHosts;
@@ -86,6 +87,10 @@ public final class Context {
 
   public void takeSizesFrom(RegionSizes survey) {
     sizes = survey;
+  }
+
+  public ClockDoubts clockDoubts() {
+    return clockDoubts;
   }
 
   public AbsentHosts absentHosts() {

@@ -9,30 +9,39 @@ import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * What decides which of a table's hidden rows are gone for good.
  *
  * @param latestNanos the latest that it may be by the hosts' clocks. The time to take a shorter TTL
  *     back counts from it.
+ * @param provenNanos no row has gone by a later time: see {@link ClockDoubts}
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
  * @param canRegain false while a node of 0.5.0 runs, which never computes an expired bucket again
+ * @param isBeingBackedUp a backup needs the rows that a shorter TTL hides, even without a window
  */
 record Expiry(
     long nowNanos,
     long latestNanos,
+    long provenNanos,
     Duration undropWindow,
     boolean isClockSettled,
-    boolean canRegain)
+    boolean canRegain,
+    BooleanSupplier isBeingBackedUp)
     implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
     return new Expiry(
         nowNanos,
         Math.max(nowNanos, context.liveness().time().latest()),
+        context.clockDoubts().provenTime(context.regions().ofTable(table.id())),
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window),
-        !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease());
+        !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease(),
+        () ->
+            context.state().version() >= TtlCut.SINCE
+                && context.cuts().isBeingBackedUp(table.databaseId()));
   }
 
   /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */
@@ -40,9 +49,11 @@ record Expiry(
     return new Expiry(
         Probe.UNKNOWN_TIME,
         Probe.UNKNOWN_TIME,
+        Probe.UNKNOWN_TIME,
         Duration.ZERO,
         true,
-        !context.liveness().hasEarlierRelease());
+        !context.liveness().hasEarlierRelease(),
+        () -> false);
   }
 
   /** Returns the time before which the table's rows may have been deleted. */
@@ -52,7 +63,7 @@ record Expiry(
 
   @Override
   public long completeFrom(TableSchema table) {
-    return table.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos);
+    return table.keptAt(nowNanos, undropWindow).oldestLiveTime(Math.min(nowNanos, provenNanos));
   }
 
   @Override
@@ -86,9 +97,11 @@ record Expiry(
     return withLimitsOf(kept, table).withRollups(rollups);
   }
 
+  /** For the kept rows, the TTL changes now, whatever TTLs the emptied table had meanwhile. */
   private TableSchema withLimitsOf(TableSchema kept, TableSchema table) {
-    boolean keepsCut = table.ttlCut() == null && table.ttlNanos() == kept.ttlNanos();
-    return table.withExpiry(table.ttlNanos(), goneBefore(kept), (keepsCut ? kept : table).ttlCut());
+    TableSchema changed =
+        table.ttlNanos() == kept.ttlNanos() ? kept : withTtl(kept, table.ttlNanos());
+    return table.withExpiry(table.ttlNanos(), goneBefore(kept), changed.ttlCut());
   }
 
   /** Returns the table under another TTL. Rows that may have been deleted stay gone. */
@@ -100,6 +113,8 @@ record Expiry(
     return table.withExpiry(
         ttlNanos,
         goneBefore(table),
-        isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null);
+        isCut && (!undropWindow.isZero() || isBeingBackedUp.getAsBoolean())
+            ? new TtlCut(latestNanos, keptTtl)
+            : null);
   }
 }

@@ -12,6 +12,7 @@ import io.tallow.engine.series.TimeSet;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -339,11 +340,14 @@ public final class Manifest {
   }
 
   public byte[] encode() {
+    byte[] expiryTime = sections.get(Section.EXPIRY_TIME);
     Sections all =
         sections
+            .with(Section.EXPIRY_TIME, new byte[0])
             .with(Section.CORRECTIONS, corrections.encode())
             .with(Section.ROLLUPS, StoredRollup.encode(rollups));
-    int version = all.isEmpty() ? versionWithoutSections() : VERSION_WITH_SECTIONS;
+    int version =
+        all.isEmpty() && expiryTime.length == 0 ? versionWithoutSections() : VERSION_WITH_SECTIONS;
     ByteSink sink = Frames.open(new ByteSink(256), version);
     sink.putUnsigned(runs.size());
     for (Run run : runs) {
@@ -356,7 +360,7 @@ public final class Manifest {
       sink.putUnsigned(digestedRuns);
     }
     if (version >= VERSION_WITH_MINUTES) {
-      writeNoMinutes(sink);
+      writeNoMinutes(expiryTime.length == 0 ? 0 : ByteBuffer.wrap(expiryTime).getLong(), sink);
     }
     if (version >= VERSION_WITH_SECTIONS) {
       all.writeTo(sink);
@@ -397,7 +401,7 @@ public final class Manifest {
     List<StoredObject> formerMinutes =
         bytes[0] < VERSION_WITH_MINUTES ? List.of() : readFormerMinutes(source, folder, cache);
     Sections sections =
-        bytes[0] < VERSION_WITH_SECTIONS ? Sections.NONE : Sections.readFrom(source, name);
+        bytes[0] < VERSION_WITH_SECTIONS ? Sections.NONE : readSections(source, name);
     return new Manifest(
         runs,
         digest,
@@ -408,14 +412,14 @@ public final class Manifest {
         StoredRollup.decode(name, sections.get(Section.ROLLUPS), folder, cache));
   }
 
-  private static void writeNoMinutes(ByteSink sink) {
+  private static void writeNoMinutes(long expiryTime, ByteSink sink) {
     sink.putUnsigned(0);
     write(List.of(), sink);
-    sink.putLong(0);
+    sink.putLong(expiryTime);
     sink.putLong(Long.MIN_VALUE);
   }
 
-  /** Steps over the names and cells of their aggregates, and the times for which they held. */
+  /** Steps over the names and cells of their aggregates. */
   private static List<StoredObject> readFormerMinutes(
       ByteSource source, RegionObjects folder, PageCache cache) {
     for (int left = source.getCount(); left > 0; left--) {
@@ -423,9 +427,18 @@ public final class Manifest {
       source.getCount();
       source.getCount();
     }
-    List<StoredObject> objects = read(source, folder, cache);
-    source.skip(2 * Long.BYTES);
-    return objects;
+    return read(source, folder, cache);
+  }
+
+  /** Begins with the two times for which the former minutes held. */
+  private static Sections readSections(ByteSource source, ObjectName name) {
+    long expiryTime = source.getLong();
+    source.skip(Long.BYTES);
+    Sections tagged = Sections.readFrom(source, name);
+    return expiryTime == 0
+        ? tagged
+        : tagged.with(
+            Section.EXPIRY_TIME, ByteBuffer.allocate(Long.BYTES).putLong(expiryTime).array());
   }
 
   static List<StoredObject> read(ByteSource source, RegionObjects folder, PageCache cache) {

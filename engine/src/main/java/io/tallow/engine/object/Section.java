@@ -16,7 +16,13 @@ public enum Section {
   CORRECTIONS(2),
 
   /** See {@link StoredRollup}. The engine keeps this one itself. */
-  ROLLUPS(3);
+  ROLLUPS(3),
+
+  /**
+   * Eight bytes: the latest clock time by which the region has treated rows as expired. They lie in
+   * a field that 0.5.0 skips, and not under this tag, which it would refuse.
+   */
+  EXPIRY_TIME(4);
 
   final int tag;
 

@@ -44,6 +44,7 @@ public final class Region {
   private long writtenBytes;
   private long scans;
   private long newestAtOpening = Long.MIN_VALUE;
+  private long passedOverAt = Long.MIN_VALUE;
   private @Nullable RowRules rulesOfNewRows;
   private long versionOfRules = -1;
 
@@ -113,6 +114,15 @@ public final class Region {
 
   long newestAtOpening() {
     return newestAtOpening;
+  }
+
+  /** The latest clock time by which a correction or a new constraint has left out expired rows. */
+  long passedOverAt() {
+    return passedOverAt;
+  }
+
+  void passOverRowsExpiredAt(long nanos) {
+    passedOverAt = Math.max(passedOverAt, nanos);
   }
 
   public boolean hasOpened() {

@@ -1,11 +1,19 @@
 package io.tallow.storage.region;
 
+import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
+import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.node.ConfirmedClock;
+import io.tallow.wire.node.SettledClock;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * Says from when a region's rows are visible, restorable and kept.
@@ -19,7 +27,7 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   public ScanPlan limit(ScanPlan plan, long nowNanos) {
     TableSchema table = region.schema();
     return plan.liveAt(
-        plan.table().withHiddenRows() ? keptAt(table, clock.settledNanos(window(), false)) : table,
+        plan.table().withHiddenRows() ? restorableAt(clock.settledNanos(window(), false)) : table,
         nowNanos);
   }
 
@@ -30,16 +38,17 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   public long restorableFrom(long nowNanos) {
     TableSchema table = region.schema();
     long settled = clock.settledNanos(window(), isInherited() && table.allRollups().isEmpty());
-    return keptAt(table, settled).oldestLiveTime(nowNanos);
+    return restorableAt(settled).oldestLiveTime(nowNanos);
   }
 
   /** Returns the schema with the TTLs by which rewrites delete, at {@link #rewriteTime}. */
   public TableSchema keptSchema() {
-    long settled = Math.min(clock.settledNanos(window(), isInherited()), clock.deletableNanos());
+    long deletable = clock.deletableNanos(region.schema().databaseId());
+    long settled = Math.min(clock.settledNanos(window(), isInherited()), deletable);
     return region
         .schema()
         .withEachExpiry(each -> {
-          TableSchema kept = each.keptAt(settled, window());
+          TableSchema kept = each.withTtlAsOf(deletable).keptAt(settled, window());
           return sparingSince(kept, Math.min(settled, provenTime(kept.ttlNanos())));
         });
   }
@@ -61,6 +70,62 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
         : Math.clamp(newest, 0, Long.MAX_VALUE - running) + running;
   }
 
+  /**
+   * If a lone host's clock is far ahead of the proven time, returns a time by which a change of TTL
+   * or a new view should go instead. All rows that were live then are stored and up to date.
+   */
+  OptionalLong timeInPlaceOfClock() {
+    if (!clock.isOnOneHost()
+        || window().isZero()
+        || !isInherited()
+        || region.state() != RegionState.SERVING) {
+      return OptionalLong.empty();
+    }
+    long time = Math.max(expiredBy(), provenTimeOfStoredRows());
+    return time < clock.wallNanos() - SettledClock.delayFor(window())
+        ? OptionalLong.of(time)
+        : OptionalLong.empty();
+  }
+
+  /** Has a rewrite's manifest tell a later process which of its expired rows are still whole. */
+  public void recordIn(RegionStore.Rewrite rewrite) {
+    long time = clock.isOnOneHost() ? expiredBy() : Long.MAX_VALUE;
+    rewrite.put(
+        Section.EXPIRY_TIME,
+        time == Long.MAX_VALUE
+            ? new byte[0]
+            : ByteBuffer.allocate(Long.BYTES).putLong(Math.max(1, time)).array());
+  }
+
+  /** Returns the latest clock time by which rows may have been deleted or left uncorrected. */
+  private long expiredBy() {
+    byte[] section = region.store().section(Section.EXPIRY_TIME);
+    if (section.length == 0 && region.folder().manifest() != null) {
+      return clock.wallNanos() == Probe.UNKNOWN_TIME ? Long.MAX_VALUE : clock.wallNanos();
+    }
+    long recorded = section.length == 0 ? Probe.UNKNOWN_TIME : ByteBuffer.wrap(section).getLong();
+    long deleting = Math.min(clock.settledNanos(window(), isInherited()), provenTimeOfStoredRows());
+    return Math.max(recorded, Math.max(deleting, region.passedOverAt()));
+  }
+
+  /** A region that opened empty goes by the clock, which matters only once it has expired rows. */
+  private long provenTimeOfStoredRows() {
+    if (isInherited()
+        && region.newestAtOpening() == Long.MIN_VALUE
+        && region.store().oldestStoredTime() >= region.schema().oldestLiveTime(clock.wallNanos())) {
+      return Probe.UNKNOWN_TIME;
+    }
+    TableSchema kept =
+        region.schema().withEachExpiry(each -> each.keptAt(clock.wallNanos(), window()));
+    return provenTime(
+        LongStream.concat(
+                LongStream.of(kept.ttlNanos()),
+                kept.allRollups().stream().mapToLong(Rollup::ttlNanos))
+            .filter(ttl -> ttl != 0)
+            .min()
+            .orElse(Long.MAX_VALUE));
+  }
+
   /** A pending change may have raised the TTL already, so nothing more expires under a mark. */
   public long rewriteTime() {
     return region.spec().mark() == RegionSpec.Mark.FULL || region.isHeld()
@@ -69,8 +134,9 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   }
 
   /** Returns the table with a TTL that now spares all that was kept at an earlier time. */
-  private TableSchema keptAt(TableSchema table, long earlier) {
-    return sparingSince(table.keptAt(earlier, window()), earlier);
+  private TableSchema restorableAt(long earlier) {
+    region.passOverRowsExpiredAt(earlier);
+    return sparingSince(region.schema().keptAt(earlier, window()), earlier);
   }
 
   private TableSchema sparingSince(TableSchema kept, long earlier) {

@@ -292,6 +292,9 @@ public final class Rewriter {
       RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
+    if (services.coordinator().isVersionOn(Rollup.SINCE)) {
+      expiry.recordIn(rewrite);
+    }
     long placementVersion = folder.beginRewrite(markFor(flushedBefore), rewrite.onlyFreesRoom());
     return services
         .loop()

@@ -66,8 +66,13 @@ public final class ConfirmedClock {
   }
 
   /** Returns a time from which on a backup may need every row that was live. */
-  public long deletableNanos() {
-    return retention == null ? Long.MAX_VALUE : retention.deletableNanos();
+  public long deletableNanos(long databaseId) {
+    return retention == null
+        ? Long.MAX_VALUE
+        : retention.holds().stream()
+            .filter(hold -> hold.databaseId() == databaseId)
+            .mapToLong(Probe.Hold::sinceNanos)
+            .reduce(retention.deletableNanos(), Math::min);
   }
 
   /** Returns how long this process has run, which no wall clock affects. */

@@ -18,6 +18,7 @@ import io.tallow.sql.catalog.BoundView;
 import io.tallow.sql.catalog.Catalog;
 import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.catalog.SchemaChanges;
+import io.tallow.sql.modify.CarriedEdits;
 import io.tallow.sql.modify.Constraints;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.syntax.Definition;
@@ -25,10 +26,12 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Into;
 import io.tallow.sql.syntax.Name;
 import io.tallow.sql.syntax.Statement;
+import io.tallow.sql.syntax.TableName;
 import io.tallow.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a schema change, with the query or the check of stored rows that it may need. */
@@ -65,12 +68,32 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
 
   private CompletableFuture<Result> change(
       Definition definition, @Nullable BoundView view, @Nullable String idempotencyKey) {
-    return SchemaChanges.run(
-        session,
-        definition,
-        view,
-        new Defaults(Context.running(session, List.of())),
-        idempotencyKey);
+    Supplier<CompletableFuture<Result>> run =
+        () ->
+            SchemaChanges.run(
+                session,
+                definition,
+                view,
+                new Defaults(Context.running(session, List.of())),
+                idempotencyKey);
+    TableSchema removed =
+        session.transaction().block().isEmpty() ? null : tableRemovedBy(definition);
+    return removed == null
+        ? run.get()
+        : new CarriedEdits(session, removed).compareBeforeRemoval().thenCompose(_ -> run.get());
+  }
+
+  private @Nullable TableSchema tableRemovedBy(Definition definition) {
+    TableName name =
+        switch (definition) {
+          case Definition.TruncateTable truncate -> truncate.name();
+          case Definition.DropTable drop -> drop.name();
+          default -> null;
+        };
+    var catalog = new Catalog(session);
+    return name == null
+        ? null
+        : catalog.find(catalog.authorize(name, Backend.Access.ADMIN), name.name());
   }
 
   private CompletableFuture<Result> alterAndCheck(Definition.AlterTable alter) {

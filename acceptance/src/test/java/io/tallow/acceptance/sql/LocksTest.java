@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.regex.MatchResult;
@@ -185,6 +186,71 @@ class LocksTest {
     fails(second, "SELECT * FROM assets WHERE k = 'k1500' FOR UPDATE NOWAIT", "55P03");
     Jdbc.execute(first, "COMMIT");
     gives(second, "SELECT n FROM assets WHERE k = 'k1500' FOR UPDATE NOWAIT", "[[2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE assets",
+        "TRUNCATE assets; INSERT INTO assets VALUES ('z', 0)",
+        "ALTER TABLE assets ADD m BIGINT; TRUNCATE assets; TRUNCATE assets",
+        "DROP TABLE assets; CREATE TABLE assets (k TEXT PRIMARY KEY, n BIGINT)"
+      })
+  void aReloadFailsIfARowThatItLockedWasWritten(String reload) throws SQLException {
+    String locking = "BEGIN; SELECT * FROM assets WHERE k = 'a' FOR UPDATE";
+    Jdbc.execute(first, locking);
+    Jdbc.execute(second, "INSERT INTO assets VALUES ('a', 7)");
+    fails(first, reload + "; COMMIT", "40001");
+    Jdbc.execute(first, "ROLLBACK");
+    gives(second, "SELECT n FROM assets WHERE k = 'a'", "[[7]]");
+
+    Jdbc.execute(first, locking);
+    Jdbc.execute(second, "INSERT INTO assets VALUES ('b', 7)");
+    Jdbc.execute(first, reload + "; COMMIT");
+    Jdbc.execute(second, "INSERT INTO assets VALUES ('c', 1)");
+    gives(second, "SELECT sum(n) FROM assets", "[[1]]");
+    Jdbc.execute(second, "UNDROP TABLE assets AS earlier");
+    gives(second, "SELECT sum(n) FROM earlier", "[[14]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE assets", "TRUNCATE assets; INSERT INTO assets VALUES ('a', 0)"})
+  void alsoIfThatWriteComesDuringItsCommit(String reload) throws Exception {
+    Jdbc.execute(first, "BEGIN; SELECT * FROM assets FOR UPDATE; " + reload);
+    cluster.holdCommits(database, true);
+    var commit = CompletableFuture.runAsync(() -> fails(first, "COMMIT", "40001"));
+    String committing =
+        "SELECT 1 FROM system.procedures WHERE database = current_database() AND step = 'commit' AND finished_at IS NULL";
+    Pause.until(
+        "the commit to wait",
+        Duration.ofSeconds(20),
+        () -> cluster.http().execute(database, committing).size() > 0);
+    Jdbc.execute(second, "INSERT INTO assets VALUES ('a', 7)");
+    cluster.holdCommits(database, false);
+    commit.get();
+    gives(second, "SELECT n FROM assets WHERE k = 'a'", "[[7]]");
+  }
+
+  @Test
+  void aDeleteCannotTurnAMergedRowIntoADuplicate() throws SQLException {
+    Jdbc.execute(
+        first,
+        "CREATE TABLE curves (id INT PRIMARY KEY, model TEXT, revision INT DEFAULT 1, UNIQUE (model, revision))");
+    Jdbc.execute(first, "INSERT INTO curves VALUES (1, 'v90', 1), (2, 'V-90', 2), (3, 'V 90', 3)");
+    Jdbc.execute(first, "INSERT INTO curves (id, model) VALUES (3, 'v90')");
+    Jdbc.execute(first, "BEGIN; INSERT INTO curves (id, model) VALUES (2, 'v90')");
+    Jdbc.execute(second, "DELETE FROM curves WHERE id = 2");
+    fails(first, "COMMIT", "40001");
+    gives(second, "SELECT model, revision FROM curves ORDER BY id", "[[v90, 1], [v90, 3]]");
+  }
+
+  @Test
+  void generatedKeysOfAnUpsertDiffer() throws SQLException {
+    Jdbc.execute(first, "CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT)");
+    Jdbc.execute(
+        first,
+        "INSERT INTO farms VALUES (DEFAULT, 'a'), (DEFAULT, 'b') ON CONFLICT (id) DO UPDATE SET name = EXCLUDED.name");
+    gives(first, "SELECT * FROM farms ORDER BY id", "[[1, a], [2, b]]");
   }
 
   @Test

@@ -101,7 +101,7 @@ record BlockHold(Context context, Job job) {
     List<Long> counts = table.writeCounts();
     if (counts != null && !reports.areUnwrittenSince(counts, regions)) {
       throw SeenTable.conflict(
-          "another client may have written to a table since its rows were checked against the new constraint");
+          "another client may have written to a table since this transaction checked its rows");
     }
     long sealedBefore = reports.sealedBefore(table.schema(), regions);
     if (getsRows(table)
@@ -178,7 +178,7 @@ record BlockHold(Context context, Job job) {
     List<Long> altered = plan.alteredTables();
     return plan.draft().touched().stream()
         .filter(table -> getsRows(table) || table.writeCounts() != null)
-        .filter(table -> altered.contains(table.schema().id()))
+        .filter(table -> altered.contains(table.schema().id()) || plan.ended().contains(table))
         .toList();
   }
 

@@ -121,8 +121,8 @@ public final class CatalogDraft {
       case SchemaChange.DropTable drop -> drop(drop);
       case SchemaChange.TruncateTable truncate -> {
         DraftTable table = touch(require(truncate.table()));
-        table.truncated = true;
         table.forgetRows(truncate.purge());
+        table.truncated = true;
       }
       case SchemaChange.CreateView create -> new ViewEditor(this, new Views(this)).create(create);
       case SchemaChange.DropView drop -> new ViewEditor(this, new Views(this)).drop(drop);

@@ -83,7 +83,10 @@ public final class DraftTable {
   }
 
   void forgetRows(boolean purge) {
-    writeCounts = null;
+    // The counts stand in for the comparison of the rows that the block had locked or changed.
+    if (!truncated && !NetRows.hasCorrection(this)) {
+      writeCounts = null;
+    }
     purged |= purge;
     rows.clear();
     staged = null;

@@ -109,7 +109,7 @@ public final class Block {
     return touched(table) != null;
   }
 
-  @Nullable DraftTable touched(TableSchema table) {
+  public @Nullable DraftTable touched(TableSchema table) {
     CatalogDraft own = draftOf(table.databaseId());
     return own == null ? null : own.touched(table.id());
   }

@@ -1,6 +1,7 @@
 package io.tallow.sql.bind;
 
 import io.tallow.model.Column;
+import io.tallow.model.ColumnRole;
 import io.tallow.model.Declaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Evaluator;
@@ -39,6 +40,9 @@ public final class InsertValues implements InsertedRows {
     Binder binder = new Binder(context, Relation.oneRow(), "VALUES");
     Set<RowKey> keys =
         targets.needsDistinctKeys() && insert.rows().size() > 1 ? new HashSet<>() : null;
+    Column serial = keys == null ? null : table.serialColumn();
+    int serialKey =
+        serial != null && serial.role() == ColumnRole.TAG ? columns.indexOf(serial) : -1;
     for (List<Syntax> written : insert.rows()) {
       if (written.size() != columns.size()) {
         throw Errors.syntax(
@@ -58,7 +62,8 @@ public final class InsertValues implements InsertedRows {
       }
       if (!context.describing()) {
         targets.check(position -> !row.get(position).hasValue());
-        if (keys != null && !keys.add(RowKey.of(columns, row::get))) {
+        boolean getsNewKey = serialKey >= 0 && !row.get(serialKey).hasValue();
+        if (keys != null && !getsNewKey && !keys.add(RowKey.of(columns, row::get))) {
           throw Targets.repeatedKey();
         }
       }

@@ -4,15 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.Database;
 import io.tallow.model.RowEffect;
+import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
+import io.tallow.model.draft.DraftTable;
+import io.tallow.model.draft.NetRows;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;
+import io.tallow.sql.catalog.Replanning;
 import io.tallow.sql.plan.Expressions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -32,7 +41,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Notes updates and deletes in a session's block, whose commit carries them out (S19). */
-record CarriedEdits(Session session, TableSchema table) {
+public record CarriedEdits(Session session, TableSchema table) {
   /** An owner may have heard the hosts' time a little sooner than this gateway. */
   private static final long OWNERS_LEAD_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -119,6 +128,51 @@ record CarriedEdits(Session session, TableSchema table) {
               });
     }
     return done;
+  }
+
+  /**
+   * Call it before the block truncates or drops the table, which forgets the rows that the commit
+   * would have compared. They are compared now, and the commit requires that no write has followed.
+   */
+  public CompletableFuture<?> compareBeforeRemoval() {
+    Block block = session.transaction().block();
+    DraftTable drafted = block.touched(table);
+    if (drafted == null || !NetRows.hasCorrection(drafted)) {
+      return CompletableFuture.completedFuture(this);
+    }
+    Correction.Listed listed = new NetRows(drafted).correction();
+    List<Column> key =
+        keyColumns().stream()
+            .filter(
+                column -> column.role() == ColumnRole.TIME || listed.tagIds().contains(column.id()))
+            .toList();
+    Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+    listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
+    Database database = requireNonNull(session.backend().database(table.databaseId()));
+    return session
+        .backend()
+        .writeCounts(table)
+        .thenAccept(counts ->
+            block.add(
+                database, new SchemaChange.RequireUnwritten(database.name(), table.name(), counts)))
+        .thenCompose(_ ->
+            Edits.stored(
+                session.withoutCarriedRows(),
+                withHiddenRows(),
+                edits.keySet(),
+                named(listed.compared())))
+        .handle((found, failure) -> {
+          if (failure != null && !Replanning.isStale(failure)) {
+            throw TallowException.of(failure);
+          }
+          if (failure != null
+              || edits.entrySet().stream()
+                  .anyMatch(each ->
+                      !Objects.equals(each.getValue().before(), found.get(each.getKey())))) {
+            throw SeenTable.conflict("another client changed \"" + table.name() + "\"");
+          }
+          return this;
+        });
   }
 
   private void carryAsCommitted(Collection<RowKey> keys, Map<RowKey, List<Constant>> found) {

@@ -39,6 +39,7 @@ final class NewRows {
   private final Session session;
   private final TableSchema table;
   private final List<FieldDefault> fields;
+  private final List<Column> uniqueFields;
   private final List<Column> generatedKey;
   private final Map<List<Column>, RowLayout> layouts = new HashMap<>();
   private @Nullable RowLayout lastLayout;
@@ -57,6 +58,13 @@ final class NewRows {
     this.session = session;
     this.table = table;
     fields = FieldDefault.of(table);
+    uniqueFields =
+        fields.stream()
+            .map(FieldDefault::field)
+            .filter(field ->
+                table.uniqueIndexes().stream()
+                    .anyMatch(index -> table.columnsOf(index).contains(field)))
+            .toList();
     generatedKey =
         table.columns().stream()
             .filter(column ->
@@ -178,6 +186,13 @@ final class NewRows {
   boolean dependsOnBeingNew(GivenRow row) {
     return lacking(row) != null
         || layoutOf(row).givenDefaults().stream().anyMatch(i -> row.values().apply(i).hasValue());
+  }
+
+  /**
+   * Whether a completed row leaves out a unique field whose default it would take if it were new.
+   */
+  boolean omitsUniqueDefault(GivenRow row) {
+    return uniqueFields.stream().anyMatch(field -> !layoutOf(row).valueIn(row, field).hasValue());
   }
 
   /** Refuses a new row that leaves out a NOT NULL field. */

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -118,11 +119,12 @@ public final class PreparedRows {
       all.forEach(completion::requireWhole);
       return completedFuture(all);
     }
-    Set<RowKey> inDoubt =
-        all.stream()
-            .filter(completion::dependsOnBeingNew)
-            .map(GivenRow::key)
-            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Set<RowKey> inDoubt = keysOf(all, completion::dependsOnBeingNew);
+    // Under the table's turn nobody else can add these rows, but a DELETE takes no turn.
+    Set<RowKey> neededIfStored =
+        keysOf(all, row -> !table.hasTime() && completion.omitsUniqueDefault(row));
+    neededIfStored.removeAll(inDoubt);
+    inDoubt.addAll(neededIfStored);
     if (inDoubt.isEmpty()) {
       return completedFuture(all);
     }
@@ -139,8 +141,17 @@ public final class PreparedRows {
             }
           }
           rows = GivenRows.replacing(rows, spared);
+          neededIfStored.removeAll(foundStored);
+          inDoubt.removeAll(neededIfStored);
           lookedUp = inDoubt;
         });
+  }
+
+  private static Set<RowKey> keysOf(List<GivenRow> rows, Predicate<GivenRow> test) {
+    return rows.stream()
+        .filter(test)
+        .map(GivenRow::key)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
@@ -156,6 +157,24 @@ final class ExpiryBoundariesTest extends SqlStage {
     setBack(Role.GATEWAY, Duration.ofDays(10));
     run("DELETE FROM t WHERE k = 'a' AND time >= '" + from + "' RETURNING n");
     assertThat(count("v")).isZero();
+  }
+
+  @Test
+  void aSubqueryOfLiveRowsRemovesOnlyTheExpiredBucketsThatItNames() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
+    run("INSERT INTO t SELECT time, 'retired', n FROM t WHERE n > 50", SHORTEN);
+    run(
+        "DELETE FROM t WHERE time NOT IN (SELECT min(time) FROM t GROUP BY date_trunc('hour', time))",
+        "DELETE FROM t WHERE (k, time) NOT IN (SELECT k, time FROM t)",
+        "DELETE FROM t WHERE time < (SELECT min(time) FROM t)",
+        "DELETE FROM t WHERE time < ALL (SELECT time FROM t)",
+        "DELETE FROM t WHERE k <> ALL (ARRAY(SELECT k FROM t))",
+        "WITH live AS (SELECT k FROM t) DELETE FROM t WHERE k NOT IN (SELECT k FROM live) RETURNING n",
+        "DELETE FROM t WHERE time NOT IN (SELECT time FROM t WHERE n > 1)");
+    assertThat(count("v")).isEqualTo(149);
+
+    run("DELETE FROM t WHERE k IN (SELECT k FROM t WHERE n = 2)");
+    assertThat(count("v")).isEqualTo(50);
   }
 
   @Test

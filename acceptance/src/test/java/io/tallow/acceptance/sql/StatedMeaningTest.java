@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -292,6 +294,21 @@ class StatedMeaningTest extends InDatabase {
     expect("SELECT turbine FROM daily", "[[t3]]");
     run("DELETE FROM fleet WHERE turbine = ANY (ARRAY(SELECT turbine FROM daily))");
     expect("SELECT turbine FROM daily", "[]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, DELETE FROM fleet, ''", "none, DELETE FROM fleet, RETURNING power", "1 hour, UPDATE fleet SET power = 0, ''", "1 hour, UPDATE fleet SET power = 0, RETURNING power"})
+  void aRollbackOwnsUpToChangesThatWereNotCounted(String window, String change, String returning) throws SQLException {
+    run("ALTER DATABASE %s SET (undrop_window = '%s')".formatted(connection.getCatalog(), window));
+    run("CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time) AS day, turbine, max(power) FROM fleet GROUP BY 1, 2");
+    run("ALTER TABLE fleet SET (ttl = '1 day')");
+    run("BEGIN");
+    run(change + " WHERE turbine = 'unknown' " + returning);
+    run("ROLLBACK");
+
+    run("BEGIN");
+    run(change + " WHERE turbine = 't1' " + returning);
+    refuse("ROLLBACK", "0A000", "undo");
   }
 
   @Test

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
  * @param comparedTimes the columns of other tables that it compares with the table's time
  * @param otherReads the tables that its subqueries and joins read
+ * @param choosesByAbsence see {@link ExpiringSubqueries}
  */
 public record BoundUpdate(
     TableSchema table,
@@ -48,7 +49,7 @@ public record BoundUpdate(
     Relation returning,
     @Nullable TallowException unreadSubquery,
     List<Projection> comparedTimes,
-    List<TableSchema> otherReads) {
+    List<TableSchema> otherReads, boolean choosesByAbsence) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -100,7 +101,7 @@ public record BoundUpdate(
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
         subqueries.failure(),
         ComparedTimes.in(found.node(), source),
-        otherReadsIn(found.node(), source));
+        otherReadsIn(found.node(), source), !table.allRollups().isEmpty() && new ExpiringSubqueries(found.node()).mayChooseByAbsence());
   }
 
   private static List<TableSchema> otherReadsIn(Node rows, Node.Table source) {

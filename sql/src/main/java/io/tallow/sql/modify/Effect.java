@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import io.tallow.sql.api.Transaction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -93,10 +94,16 @@ record Effect(
                     .rowChanges()
                     .correct(target, requireNonNull(correction), null)
                     .thenApply(total)
-                : atOnce(session, key));
+                : changesMoreThanItCounts(session).thenCompose(more -> atOnce(session, key, more)));
   }
 
-  private CompletableFuture<RowChanges.Count> atOnce(Session session, @Nullable String key) {
+  /** Only a transaction needs to know. */
+  private CompletableFuture<Boolean> changesMoreThanItCounts(Session session) {
+    return correction == null || session.transaction().state() == Transaction.State.IDLE
+        ? completedFuture(false) : new UncountedChanges(session, table, correction).mayExist();
+  }
+
+  private CompletableFuture<RowChanges.Count> atOnce(Session session, @Nullable String key, boolean changesUncounted) {
     RowChanges changes = session.backend().rowChanges();
     return (correction == null
             ? changes.empty(table, rows, key)
@@ -104,7 +111,7 @@ record Effect(
         .whenComplete((count, failure) -> {
           // A try that was rolled back runs again, and leaves no doubt.
           if (failure == null
-              ? count.rows() > 0
+              ? count.rows() > 0 || changesUncounted
               : TallowException.of(failure).code() != ErrorCode.SERIALIZATION_FAILURE) {
             session.transaction().noteChanges(1, failure);
           }

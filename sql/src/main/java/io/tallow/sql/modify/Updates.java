@@ -106,7 +106,7 @@ record Updates(
       }
       Correction rule = sparesHiddenRows() ? null : asRule();
       if (rule != null) {
-        return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), rule, 0));
+        return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), sparingBuckets(rule), 0));
       }
     }
     return listed();
@@ -122,8 +122,7 @@ record Updates(
     if (table.allRollups().isEmpty()
         || (table.ttlNanos() == 0 && table.expiredBefore() == Long.MIN_VALUE)
         || !update.assignments().isEmpty()
-        || update.others() != null
-        || (session.defers(table) && !session.carries(table))) {
+        || update.others() != null || bound.choosesByAbsence() || (session.defers(table) && !session.carries(table))) {
       return List.of();
     }
     TallowException cause = bound.unreadSubquery();
@@ -145,6 +144,16 @@ record Updates(
             && rows.scan().minTime() < rows.scan().maxTime()
         ? List.of(Correction.Where.of(rows.scan()))
         : List.of();
+  }
+
+  /** Keeps a DELETE from expired buckets that its subqueries cannot judge. */
+  private Correction sparingBuckets(Correction rule) {
+    if (!bound.choosesByAbsence() || !rule.deletesRows()) {
+      return rule;
+    }
+    TableSchema table = bound.table();
+    long oldestLive = table.oldestLiveTime(context.session().backend().expiryNanos());
+    return new Correction.ByRule(Correction.Where.of(rule.where().scanOf(table).notBefore(oldestLive)), List.of());
   }
 
   /** Locks the rows of a statement that will not list them. */

@@ -4,9 +4,9 @@
 
 **Cause.** Probes carried one time by which the whole cluster could delete.
 
-**Fix.** They name the databases that are held (`RowsForBackups`). If the disks are full, a backup that holds a table with a TTL is cancelled once it is suspended or an hour old. Letting go of the rows in silence would break the backup's promise.
+**Fix.** They name the databases that are held (`RowsForBackups`). If the disks are full, a backup that holds a table with a TTL is cancelled once it is suspended or has stood still for an hour. A model-run outside test then found a backup that waited for room to flush, while the shorter TTL that would make room waited for it. Such a backup gets 15 s. Letting go of the rows in silence would break the backup's promise.
 
-**Test.** `ExpiryBoundariesTest.aBackupKeepsNoRowsOfOtherDatabases` and `aSuspendedBackupGivesWayOnFullDisks`.
+**Test.** `ExpiryBoundariesTest.aBackupKeepsNoRowsOfOtherDatabases`, `aSuspendedBackupGivesWayOnFullDisks` and `aBackupThatCannotFlushGivesWayToAShorterTtl`.
 
 ## Two related leads
 

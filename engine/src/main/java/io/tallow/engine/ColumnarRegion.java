@@ -381,7 +381,12 @@ final class ColumnarRegion implements RegionStore {
         : new Revision() {
           @Override
           CompletableFuture<Manifest> contents() {
-            return step.get();
+            return step.start().get();
+          }
+
+          @Override
+          public boolean onlyFreesRoom() {
+            return step.onlyFreesRoom();
           }
 
           @Override

@@ -62,6 +62,9 @@ final class RollupKeeper {
   /** A step that only seals must be worth its commit. */
   private static final int SEALS_PER_TTL = 16;
 
+  /** A step that is due, and gives the manifest after it. */
+  record Due(Supplier<CompletableFuture<Manifest>> start, boolean onlyFreesRoom) {}
+
   private record Step(StoredRollup rollup, BucketWork work) {}
 
   private final ColumnarEngine.Resources resources;
@@ -177,14 +180,14 @@ final class RollupKeeper {
   }
 
   /**
-   * Returns the next step, which gives the manifest after it, or null if none is due.
+   * Returns the next step, or null if none is due.
    *
    * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore no earlier row can be written or corrected any more
    * @param full whether even the newest buckets are due
    * @param workers compute the buckets
    */
-  @Nullable Supplier<CompletableFuture<Manifest>> nextStep(
+  @Nullable Due nextStep(
       Manifest manifest,
       TableSchema schema,
       TableSchema shown,
@@ -213,6 +216,10 @@ final class RollupKeeper {
                 .withRollups(all)
                 .withEachRollup(each -> each.sealedUpTo(sealable))
                 .withRollupOfMinutes(manifest.rollupOfMinutes());
+    // It comes first, since full disks take no other step.
+    if (sealingFreesAnObject(manifest, all, sealable)) {
+      return new Due(() -> completedFuture(outcome.get()), true);
+    }
     for (int i = 0; i < all.size(); i++) {
       int position = i;
       StoredRollup stored = all.get(i);
@@ -221,12 +228,14 @@ final class RollupKeeper {
               RollupQuery.tableOf(schema, schema.allRollups().get(i)), stored.keptFrom(), nowNanos);
       var work = new Work(manifest, schema, stored, table, nowNanos, workers).next(full);
       if (work != null) {
-        return () ->
-            work.get()
-                .thenApply(changed -> {
-                  all.set(position, changed);
-                  return outcome.get();
-                });
+        return new Due(
+            () ->
+                work.get()
+                    .thenApply(changed -> {
+                      all.set(position, changed);
+                      return outcome.get();
+                    }),
+            false);
       }
     }
     boolean isDue =
@@ -238,7 +247,23 @@ final class RollupKeeper {
                       && (double) next - each.sealedBefore()
                           > (full ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
                 });
-    return isDue ? () -> completedFuture(outcome.get()) : null;
+    return isDue ? new Due(() -> completedFuture(outcome.get()), false) : null;
+  }
+
+  private static boolean sealingFreesAnObject(
+      Manifest manifest, List<StoredRollup> all, long sealable) {
+    long sealed = Long.MAX_VALUE;
+    long next = Long.MAX_VALUE;
+    for (StoredRollup each : all) {
+      sealed = Math.min(sealed, each.sealedBefore());
+      next = Math.min(next, each.sealedUpTo(sealable).sealedBefore());
+    }
+    for (StoredObject object : manifest.objects()) {
+      if (sealed <= object.extent().maxTime() && object.extent().maxTime() < next) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the stale buckets that are unlikely to get more rows. */

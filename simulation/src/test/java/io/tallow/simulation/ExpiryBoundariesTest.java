@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
@@ -384,8 +383,29 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  void aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject() {
+  void aBackupThatCannotFlushGivesWayToAShorterTtl(@TempDir Path folder) {
     run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
+    awaitUpkeep();
+    run(days(1, 1));
+    stage.cluster.machines(Role.DISK).forEach(disk -> disk.volume().setFreeBytes(80 << 10));
+    awaitUpkeep();
+    stage.await(stage.start(new Operation.Backup(DATABASE, folder.toString())));
+    awaitUpkeep();
+    assertThat(stage.results("backup")).isEmpty();
+    long before = storedBytes();
+
+    shortenWithWindow();
+    assertThat(stage.results("backup")).singleElement().asString().contains("the disks are full");
+    assertThat(storedBytes()).isLessThan(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject(boolean hasView) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(50, 100));
+    if (hasView) {
+      run(viewWithTtl("none"));
+    }
     awaitUpkeep();
     List<Machine> disks = stage.cluster.machines(Role.DISK);
     disks.forEach(disk -> disk.volume().setFreeBytes(80 << 10));

@@ -1,10 +1,10 @@
 package io.tallow.acceptance.sql;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements whose meaning must not depend on how they are spelled or planned. */
@@ -297,10 +297,17 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @ParameterizedTest
-  @CsvSource({"none, DELETE FROM fleet, ''", "none, DELETE FROM fleet, RETURNING power", "1 hour, UPDATE fleet SET power = 0, ''", "1 hour, UPDATE fleet SET power = 0, RETURNING power"})
-  void aRollbackOwnsUpToChangesThatWereNotCounted(String window, String change, String returning) throws SQLException {
+  @CsvSource({
+    "none, DELETE FROM fleet, ''",
+    "none, DELETE FROM fleet, RETURNING power",
+    "1 hour, UPDATE fleet SET power = 0, ''",
+    "1 hour, UPDATE fleet SET power = 0, RETURNING power"
+  })
+  void aRollbackOwnsUpToChangesThatWereNotCounted(String window, String change, String returning)
+      throws SQLException {
     run("ALTER DATABASE %s SET (undrop_window = '%s')".formatted(connection.getCatalog(), window));
-    run("CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time) AS day, turbine, max(power) FROM fleet GROUP BY 1, 2");
+    run(
+        "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time) AS day, turbine, max(power) FROM fleet GROUP BY 1, 2");
     run("ALTER TABLE fleet SET (ttl = '1 day')");
     run("BEGIN");
     run(change + " WHERE turbine = 'unknown' " + returning);

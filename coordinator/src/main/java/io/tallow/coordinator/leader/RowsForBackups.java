@@ -3,9 +3,13 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Catalog;
+import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.TableSchema;
+import io.tallow.model.TtlCut;
 import io.tallow.procedure.Procedure;
+import io.tallow.wire.DiskHealth;
 import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +17,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +34,14 @@ final class RowsForBackups {
 
   private static final Duration PATIENCE_ON_FULL_DISKS = Duration.ofHours(1);
 
+  /** For a backup that cannot flush, while a shorter TTL that would make room waits for it. */
+  private static final Duration PATIENCE_IN_DEADLOCK = Duration.ofSeconds(15);
+
+  /** Disks refuse objects below this share of {@link DiskHealth#keptFreeBytes}. */
+  private static final int SHARE_REFUSING_OBJECTS = 8;
+
+  private record Progress(Task step, long sinceNanos) {}
+
   private final Workspace workspace;
 
   /** The time at the last round, which is no later than the start of a backup that is new since. */
@@ -35,6 +49,8 @@ final class RowsForBackups {
 
   /** By backup that has yet to record its start, the last round before it was first seen. */
   private Map<Long, Long> planning = Map.of();
+
+  private Map<Long, Progress> progress = Map.of();
 
   RowsForBackups(Workspace workspace) {
     this.workspace = workspace;
@@ -44,6 +60,7 @@ final class RowsForBackups {
     long now = workspace.context().expiryTime();
     Map<Long, Long> stillPlanning = new HashMap<>();
     List<Probe.Hold> holds = new ArrayList<>();
+    Map<Long, Progress> nextProgress = new HashMap<>();
     List<Long> inTheWay = new ArrayList<>();
     for (Procedure<Task> procedure : workspace.ledger().unfinished()) {
       Probe.Hold hold = holdOf(procedure);
@@ -54,16 +71,17 @@ final class RowsForBackups {
       if (procedure.step() instanceof Backup.Plan) {
         stillPlanning.put(procedure.id(), hold.sinceNanos());
       }
-      boolean isOld =
-          hold.sinceNanos() != Probe.UNKNOWN_TIME
-              && now - hold.sinceNanos() > PATIENCE_ON_FULL_DISKS.toNanos();
-      if ((procedure.suspended() || isOld)
-          && workspace.liveness().areDisksFull()
-          && coversATtl(hold)) {
+      Progress last = progress.get(procedure.id());
+      if (last == null || !last.step.equals(procedure.step())) {
+        last = new Progress(procedure.step(), workspace.term().nanoTime());
+      }
+      nextProgress.put(procedure.id(), last);
+      if (mustGiveWay(procedure, hold, workspace.term().nanoTime() - last.sinceNanos)) {
         inTheWay.add(procedure.id());
       }
     }
     planning = stillPlanning;
+    progress = nextProgress;
     lastRound = now;
     announce(now, holds);
     inTheWay.forEach(id ->
@@ -102,15 +120,42 @@ final class RowsForBackups {
     workspace.liveness().allowDeletionBy(deletable, listed);
   }
 
-  private boolean coversATtl(Probe.Hold hold) {
+  private boolean mustGiveWay(Procedure<Task> backup, Probe.Hold hold, long stalledNanos) {
+    if (backup.suspended() || stalledNanos > PATIENCE_ON_FULL_DISKS.toNanos()) {
+      return workspace.liveness().areDisksFull()
+          && covers(hold, (table, _) -> table.ttlNanos() != 0);
+    }
+    return stalledNanos > PATIENCE_IN_DEADLOCK.toNanos()
+        && workspace.liveness().areDisksFull()
+        && workspace.liveness().disksFullOrNot().stream().anyMatch(this::refusesObjects)
+        && covers(hold, (table, window) -> waitsForBackup(table.ttlCut(), window, hold));
+  }
+
+  private boolean waitsForBackup(@Nullable TtlCut cut, Duration window, Probe.Hold hold) {
+    return cut != null
+        && hold.sinceNanos() - cut.atNanos() < window.toNanos()
+        && lastRound - cut.atNanos() >= window.toNanos();
+  }
+
+  private boolean refusesObjects(Node node) {
+    Probe.Reply reply = workspace.liveness().lastReply(node.name());
+    DiskHealth disk = reply == null ? null : reply.disk();
+    return disk != null && disk.freeBytes() < disk.keptFreeBytes() / SHARE_REFUSING_OBJECTS;
+  }
+
+  /** Tests the expiry of each table and materialized view, with its database's undrop window. */
+  private boolean covers(Probe.Hold hold, BiPredicate<TableSchema, Duration> test) {
     Catalog catalog = workspace.state().catalog();
     return catalog.databases().stream()
         .filter(
             database -> hold.databaseId() == WHOLE_CLUSTER || hold.databaseId() == database.id())
-        .flatMap(database -> catalog.tablesOf(database.id()).stream())
-        .map(Table::schema)
-        .anyMatch(table ->
-            table.ttlNanos() != 0
-                || table.allRollups().stream().anyMatch(view -> view.ttlNanos() != 0));
+        .anyMatch(database ->
+            catalog.tablesOf(database.id()).stream()
+                .map(Table::schema)
+                .flatMap(table ->
+                    Stream.concat(
+                        Stream.of(table),
+                        table.allRollups().stream().map(view -> view.expiryOn(table))))
+                .anyMatch(table -> test.test(table, database.options().undropWindow())));
   }
 }

@@ -80,7 +80,9 @@ public record Erasure(List<Cover> rows, Map<Integer, List<Cover>> buckets) {
           TimeSet.of(stored.query().periodStart(first), stored.query().periodEnd(oldestLive - 1))
               .within(scan.minTime(), scan.maxTime());
       for (TagsAndTimes part :
-          span.isEmpty() || stored.wholePeriods(span.first(), span.last()).isEmpty() ? List.<TagsAndTimes>of() : partsOf(scan, span, rollup)) {
+          span.isEmpty() || stored.wholePeriods(span.first(), span.last()).isEmpty()
+              ? List.<TagsAndTimes>of()
+              : partsOf(scan, span, rollup)) {
         TimeSet whole =
             TimeSet.unionOf(
                 part.times().ranges().stream()

@@ -49,7 +49,8 @@ public record BoundUpdate(
     Relation returning,
     @Nullable TallowException unreadSubquery,
     List<Projection> comparedTimes,
-    List<TableSchema> otherReads, boolean choosesByAbsence) {
+    List<TableSchema> otherReads,
+    boolean choosesByAbsence) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -101,7 +102,8 @@ public record BoundUpdate(
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
         subqueries.failure(),
         ComparedTimes.in(found.node(), source),
-        otherReadsIn(found.node(), source), !table.allRollups().isEmpty() && new ExpiringSubqueries(found.node()).mayChooseByAbsence());
+        otherReadsIn(found.node(), source),
+        !table.allRollups().isEmpty() && new ExpiringSubqueries(found.node()).mayChooseByAbsence());
   }
 
   private static List<TableSchema> otherReadsIn(Node rows, Node.Table source) {

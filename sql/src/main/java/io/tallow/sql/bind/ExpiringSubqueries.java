@@ -11,14 +11,18 @@ import io.tallow.sql.plan.Nodes;
 /**
  * The subqueries of a statement that read tables whose rows expire.
  *
- * <p>What such a subquery names, as in {@code turbine IN (SELECT ...)}, holds for all times. What it
- * leaves out, as in {@code time NOT IN (SELECT ...)}, may only have expired.
+ * <p>What such a subquery names, as in {@code turbine IN (SELECT ...)}, holds for all times. What
+ * it leaves out, as in {@code time NOT IN (SELECT ...)}, may only have expired.
  */
 record ExpiringSubqueries(Node rows) {
   /** Whether a condition could choose a row just because a subquery no longer sees its like. */
   boolean mayChooseByAbsence() {
     return Nodes.any(rows, ExpiringSubqueries::expires)
-        && Nodes.any(rows, node -> node instanceof Node.Filter filter && !filter.conditions().stream().allMatch(this::onlyNames));
+        && Nodes.any(
+            rows,
+            node ->
+                node instanceof Node.Filter filter
+                    && !filter.conditions().stream().allMatch(this::onlyNames));
   }
 
   private boolean onlyNames(Expression condition) {
@@ -28,15 +32,21 @@ record ExpiringSubqueries(Node rows) {
     }
     return switch (call.operation()) {
       case AND, OR -> call.arguments().stream().allMatch(this::onlyNames);
-      case EQUAL, IN, ANY -> call.arguments().stream().noneMatch(each -> each.type() == ValueType.BOOLEAN);
+      case EQUAL, IN, ANY ->
+          call.arguments().stream().noneMatch(each -> each.type() == ValueType.BOOLEAN);
       default -> false;
     };
   }
 
   private boolean isResult(Expression.Column column) {
-    return Nodes.any(rows, node -> node instanceof Node.Join join
-        && (join.kind() == Node.Kind.MARK ? column.equals(join.mark()) : join.kind() == Node.Kind.SINGLE && Nodes.of(join.right()).test(column))
-        && Nodes.any(join.right(), read -> read instanceof Node.Shared || expires(read)));
+    return Nodes.any(
+        rows,
+        node ->
+            node instanceof Node.Join join
+                && (join.kind() == Node.Kind.MARK
+                    ? column.equals(join.mark())
+                    : join.kind() == Node.Kind.SINGLE && Nodes.of(join.right()).test(column))
+                && Nodes.any(join.right(), read -> read instanceof Node.Shared || expires(read)));
   }
 
   private static boolean expires(Node node) {
@@ -44,6 +54,7 @@ record ExpiringSubqueries(Node rows) {
       return false;
     }
     TableSchema table = read.schema();
-    return (table.ttlNanos() != 0 || table.expiredBefore() != Long.MIN_VALUE) && ScanPlan.Table.of(table).rollup() == null;
+    return (table.ttlNanos() != 0 || table.expiredBefore() != Long.MIN_VALUE)
+        && ScanPlan.Table.of(table).rollup() == null;
   }
 }

@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import io.tallow.sql.api.Transaction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +11,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.Transaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -100,10 +100,12 @@ record Effect(
   /** Only a transaction needs to know. */
   private CompletableFuture<Boolean> changesMoreThanItCounts(Session session) {
     return correction == null || session.transaction().state() == Transaction.State.IDLE
-        ? completedFuture(false) : new UncountedChanges(session, table, correction).mayExist();
+        ? completedFuture(false)
+        : new UncountedChanges(session, table, correction).mayExist();
   }
 
-  private CompletableFuture<RowChanges.Count> atOnce(Session session, @Nullable String key, boolean changesUncounted) {
+  private CompletableFuture<RowChanges.Count> atOnce(
+      Session session, @Nullable String key, boolean changesUncounted) {
     RowChanges changes = session.backend().rowChanges();
     return (correction == null
             ? changes.empty(table, rows, key)

@@ -22,15 +22,20 @@ record UncountedChanges(Session session, TableSchema table, Correction correctio
   CompletableFuture<Boolean> mayExist() {
     CompletableFuture<Boolean> found = completedFuture(false);
     if (table.ttlCut() != null) {
-      found = switch (correction) {
-        case Correction.Listed listed -> completedFuture(!listed.edits().isEmpty());
-        case Correction.ByRule rule -> matchesExpiredTime(table.withHiddenRows(), rule.where());
-      };
+      found =
+          switch (correction) {
+            case Correction.Listed listed -> completedFuture(!listed.edits().isEmpty());
+            case Correction.ByRule rule -> matchesExpiredTime(table.withHiddenRows(), rule.where());
+          };
     }
     for (Correction.Where where : correction.deleteConditions()) {
       for (Rollup view : table.allRollups()) {
         if (where.scanOf(table).fieldsOfRowFilter().isEmpty()) {
-          found = found.thenCompose(earlier -> earlier ? completedFuture(true) : matchesExpiredTime(RollupQuery.tableOf(table, view), where));
+          found =
+              found.thenCompose(earlier ->
+                  earlier
+                      ? completedFuture(true)
+                      : matchesExpiredTime(RollupQuery.tableOf(table, view), where));
         }
       }
     }
@@ -44,9 +49,12 @@ record UncountedChanges(Session session, TableSchema table, Correction correctio
       return completedFuture(false);
     }
     var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
-    ScanPlan oneRow = where.scanOf(read)
-        .within(where.minTime(), Math.min(where.maxTime(), oldestLive - 1))
-        .giving(new ScanPlan.RawRows(List.of(time), List.of(), 1, 1));
-    return Edits.rowsOf(session, new Plan.Scan(read, oneRow), List.of(table)).thenApply(rows -> !rows.isEmpty());
+    ScanPlan oneRow =
+        where
+            .scanOf(read)
+            .within(where.minTime(), Math.min(where.maxTime(), oldestLive - 1))
+            .giving(new ScanPlan.RawRows(List.of(time), List.of(), 1, 1));
+    return Edits.rowsOf(session, new Plan.Scan(read, oneRow), List.of(table))
+        .thenApply(rows -> !rows.isEmpty());
   }
 }

@@ -106,7 +106,8 @@ record Updates(
       }
       Correction rule = sparesHiddenRows() ? null : asRule();
       if (rule != null) {
-        return lockRows().thenApply(_ -> Effect.withoutReturning(bound.table(), sparingBuckets(rule), 0));
+        return lockRows()
+            .thenApply(_ -> Effect.withoutReturning(bound.table(), sparingBuckets(rule), 0));
       }
     }
     return listed();
@@ -122,7 +123,9 @@ record Updates(
     if (table.allRollups().isEmpty()
         || (table.ttlNanos() == 0 && table.expiredBefore() == Long.MIN_VALUE)
         || !update.assignments().isEmpty()
-        || update.others() != null || bound.choosesByAbsence() || (session.defers(table) && !session.carries(table))) {
+        || update.others() != null
+        || bound.choosesByAbsence()
+        || (session.defers(table) && !session.carries(table))) {
       return List.of();
     }
     TallowException cause = bound.unreadSubquery();
@@ -153,7 +156,8 @@ record Updates(
     }
     TableSchema table = bound.table();
     long oldestLive = table.oldestLiveTime(context.session().backend().expiryNanos());
-    return new Correction.ByRule(Correction.Where.of(rule.where().scanOf(table).notBefore(oldestLive)), List.of());
+    return new Correction.ByRule(
+        Correction.Where.of(rule.where().scanOf(table).notBefore(oldestLive)), List.of());
   }
 
   /** Locks the rows of a statement that will not list them. */

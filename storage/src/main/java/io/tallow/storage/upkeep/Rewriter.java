@@ -211,14 +211,18 @@ public final class Rewriter {
         () -> {
           RegionStore.Rewrite compaction =
               region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), false);
-          RegionStore.Rewrite due = compaction == null && withViews ? rollUp(false) : compaction;
+          RegionStore.Rewrite step = rollUp(false);
+          // Full disks may refuse the compaction for as long as the expired rows are not sealed.
+          boolean isStep =
+              step != null && (step.onlyFreesRoom() || (compaction == null && withViews));
+          RegionStore.Rewrite due = isStep ? step : compaction;
           // A client may be waiting for a rollup.
-          isUnhurried &= compaction != null;
+          isUnhurried &= due != null && !isStep;
           if (due == null) {
             return discardAbandonedCorrection();
           }
           var begun = interruptions.watch(ifPermitted(false, () -> run(due, null)));
-          return compaction == null ? rollupStep.watch(begun, whenSlow) : begun;
+          return isStep && withViews ? rollupStep.watch(begun, whenSlow) : begun;
         },
         true);
   }

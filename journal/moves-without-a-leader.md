@@ -42,4 +42,4 @@ And a gateway that has the children's routes from the owner may then hear of the
 
 `SuccessionModel` searches every state of one move or split with two rows, a flush, a schema change and both failovers. It finds a violation when any one of its eight rules is left out.
 
-A lone coordinator still releases first. It may lose the promise with its folder, and `accept-loss` needs children whose first manifest holds all of the parent's rows.
+A lone coordinator made no promises at first, since it may lose them with its folder. [It now does.](bugs/a-move-waited-for-a-lone-coordinator.md)

@@ -27,6 +27,10 @@ But so do the regions of any new table. An empty table then failed its queries, 
 Such a table then came back empty, with status 200. The rule now looks at the folders' contents in place of their ids. A split leaves two children that end with the same object, or one with an object of a later epoch.
 Folders whose first objects of epoch 1 differ are no relatives. An empty table is still refused if lost tables have both changed owner and compacted, since the disks then cannot tell; `TRUNCATE` ends that.
 
-Notes cannot be written earlier: they are a new format, and a coordinator of 0.3.0 would still split without them.
+This release writes notes at every cluster version, so only the splits of earlier releases lack them.
 
-`aTableThatWasSplitBeforeVersionFourKeepsItsRows` is expected to fail.
+**Why no salvage can give such a table back.** Take two lost histories, which both create a table `u` for another tenant. In one, `t` is overwritten, compacted and split, and `u` is purged. In the other, `u` gets those rows and is split, and `t` is purged.
+Once the logs are trimmed, the disks hold the same two folders under the same ids, and the coordinator's folder is the same. Giving those folders to `t` is right in the first history, and shows another tenant's rows in the second.
+Notes written after the upgrade would help only where the latest folder has run under this release, and were not built.
+
+In `AcceptedLossTest`, `soDoesOneThatAnEarlierReleaseSplitThen` is expected to fail, and the test after it guards against the guess.

@@ -4,12 +4,11 @@
 
 **Cause.** Only the coordinator knew how much of the log a manifest held. `Salvage` took the newest manifest and the older folder's place in the log. Corrections are not logged, so the replay wrote over them.
 
-**Fix.** A manifest records that place in a `FlushMark`, and `LostFlushes` commits the two together. The mark follows the manifest's contents, which earlier releases ignore.
+**Fix.** Since 0.5.0, a manifest names the epoch of its last flush, that flush's latest batches, and the latest deadline among the earlier ones (S9). That shows which log records it holds.
+After an accepted loss, the leader marks the logs that each region replays, and the owner skips such records. Ordinary replays skip nothing.
 
-**Rejected.** A new section needs a new cluster version. Skipping entries during every replay would be unsafe for a restored region, whose manifest comes from another log.
+**What failed.** Our first fix added the place in the log to each new manifest. That missed the manifests of 0.5.0, and those of an owner that compacted before its first flush, so it was taken out again.
 
-**Cost.** 24 bytes a manifest.
+**Limits.** The coordinator that accepts the loss, and the storage nodes, must run 0.5.1. A region that had over 32,768 batches under way at its last flush can skip a few later ones.
 
-**What stays.** A manifest has no mark if an earlier release wrote it, or an owner that compacted before its first flush. The old replay then applies.
-
-**Tests.** `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection` and the test after it.
+**Tests.** `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection` and the test after it; `LostPromiseTest`.

@@ -699,7 +699,7 @@ final class ColumnarRegion implements RegionStore {
 
     private CompletableFuture<ObjectName> writeManifest(Manifest contents) {
       return folder
-          .writeManifest(contents.encode())
+          .write(contents.encode())
           .thenApply(name -> {
             written = new Written(name, contents);
             return name;

@@ -52,6 +52,10 @@ public record Declaration(
       this.greatest = greatest;
     }
 
+    public long greatest() {
+      return greatest;
+    }
+
     /** For a type that is stored as integers. */
     public boolean holds(long value) {
       return least <= value && value <= greatest;

@@ -1,14 +1,13 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
-import io.tallow.wire.StorageRequest.Applied;
-import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +16,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Regions that wait for longer than the promises allow. The README lists each. */
 final class KnownWaitsTest {
+  /** The only failure that is expected, so that a broken setup cannot pass for a known wait. */
+  private static final class StillWaiting extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private Stage stage = new Stage(1);
   private final Region region = stage.region();
 
@@ -24,56 +28,56 @@ final class KnownWaitsTest {
   void aRegionThatIsBeingMovedServesWhileTheCoordinatorsAreAway() {
     loseCoordinatorsAtTheRelease(new Operation.MoveRegion(region.id(), stage.bystander));
 
-    assertThat(answersWithinTheLimit()).isTrue();
+    requireAnAnswerWithinTheLimit();
   }
 
   @Test
   void aRegionThatIsBeingSplitServesWhileTheCoordinatorsAreAway() {
     loseCoordinatorsAtTheRelease(new Operation.SplitRegion(region.id()));
 
-    assertThat(answersWithinTheLimit()).isTrue();
+    requireAnAnswerWithinTheLimit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoBothWhileALoneCoordinatorIsAway(boolean split) {
+    stage = new Stage(1, null, SimulatedCluster::keepOneCoordinator);
+    long id = stage.region().id();
+    loseCoordinatorsAtTheRelease(
+        split ? new Operation.SplitRegion(id) : new Operation.MoveRegion(id, stage.bystander));
+
+    requireAnAnswerWithinTheLimit();
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.settle();
   }
 
   @Test
   @ExpectedToFail(
       value = "the order to release can name no successor",
-      withExceptions = AssertionError.class)
+      withExceptions = StillWaiting.class)
   void beforeVersionFiveARegionThatIsBeingSplitServesToo() {
-    stage =
-        new Stage(
-            1,
-            null,
-            cluster ->
-                cluster.install(
-                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4)));
+    stage = Stage.heldAtVersion(4);
     loseCoordinatorsAtTheRelease(new Operation.SplitRegion(stage.region().id()));
-    assertThat(answersWithinTheLimit()).isTrue();
+    requireAnAnswerWithinTheLimit();
   }
 
   private void loseCoordinatorsAtTheRelease(Operation operation) {
-    stage
-        .world
-        .links()
-        .observeWith((_, _, reply, _) -> {
-          if (reply instanceof Applied applied
-              && applied.regions().stream()
-                  .anyMatch(status -> status.state() == RegionState.RELEASED)) {
-            stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
-          }
-        });
+    stage.atRelease(() -> stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill));
     stage.start(operation);
     stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.cluster.machines(Role.COORDINATOR)).noneMatch(Machine::isRunning);
   }
 
   @Test
   @ExpectedToFail(
       value = "a restarted replica may have an old disk",
-      withExceptions = AssertionError.class)
+      withExceptions = StillWaiting.class)
   void onThreeHostsAFailoverEndsThoughOneReplicaIsSilentAndAnotherHasRestarted() {
     stage.cluster.destroy(stage.world.machine("disk-4"));
     stage.world.runFor(Duration.ofSeconds(3));
-    stage.run(new Operation.RemoveNode("disk-4"));
+    assertThat(stage.run(new Operation.RemoveNode("disk-4")).failure()).isNull();
     stage.world.runFor(Duration.ofSeconds(10));
+    assertThat(stage.state().leases().get(region.lease()).lastSegment().syncsNeeded()).isEqualTo(2);
     assertFailoverWithOneReplicaSilentAndOneRestarted();
   }
 
@@ -89,7 +93,7 @@ final class KnownWaitsTest {
     stage.world.machine(replicas.get(0).name()).pause();
     stage.killForAWhile(stage.world.machine(replicas.get(1).name()), Duration.ofSeconds(1));
 
-    assertThat(answersWithinTheLimit()).isTrue();
+    requireAnAnswerWithinTheLimit();
   }
 
   @Test
@@ -100,10 +104,10 @@ final class KnownWaitsTest {
     stage.world.runFor(Duration.ofSeconds(1));
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
 
-    assertThat(answersWithinTheLimit()).isTrue();
+    requireAnAnswerWithinTheLimit();
   }
 
-  private boolean answersWithinTheLimit() {
+  private void requireAnAnswerWithinTheLimit() {
     var router = stage.cluster.router(stage.cluster.machines(Role.GATEWAY).getFirst());
     long end = stage.world.nanoTime() + Stage.LIMIT.toNanos();
     boolean answered = false;
@@ -111,6 +115,8 @@ final class KnownWaitsTest {
       var table = router.mirror().current().table(Stage.DATABASE, "fleet");
       answered = stage.await(stage.client.read(router, table, true));
     }
-    return answered;
+    if (!answered) {
+      throw new StillWaiting();
+    }
   }
 }

@@ -64,11 +64,30 @@ final class SecondFailureTest {
             "4 of 4 logs acknowledge a write on two disks, since only 3 hosts have usable disk nodes");
 
     stage.cluster.addDisk("disk-5", "host-4");
-    stage.until(
-        "four replicas",
-        () -> logs(stage).stream().allMatch(log -> log.lastSegment().replicas().size() == 4));
+    awaitReplicas(stage, 4);
     awaitSyncs(stage, 3);
     assertThat(risks(stage)).noneMatch(risk -> risk.contains("logs"));
+  }
+
+  @Test
+  void logsTakeTheirFourthReplicaAgainWhenItReturnsWithAnOldDisk() {
+    Stage stage = new Stage(1);
+    awaitSyncs(stage, 3);
+    Machine disk = stage.world.machine("disk-4");
+    SimulatedVolume old = disk.volume().copy();
+    stage.world.runFor(Duration.ofSeconds(3));
+
+    disk.losePower();
+    awaitReplicas(stage, 3);
+    stage.awaitService();
+
+    disk.replaceVolume(old);
+    stage.cluster.bootIfDown(disk);
+    awaitReplicas(stage, 4);
+    assertThat(logs(stage)).allMatch(log -> log.lastSegment().syncsNeeded() == 3);
+    assertThat(risks(stage)).noneMatch(risk -> risk.contains("logs"));
+    stage.owner(stage.region()).kill();
+    stage.settle();
   }
 
   @Test
@@ -306,6 +325,12 @@ final class SecondFailureTest {
     List<Machine> disks = new ArrayList<>(stage.cluster.machines(Role.DISK));
     Collections.shuffle(disks, stage.world.random());
     return disks;
+  }
+
+  private static void awaitReplicas(Stage stage, int replicas) {
+    stage.until(
+        "every log has " + replicas + " replicas",
+        () -> logs(stage).stream().allMatch(log -> log.lastSegment().replicas().size() == replicas));
   }
 
   private static void awaitSyncs(Stage stage, int syncs) {

@@ -1,5 +1,9 @@
 package io.tallow.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tallow.wire.StorageRequest.RegionState;
+import io.tallow.wire.StorageRequest.Applied;
+import io.tallow.model.version.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.Task;
@@ -232,6 +236,18 @@ final class Stage {
         action.run();
       }
       return due;
+    });
+  }
+
+  /** Acts once, when an owner first reports that it has released a region. */
+  void atRelease(Runnable action) {
+    var acted = new AtomicBoolean();
+    world.links().observeWith((_, _, reply, _) -> {
+      if (reply instanceof Applied applied
+          && applied.regions().stream().anyMatch(status -> status.state() == RegionState.RELEASED)
+          && !acted.getAndSet(true)) {
+        action.run();
+      }
     });
   }
 

@@ -140,6 +140,28 @@ final class WithdrawnWritesTest {
     assertThatTheSumIs(1);
   }
 
+  /** Why those queries wait: a seal may yet keep the write. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void noQueryMissesAWriteThatCannotBeWithdrawn(int version) {
+    failAWriteThatOneDiskStores(cluster ->
+        cluster.machines().forEach(each -> cluster.install(each, new VersionRange(4, version))));
+    if (version == 5) {
+      stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
+    }
+    Answer meanwhile = stage.await(client.sql(DATABASE, "SELECT sum(v)::bigint FROM t"));
+
+    // With one replica silent, the seal must count the one that has the entry.
+    Segment open = stage.state().leases().get(region().lease()).lastSegment();
+    stage.world.machine(open.replicas().getLast().name()).pause();
+    stage.owner(region()).kill();
+    makeRoom();
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThatTheSumIs(meanwhile.succeeded() ? meanwhile.rows().integer(0, 0) : 11);
+  }
+
   private void failAWriteThatOneDiskStores(Consumer<SimulatedCluster> beforeBoot) {
     startWithOneRow(beforeBoot);
     failAWriteThatOneDiskStores();

@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param endEntry one past the last entry to replay
  * @param segments in order, all that overlap the span. After a move, the last may still be open.
  * @param ancestor the region that took the records and was then split, or 0 for the region itself
+ * @param mayBeFlushed whether the manifest may hold some of them, since the catalog has lost changes
  */
 public record LogSpan(
     long epoch,
     long firstEntry,
     long endEntry,
     List<Segment> segments,
-    @Since(RegionSpec.Successor.SINCE) long ancestor) {
+    @Since(RegionSpec.Successor.SINCE) long ancestor,
+@Since(value = 5, hint = true) boolean mayBeFlushed) {
   public LogSpan(long epoch, long firstEntry, long endEntry, List<Segment> segments) {
-    this(epoch, firstEntry, endEntry, segments, 0);
+    this(epoch, firstEntry, endEntry, segments, 0, false);
   }
 
   /** The id under which the disks have filed the records that a region replays. */
@@ -27,11 +29,11 @@ public record LogSpan(
   }
 
   LogSpan inheritedFrom(long parentId) {
-    return new LogSpan(epoch, firstEntry, endEntry, segments, filedUnder(parentId));
+    return new LogSpan(epoch, firstEntry, endEntry, segments, filedUnder(parentId), mayBeFlushed);
   }
 
   public LogSpan between(long first, long end) {
-    return new LogSpan(epoch, first, end, segments, ancestor);
+    return new LogSpan(epoch, first, end, segments, ancestor, mayBeFlushed);
   }
 
   /** Returns what is left from an entry on, or null at the end. */

@@ -161,7 +161,10 @@ class AcceptedLossTest {
     client.store("north", "unflushed v=1 1");
     client.store("north", "t,k=first v=1 1");
     copyTheFolder();
-    client.store("north", "t,k=deleted v=2 1\nt,k=updated v=4 1");
+    client.store("north", "t,k=deleted v=2 1");
+    // The region forgets that batch's id, and remembers the next one's.
+    Pause.sleep(Duration.ofSeconds(5));
+    client.store("north", "t,k=updated v=4 1");
     if (underAnotherOwner) {
       cluster.kill("storage-1");
       cluster.restart("storage-1");
@@ -198,13 +201,14 @@ class AcceptedLossTest {
   }
 
   @Test
-  void aSerialColumnGoesOnAfterItsSurvivingRows() throws Exception {
+  void aSerialColumnRepeatsNoValueOfASurvivingOrDeletedRow() throws Exception {
     found(THIS_BUILD);
     client.execute(null, "CREATE DATABASE north");
     client.execute("north", "CREATE TABLE small (id SMALLSERIAL PRIMARY KEY, name TEXT)");
     client.execute("north", "CREATE TABLE far (name TEXT PRIMARY KEY, id SERIAL)");
     copyTheFolder();
-    client.execute("north", "INSERT INTO small (name) VALUES ('a'), ('b')");
+    client.execute("north", "INSERT INTO small (name) VALUES ('a'), ('b'), ('gone')");
+    client.execute("north", "DELETE FROM small WHERE name = 'gone'");
     client.execute("north", "INSERT INTO far (id, name) VALUES (5000000, 'a')");
     goOnFromTheCopy();
 
@@ -213,9 +217,9 @@ class AcceptedLossTest {
     client.execute("north", "INSERT INTO small (name) VALUES ('d')");
     client.execute("north", "INSERT INTO far (name) VALUES ('b') ON CONFLICT DO NOTHING");
     assertThat(client.execute("north", "SELECT id, name FROM small ORDER BY id").rows())
-        .hasToString("[[1, a], [2, b], [4, d]]");
+        .hasToString("[[1, a], [2, b], [4099, d]]");
     assertThat(client.execute("north", "SELECT id FROM far ORDER BY name").rows())
-        .hasToString("[[5000000], [5000001]]");
+        .hasToString("[[5000000], [272810456]]");
   }
 
   @Test
@@ -299,6 +303,26 @@ class AcceptedLossTest {
     goOnFromTheCopy();
 
     assertTheFortyRows();
+  }
+
+  /** The disks then look as they do in the test above. */
+  @Test
+  void theChildrenOfAnotherTenantsTableAreNotTakenForIts() throws Exception {
+    foundBeforeVersionFour();
+    long purged = fillOneRegion();
+    copyTheFolder();
+    client.execute("north", "DROP TABLE t PURGE");
+    client.execute(null, "CREATE DATABASE west WITH (regions = 1)");
+    client.store("west", rows(40, 1));
+    long parent = regionOf("west");
+    split(parent);
+    awaitDeletion(purged);
+    awaitDeletion(parent);
+    removeTheNotes();
+
+    goOnFromTheCopy();
+
+    assertThat(client.sql("north", "SELECT count(*) FROM t").succeeded()).isFalse();
   }
 
   private void copyAndSplitBeforeVersionFour() throws Exception {

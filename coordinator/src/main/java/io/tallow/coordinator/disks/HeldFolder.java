@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.disk.client.HedgedReads;
-import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;
@@ -37,7 +36,6 @@ final class HeldFolder {
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
   private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
-  private @Nullable FlushMark mark;
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -58,11 +56,6 @@ final class HeldFolder {
   /** The newest that was found, or else the known one. */
   @Nullable ObjectName manifest() {
     return manifest;
-  }
-
-  /** The mark of the manifest that was found, if it has one. */
-  @Nullable FlushMark mark() {
-    return mark;
   }
 
   @Nullable SplitNote note() {
@@ -132,7 +125,6 @@ final class HeldFolder {
             return findManifestBefore(next);
           }
           manifest = next;
-          mark = FlushMark.of(bytes);
           return completedFuture(Done.DONE);
         })
         .thenCompose(found -> found);

@@ -1,11 +1,14 @@
 package io.tallow.coordinator.disks;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.wire.RegionSpec;
+import io.tallow.coordinator.state.Span;
+import java.util.Map;
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
-import io.tallow.model.FlushMark;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
 import java.util.ArrayList;
@@ -27,12 +30,15 @@ final class LostSplits {
   }
 
   private final ClusterState state;
+  private final Map<Long, Long> firstEntries;
   private final List<Child> latestFirst = new ArrayList<>();
 
   /** The latest epoch at which a region may have been split without a note. */
   private final long latestUnnotedSplit;
 
-  LostSplits(ClusterState state, Collection<HeldFolder> folders) {
+  /** {@code firstEntries} says where each lease's log now begins on the disks. */
+  LostSplits(ClusterState state, Collection<HeldFolder> folders, Map<Long, Long> firstEntries) {
+    this.firstEntries = firstEntries;
     this.state = state;
     for (HeldFolder folder : folders) {
       SplitNote note = folder.note();
@@ -133,18 +139,24 @@ final class LostSplits {
               child.note.origin()));
       // If it had the parent's owner, that one's log is then replayed for it.
       ObjectName manifest = child.folder.manifest();
-      FlushMark mark = child.folder.mark();
       long epoch = child.lastSignOfLife().epoch();
-      changes.add(new Change.RegionFilled(id, manifest, parent.lease(), epoch));
-      if (manifest != null && mark != null) {
-        changes.add(LostFlushes.commit(id, parent.lease(), epoch, manifest, mark));
-      }
+      changes.add(new Change.RegionFilled(id, manifest, parent.lease(), epoch, unflushed(parent)));
       if (!parent.hidden()) {
         changes.add(new Change.RegionShown(id));
       }
     }
     changes.add(new Change.RegionRemoved(parent.id()));
     return changes;
+  }
+
+  /** Where a split names successors, the parent takes writes after its last flush (S8). */
+  private @Nullable List<Span> unflushed(Region parent) {
+    if (state.version() < RegionSpec.Successor.SINCE || parent.lease() == Tenure.NO_OWNER) {
+      return null;
+    }
+    return parent.logsForLostChild(state.leases().get(parent.lease())).stream()
+        .map(span -> span.trimmedBefore(firstEntries.getOrDefault(span.lease(), 0L)))
+        .toList();
   }
 
   private boolean descendsFrom(Child child, Region parent) {

@@ -10,7 +10,6 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
-import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.Address;
 import io.tallow.wire.DiskRequest.HeldEntries;
@@ -78,7 +77,7 @@ public final class Salvage {
         changes.add(new Change.LogFlushed(lease.id(), first));
       }
     }
-    var splits = new LostSplits(state, folders.values());
+    var splits = new LostSplits(state, folders.values(), firstEntries);
     List<Region> gone = new ArrayList<>();
     for (Region region : state.regions().all()) {
       if (isUnfilled(region)) {
@@ -89,11 +88,8 @@ public final class Salvage {
           region.hidden() && !isKept(region) ? List.of() : splits.replace(region, folder);
       Contents contents = region.contents();
       ObjectName manifest = folder.manifest();
-      FlushMark mark = folder.mark();
       if (!split.isEmpty()) {
         changes.addAll(split);
-      } else if (manifest != null && mark != null) {
-        changes.addAll(LostFlushes.repeat(state, region, manifest, mark));
       } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
         boolean flushed = isReplayTrimmed(region, firstEntries);

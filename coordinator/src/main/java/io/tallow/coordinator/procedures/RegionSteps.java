@@ -83,11 +83,10 @@ final class RegionSteps {
 
   /**
    * Whether an order to release may name who gets the rows, so that the storage nodes can finish
-   * without the coordinators (S8). A lone coordinator may lose that entry with its folder.
+   * without the coordinators (S8).
    */
   static boolean mayPromise(Context context, Region region) {
     return context.state().version() >= RegionSpec.Successor.SINCE
-        && context.config().coordinators().size() > 1
         && region.tenure().stage() == Tenure.Stage.OPEN;
   }
 

@@ -161,9 +161,18 @@ public sealed interface Change {
   @Since(4)
   record LackFound(long regionId, Region.Lack lack) implements Change {}
 
-  /** Gives a region without an owner its first, and the manifest that was put in its folder. */
-  record RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch)
-      implements Change {}
+  /**
+   * Gives a region without an owner its first, and the manifest that was put in its folder.
+   *
+   * @param replay for the child of a lost split, what its parent may not have flushed
+   */
+  record RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch,
+      @Since(value = 5, hint = true) @Nullable List<Span> replay)
+      implements Change {
+    public RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch) {
+      this(id, manifest, lease, epoch, null);
+    }
+  }
 
   record RegionShown(long id) implements Change {}
 

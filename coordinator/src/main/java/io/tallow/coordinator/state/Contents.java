@@ -38,6 +38,15 @@ public record Contents(
     return new Contents(placementVersion, disks, parent.manifest, spans, 0);
   }
 
+  Contents replaying(List<Span> spans) {
+    List<Span> needed = spans.stream().filter(span -> span.firstEntry() < span.endEntry()).toList();
+    return new Contents(placementVersion, disks, manifest, needed, flushedBefore);
+  }
+
+  Contents afterLostChanges(long logEnd) {
+    return replaying(replay.stream().map(span -> span.afterLostChanges(logEnd)).toList());
+  }
+
   /** The contents as the next owner finds them, when this one's log ended as the span says. */
   Contents handOver(Span tail) {
     List<Span> longer = new ArrayList<>(replay);

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.state;
 
+import java.util.List;
+import io.tallow.wire.Segment;
 import io.tallow.model.KeyRange;
 import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +71,15 @@ public record Region(
         .with(Tenure.begin(newLease, tenure.nextEpoch(), index));
   }
 
+  /** What a child of a lost split must replay. Its last span ends where the owner's log will. */
+  public List<Span> logsForLostChild(Lease owner) {
+    return contents.inherit(id, contentsLeftBy(owner, Segment.OPEN)).replay();
+  }
+
   Contents contentsLeftBy(Lease owner, long logEnd) {
     long first = Math.max(contents.flushedBefore(), owner.flushedBefore());
-    return contents.handOver(new Span(owner.id(), epoch(), first, logEnd, 0));
+    Contents left = contents.handOver(new Span(owner.id(), epoch(), first, logEnd, 0, false));
+    return tenure.skippedEpochs() == 0 ? left : left.afterLostChanges(logEnd);
   }
 
   Region with(Tenure newTenure) {

@@ -115,7 +115,8 @@ final class Transition {
         Region region = regions.get(c.id()).lacking(null);
         long epoch = c.epoch() + region.tenure().skippedEpochs();
         Tenure tenure = Tenure.begin(c.lease(), epoch, state.index());
-        put(region.with(region.contents().commit(c.manifest(), null)).with(tenure));
+        Contents filled = region.contents().commit(c.manifest(), null);
+        put(region.with(c.replay() == null ? filled : filled.replaying(c.replay())).with(tenure));
         leases.removeClosure(c.lease(), c.id());
       }
       case Change.RegionShown c -> {

@@ -1,6 +1,5 @@
 package io.tallow.engine.object;
 
-import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,9 +24,4 @@ public interface RegionObjects {
 
   /** Stores an object durably under a fresh name. */
   CompletableFuture<ObjectName> write(byte[] bytes);
-
-  /** The same for a manifest, to which the folder may add a {@link FlushMark}. */
-  default CompletableFuture<ObjectName> writeManifest(byte[] bytes) {
-    return write(bytes);
-  }
 }

@@ -50,6 +50,11 @@ import java.util.stream.Collectors;
 
 /** Checks a table's rows, as the session sees them, against NOT NULL and UNIQUE. */
 public final class Constraints {
+  private static final long MOST_SKIPPED_VALUES = 1_000_000_000;
+
+  /** One share is skipped after an accepted loss, so that a narrow type does not run out. */
+  private static final int SHARES_OF_VALUES_LEFT = 8;
+
   private final Session session;
   private final TableSchema table;
   private final ColumnIds ids = new ColumnIds();
@@ -103,7 +108,7 @@ public final class Constraints {
                     .thenCompose(_ -> checks.requireAllUnique(added.unique()))));
   }
 
-  /** The greatest value that a table's serial column has had, as far as can be known. */
+  /** The greatest value that a table's serial column may have had. */
   static CompletableFuture<Long> lastSerial(Session session, TableSchema table) {
     long recorded = table.declaration().lastSerial();
     Column serial = table.serialColumn();
@@ -117,7 +122,15 @@ public final class Constraints {
     return checks
         .rows(new Node.Group(checks.source, Map.of(), Map.of(greatest, max)), List.of(greatest))
         .thenApply(rows -> rows.getFirst().getFirst())
-        .thenApply(found -> found.hasValue() ? Math.max(recorded, found.asLong()) : recorded);
+        .thenApply(found -> found.hasValue() ? Math.max(recorded, found.asLong()) : recorded)
+        .thenApply(known -> pastLostValues(serial, known));
+  }
+
+  /** Clients and other tables may still have the values of rows that were lost or deleted. */
+  private static long pastLostValues(Column serial, long known) {
+    Declaration.Type type = serial.declaration().type();
+    long left = (type == null ? Long.MAX_VALUE : type.greatest()) - known;
+    return known + Math.clamp(left / SHARES_OF_VALUES_LEFT, 0, MOST_SKIPPED_VALUES);
   }
 
   /** Its statement has already changed the block, and so must not be bound again. */

@@ -1,5 +1,7 @@
 package io.tallow.storage.region;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.wire.ChangeId;
@@ -39,6 +41,36 @@ public final class RecentBatches {
 
   private record Entry(ChangeId id, TryMark mark) {}
 
+  /** What a manifest's section says of the flush that wrote it. */
+  static final class Flushed {
+    private long epoch;
+    private TryMark forgotten = NOTHING;
+    private final Set<Entry> entries = new LinkedHashSet<>();
+
+    static Flushed of(byte[] section) {
+      var flushed = new Flushed();
+      ByteBuffer bytes = ByteBuffer.wrap(section);
+      if (bytes.hasRemaining()) {
+        flushed.epoch = bytes.getLong();
+        flushed.forgotten = readMark(bytes);
+      }
+      while (bytes.hasRemaining()) {
+        flushed.entries.add(new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
+      }
+      return flushed;
+    }
+
+    /**
+     * A batch that was logged after the flush has a later deadline than all that were forgotten by
+     * then. Only a region with over {@link #MOST_STORED} batches under way forgets sooner.
+     */
+    boolean covers(Change change, long loggedUnder) {
+      Entry entry = entryOf(change, loggedUnder);
+      return loggedUnder < epoch
+          || (entry != null && (entries.contains(entry) || !entry.mark.isAfter(forgotten)));
+    }
+  }
+
   private final long epoch;
   private final Deque<Entry> stored = new ArrayDeque<>(0);
   private final Deque<Entry> beingLogged = new ArrayDeque<>(0);
@@ -63,12 +95,10 @@ public final class RecentBatches {
     stored.clear();
     forgotten = NOTHING;
     forgottenOfEarlierEpochs = NOTHING;
-    ByteBuffer bytes = ByteBuffer.wrap(section);
-    if (bytes.hasRemaining() && bytes.getLong() < epoch) {
-      noteForgotten(readMark(bytes));
-      while (bytes.hasRemaining()) {
-        add(stored, new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
-      }
+    Flushed flushed = Flushed.of(section);
+    if (flushed.epoch < epoch) {
+      noteForgotten(flushed.forgotten);
+      flushed.entries.forEach(entry -> add(stored, entry));
     }
   }
 

@@ -2,7 +2,6 @@ package io.tallow.storage.region;
 
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
 import io.tallow.model.TallowException;
@@ -28,7 +27,6 @@ public final class RegionFolder implements RegionObjects {
   private Placement placement;
   private Placement rewritePlacement;
   private boolean rewriteFreesRoom;
-  private @Nullable FlushMark rewriteMark;
   private @Nullable ObjectName manifest;
   private final Map<ObjectName, CompletableFuture<?>> puts = new TreeMap<>();
   private long nextSequence;
@@ -65,9 +63,8 @@ public final class RegionFolder implements RegionObjects {
   }
 
   /** Fixes the placement that all of a rewrite's objects go to, and returns its version (S14). */
-  public long beginRewrite(@Nullable FlushMark mark, boolean onlyFreesRoom) {
+  public long beginRewrite(boolean onlyFreesRoom) {
     rewriteFreesRoom = onlyFreesRoom;
-    rewriteMark = mark;
     rewritePlacement = placement;
     firstOfRewrite = nextSequence;
     return placement.version();
@@ -127,11 +124,6 @@ public final class RegionFolder implements RegionObjects {
   @Override
   public CompletableFuture<ObjectName> write(byte[] bytes) {
     return onLoop(() -> put(bytes));
-  }
-
-  @Override
-  public CompletableFuture<ObjectName> writeManifest(byte[] bytes) {
-    return onLoop(() -> put(rewriteMark == null ? bytes : rewriteMark.addTo(bytes)));
   }
 
   private CompletableFuture<ObjectName> put(byte[] bytes) {

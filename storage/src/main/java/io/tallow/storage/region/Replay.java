@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
@@ -28,6 +29,7 @@ final class Replay {
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
+  private RecentBatches.@Nullable Flushed lastFlush;
 
   private Replay(
       Services services,
@@ -118,9 +120,20 @@ final class Replay {
     return services.loop().offload(() -> applyAll(opened, changes));
   }
 
+  private RecentBatches.Flushed lastFlush(RegionStore opened) {
+    if (lastFlush == null) {
+      lastFlush = RecentBatches.Flushed.of(opened.section(Section.RECENT_BATCHES));
+    }
+    return lastFlush;
+  }
+
   private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
     for (Logged logged : changes) {
       Change change = Change.fromPayload(logged.payload);
+      // Corrections are not logged, so a flushed record would undo them.
+      if (logged.span.mayBeFlushed() && lastFlush(opened).covers(change, logged.span.epoch())) {
+        continue;
+      }
       (logged.span.ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
       recent.replayed(change, logged.span.epoch());
     }

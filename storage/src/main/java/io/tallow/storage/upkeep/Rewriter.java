@@ -2,7 +2,6 @@ package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
-import io.tallow.model.FlushMark;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -299,7 +298,7 @@ public final class Rewriter {
     if (services.coordinator().isVersionOn(Rollup.SINCE)) {
       expiry.recordIn(rewrite);
     }
-    long placementVersion = folder.beginRewrite(markFor(flushedBefore), rewrite.onlyFreesRoom());
+    long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom());
     return services
         .loop()
         .adopt(rewrite.write())
@@ -332,13 +331,6 @@ public final class Rewriter {
             folder.refused();
           }
         });
-  }
-
-  private @Nullable FlushMark markFor(@Nullable Long flushedBefore) {
-    if (flushedBefore != null) {
-      return new FlushMark(lease, flushedBefore);
-    }
-    return region.tail().isInherited() ? null : new FlushMark(lease, region.tail().flushedBefore());
   }
 
   /** Asks until it knows, because no other rewrite can start while this one's fate is open. */

@@ -1,11 +1,11 @@
 package io.tallow.simulation;
 
-import io.tallow.coordinator.state.Region;
-import io.tallow.coordinator.consensus.Consensus;
-import io.tallow.wire.Operation;
-import io.tallow.wire.simulated.Machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Consensus;
+import io.tallow.coordinator.state.Region;
+import io.tallow.wire.Operation;
+import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,16 +54,18 @@ final class LostPromiseTest {
     "true, AT_THE_PROMISE, AFTERWARDS",
     "true, AT_THE_PROMISE, AFTER_FLUSHES"
   })
-  void allRowsThatTheFirstOwnerTookStay(boolean split, Copied copied, Lost lost) throws IOException {
+  void allRowsThatTheFirstOwnerTookStay(boolean split, Copied copied, Lost lost)
+      throws IOException {
     Region region = startWriting();
     Machine coordinator = stage.leader();
     loseLaterEntries = stage.consensus.rollBackLater();
     stage.atCommit(
-        () -> switch (copied) {
-          case BEFORE -> false;
-          case AT_THE_LINKS -> stage.isAt("split_region", "hand_down");
-          case AT_THE_PROMISE -> stage.now(region).tenure().isPromised();
-        },
+        () ->
+            switch (copied) {
+              case BEFORE -> false;
+              case AT_THE_LINKS -> stage.isAt("split_region", "hand_down");
+              case AT_THE_PROMISE -> stage.now(region).tenure().isPromised();
+            },
         () -> loseLaterEntries = stage.consensus.rollBackLater());
     stage.atRelease(() -> {
       ofTheFirstOwner = List.copyOf(acknowledged);
@@ -71,10 +73,11 @@ final class LostPromiseTest {
         coordinator.kill();
       }
     });
-    stage.await(stage.start(
-        split
-            ? new Operation.SplitRegion(region.id())
-            : new Operation.MoveRegion(region.id(), null)));
+    stage.await(
+        stage.start(
+            split
+                ? new Operation.SplitRegion(region.id())
+                : new Operation.MoveRegion(region.id(), null)));
     stage.world.runFor(Duration.ofSeconds(2));
     writing = false;
     if (lost == Lost.AFTER_FLUSHES) {
@@ -111,11 +114,13 @@ final class LostPromiseTest {
 
   private void write(long value) {
     if (writing) {
-      client.write(DATABASE, line(value)).thenAccept(answer -> {
-        if (answer.succeeded()) {
-          acknowledged.add(value);
-        }
-      });
+      client
+          .write(DATABASE, line(value))
+          .thenAccept(answer -> {
+            if (answer.succeeded()) {
+              acknowledged.add(value);
+            }
+          });
       stage.world.schedule(Duration.ofMillis(2), () -> write(value + 1));
     }
   }

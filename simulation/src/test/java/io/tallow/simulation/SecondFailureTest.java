@@ -330,7 +330,8 @@ final class SecondFailureTest {
   private static void awaitReplicas(Stage stage, int replicas) {
     stage.until(
         "every log has " + replicas + " replicas",
-        () -> logs(stage).stream().allMatch(log -> log.lastSegment().replicas().size() == replicas));
+        () ->
+            logs(stage).stream().allMatch(log -> log.lastSegment().replicas().size() == replicas));
   }
 
   private static void awaitSyncs(Stage stage, int syncs) {

@@ -1,9 +1,5 @@
 package io.tallow.simulation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tallow.wire.StorageRequest.RegionState;
-import io.tallow.wire.StorageRequest.Applied;
-import io.tallow.model.version.VersionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.procedures.Task;
@@ -31,6 +27,8 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest.Applied;
+import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
 import java.time.Duration;
@@ -40,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -242,13 +241,16 @@ final class Stage {
   /** Acts once, when an owner first reports that it has released a region. */
   void atRelease(Runnable action) {
     var acted = new AtomicBoolean();
-    world.links().observeWith((_, _, reply, _) -> {
-      if (reply instanceof Applied applied
-          && applied.regions().stream().anyMatch(status -> status.state() == RegionState.RELEASED)
-          && !acted.getAndSet(true)) {
-        action.run();
-      }
-    });
+    world
+        .links()
+        .observeWith((_, _, reply, _) -> {
+          if (reply instanceof Applied applied
+              && applied.regions().stream()
+                  .anyMatch(status -> status.state() == RegionState.RELEASED)
+              && !acted.getAndSet(true)) {
+            action.run();
+          }
+        });
   }
 
   void killForAWhile(Machine machine, Duration time) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param endEntry one past the last entry to replay
  * @param segments in order, all that overlap the span. After a move, the last may still be open.
  * @param ancestor the region that took the records and was then split, or 0 for the region itself
- * @param mayBeFlushed whether the manifest may hold some of them, since the catalog has lost changes
+ * @param mayBeFlushed whether the manifest may hold some of them, since the catalog has lost
+ *     changes
  */
 public record LogSpan(
     long epoch,
@@ -18,7 +19,7 @@ public record LogSpan(
     long endEntry,
     List<Segment> segments,
     @Since(RegionSpec.Successor.SINCE) long ancestor,
-@Since(value = 5, hint = true) boolean mayBeFlushed) {
+    @Since(value = 5, hint = true) boolean mayBeFlushed) {
   public LogSpan(long epoch, long firstEntry, long endEntry, List<Segment> segments) {
     this(epoch, firstEntry, endEntry, segments, 0, false);
   }

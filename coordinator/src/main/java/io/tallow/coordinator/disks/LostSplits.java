@@ -1,22 +1,22 @@
 package io.tallow.coordinator.disks;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.wire.RegionSpec;
-import io.tallow.coordinator.state.Span;
-import java.util.Map;
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.KeyRange;
 import io.tallow.model.ObjectName;
+import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the regions that lost splits have left in the place of one that the state knows. */
 final class LostSplits {

@@ -166,7 +166,11 @@ public sealed interface Change {
    *
    * @param replay for the child of a lost split, what its parent may not have flushed
    */
-  record RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch,
+  record RegionFilled(
+      long id,
+      @Nullable ObjectName manifest,
+      long lease,
+      long epoch,
       @Since(value = 5, hint = true) @Nullable List<Span> replay)
       implements Change {
     public RegionFilled(long id, @Nullable ObjectName manifest, long lease, long epoch) {

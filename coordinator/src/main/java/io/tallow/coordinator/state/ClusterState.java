@@ -453,7 +453,13 @@ public final class ClusterState {
         leases.get(span.lease()).segments().stream()
             .filter(s -> s.firstEntry() < span.endEntry() && span.firstEntry() < s.endEntry())
             .toList();
-    return new LogSpan(span.epoch(), span.firstEntry(), span.endEntry(), segments, span.ancestor(), span.mayBeFlushed());
+    return new LogSpan(
+        span.epoch(),
+        span.firstEntry(),
+        span.endEntry(),
+        segments,
+        span.ancestor(),
+        span.mayBeFlushed());
   }
 
   void put(Node node) {

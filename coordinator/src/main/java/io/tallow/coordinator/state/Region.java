@@ -1,9 +1,9 @@
 package io.tallow.coordinator.state;
 
-import java.util.List;
-import io.tallow.wire.Segment;
 import io.tallow.model.KeyRange;
 import io.tallow.model.version.Since;
+import io.tallow.wire.Segment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

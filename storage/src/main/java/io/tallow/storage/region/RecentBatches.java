@@ -1,7 +1,5 @@
 package io.tallow.storage.region;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.wire.ChangeId;
@@ -13,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ public final class RecentBatches {
         flushed.forgotten = readMark(bytes);
       }
       while (bytes.hasRemaining()) {
-        flushed.entries.add(new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
+        flushed.entries.add(
+            new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
       }
       return flushed;
     }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -147,8 +148,9 @@ public final class Corrector {
   private CompletableFuture<?> rewrite(
       Region region, Supplier<RegionStore.@Nullable Rewrite> start) {
     housekeeper.rewriterOf(region).hurry();
-    return requireCommit(
-        region,
+    // A failed rewrite is tried again, which would not bring back a lost snapshot.
+    var refusal = new AtomicReference<TallowException>();
+    CompletableFuture<Boolean> committed =
         housekeeper
             .rewriterOf(region)
             .runInTurn(() -> {
@@ -156,8 +158,20 @@ public final class Corrector {
               if (region.state() != RegionState.SERVING) {
                 throw unavailable(region, "no longer serves here");
               }
-              return start.get();
-            }));
+              try {
+                return start.get();
+              } catch (TallowException refused) {
+                refusal.set(refused);
+                return null;
+              }
+            });
+    return requireCommit(region, committed)
+        .thenRun(() -> {
+          TallowException refused = refusal.get();
+          if (refused != null) {
+            throw refused;
+          }
+        });
   }
 
   private static CompletableFuture<?> requireCommit(

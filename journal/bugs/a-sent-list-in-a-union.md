@@ -6,6 +6,6 @@
 
 **Cause.** Only single constants were remembered as sent in a column that also holds stored times.
 
-**Fix.** `ListedValues` computes the times that a union takes from `VALUES` or `unnest`, and these count as sent too. Times from `generate_series` are not covered.
+**Fix.** The times that a union takes from a list count as sent too. [A later fix](a-sent-time-after-distinct.md) does that for every source.
 
 **Test.** `NanosecondsTest.aListOfTimesInAUnionWithStoredOnesStillFindsItsRows`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seoul was eight and a half hours from Greenwich in 1960. */
 final class OldZoneOffsetsTest extends SqlStage {
@@ -16,9 +15,6 @@ final class OldZoneOffsetsTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its buckets fit only the offsets since 1973",
-      withExceptions = AssertionError.class)
   void aTimeWeightedAggregateBeginsOnTheDayOfItsFirstRow() {
     assertThat(firstDayOf("time_weighted_avg(n, time)")).isEqualTo(firstDayOf("avg(n)"));
   }

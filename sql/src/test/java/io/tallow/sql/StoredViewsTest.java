@@ -90,6 +90,22 @@ class StoredViewsTest {
     assertThat(rowsOf(older("SELECT DISTINCT " + value + " FROM fleet", 4))).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "integral(power, time)",
+        "duration_where(power > 0, time)",
+        "string_to_table(farm, 'r')"
+      })
+  void aViewWaitsForVersionFiveIfTheReleaseBeforeCannotReadIt(String value) {
+    String query = "SELECT " + value + " FROM fleet";
+    client.backend.version = 4;
+    assertThat(client.run(query)).isNotEmpty();
+    assertThatThrownBy(() -> create(query)).hasMessageContaining("before cluster version 5");
+    client.backend.version = 5;
+    assertThat(rowsOf(create(query))).isEqualTo(client.run(query));
+  }
+
   @Test
   void theTextOfAnOlderViewGivesItsRows() {
     List<String> rows = rowsOf(older("SELECT DISTINCT (energy & 3) / 2 FROM fleet", 4));

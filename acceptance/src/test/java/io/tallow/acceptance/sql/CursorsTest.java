@@ -26,6 +26,20 @@ class CursorsTest extends InDatabase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t WHERE n > 599000", "TRUNCATE t"})
+  void aCursorKeepsTheRowsOfATableThatItsBlockHasMade(String change) throws SQLException {
+    run("BEGIN");
+    run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))");
+    run("INSERT INTO t SELECT to_timestamp(n), 'a', n FROM generate_series(1, 600000) n");
+    run("DECLARE c CURSOR FOR SELECT * FROM t");
+    run(change);
+    try (var move = connection.createStatement()) {
+      assertThat(move.executeUpdate("MOVE ALL IN c")).isEqualTo(600_000);
+    }
+    expect("SELECT count(*) FROM t WHERE n > 599000", "[[0]]");
+  }
+
   @Test
   void aCursorMovesForwardAcrossPages() throws SQLException {
     run("BEGIN; DECLARE c NO SCROLL CURSOR" + NUMBERS);

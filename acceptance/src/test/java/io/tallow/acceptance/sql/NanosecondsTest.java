@@ -93,6 +93,11 @@ class NanosecondsTest {
     for (String list :
         List.of(
             "VALUES (@::timestamptz), ('2000-01-01'), (NULL)",
+            "SELECT generate_series(@::timestamptz - interval '2 s', @, '1 s')",
+            "SELECT g FROM generate_series(@::timestamptz - interval '1 year', @, '1 month') g",
+            "SELECT @::timestamptz + n * interval '1 s' FROM generate_series(-2, 2) n",
+            "SELECT u + d FROM (VALUES (@::timestamptz, interval '0'), (NULL, NULL)) p (u, d)",
+            "(WITH RECURSIVE r (u, n) AS (SELECT @::timestamptz - interval '2 s', 0 UNION ALL SELECT u + interval '1 s', n + 1 FROM r WHERE n < 3) SELECT u FROM r)",
             "SELECT unnest(ARRAY['2000-01-01', @::timestamptz])",
             "SELECT u FROM unnest(ARRAY['2000-01-01', @]::timestamptz[]) u",
             "SELECT u::timestamptz FROM unnest(ARRAY['2000-01-01', @]) u",
@@ -108,7 +113,38 @@ class NanosecondsTest {
     run(
         "DELETE FROM t WHERE time NOT IN (SELECT time FROM t WHERE v = 3 UNION SELECT unnest(ARRAY[%s::timestamptz, now()]))"
             .formatted(READ));
+    run(
+        "DELETE FROM t WHERE time NOT IN (SELECT time FROM t WHERE v = 3 UNION SELECT generate_series(%s::timestamptz, '2026-01-06', '1 s'))"
+            .formatted(READ));
     assertFinds("true", 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "time IN (SELECT DISTINCT u FROM SENT JOIN t USING (k))",
+        "time = (SELECT max(u) FROM SENT JOIN t USING (k))",
+        "time IN (SELECT max(u) OVER () FROM SENT JOIN t USING (k))",
+        "time IN (SELECT unnest(ARRAY[@::timestamptz, NULL]) FROM t)",
+        "time IN (SELECT DISTINCT coalesce(u, time) FROM SENT JOIN t USING (k))",
+        "time IN (NONE UNION SELECT coalesce(u, time) FROM SENT JOIN t USING (k))",
+        "time IN (NONE UNION SELECT unnest(ARRAY[@::timestamptz, NULL]) FROM t)",
+        "time IN (NONE UNION SELECT generate_series(@::timestamptz - interval '2 days', @, '1 s'))",
+        "time IN (SELECT DISTINCT time + interval '1 h' FROM (NONE UNION SELECT @::timestamptz - interval '1 h') u)",
+        "time IN (SELECT (SELECT u FROM SENT WHERE k = o.k) FROM t o)",
+        "time = ANY (ARRAY(SELECT u FROM SENT))",
+        "time = ANY (ARRAY(NONE UNION SELECT u FROM SENT))",
+        "NOT time <> ALL (ARRAY(SELECT u FROM SENT JOIN t USING (k)))",
+        "time IN (SELECT unnest(ARRAY(NONE UNION SELECT u FROM SENT)))",
+        "v > 1 AND time <= ALL (ARRAY(SELECT u FROM SENT WHERE k = 'a'))",
+        "v > 1 AND time <= ANY (ARRAY(SELECT u FROM SENT))"
+      })
+  void aTimeStaysSentThroughEveryStep(String condition) throws SQLException {
+    assertFinds(
+        condition
+            .replace("SENT", "(VALUES ('a', @::timestamptz), ('b', '2000-01-01')) sent (k, u)")
+            .replace("NONE", "SELECT time FROM t WHERE v = 0"),
+        2L);
   }
 
   @Test

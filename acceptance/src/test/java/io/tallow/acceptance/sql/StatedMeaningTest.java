@@ -5,7 +5,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements whose meaning must not depend on how they are spelled or planned. */
 class StatedMeaningTest extends InDatabase {
@@ -205,14 +204,18 @@ class StatedMeaningTest extends InDatabase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the bound is taken for a whole microsecond that was widened to its end",
-      withExceptions = AssertionError.class)
   void anIncludedEndKeepsItsNanoseconds() throws SQLException {
-    expect(
+    run("INSERT INTO fleet VALUES ('2026-01-01 10:00:00.000002999Z', 't3', 1)");
+    String query =
         "SELECT round(1000 * integral(1, time, INTERVAL '1 microsecond', 'locf'))::int FROM fleet WHERE turbine = 't2'"
-            + " AND time BETWEEN '2026-01-01 10:00Z' AND '2026-01-01 10:00:00.000001999Z'",
-        "[[1999]]");
+            + " AND time BETWEEN '2026-01-01 10:00Z' AND ";
+    for (int nanos : new int[] {1000, 1999, 1000, 3999}) {
+      expect(query + "'2026-01-01 10:00:00.00000" + nanos + "Z'", "[[" + nanos + "]]");
+    }
+    expect(query + "(SELECT min(time) FROM fleet WHERE turbine = 't3')", "[[2999]]");
+    expect(
+        query + "(SELECT max(t) FROM unnest(ARRAY[TIMESTAMPTZ '2026-01-01 10:00:00.000002Z']) t)",
+        "[[2000]]");
   }
 
   @Test

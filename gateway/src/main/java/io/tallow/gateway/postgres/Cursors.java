@@ -13,6 +13,7 @@ import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
 import io.tallow.sql.run.Draining;
+import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
 import java.util.List;
@@ -50,7 +51,9 @@ final class Cursors implements Portal.Starter {
         prepared.statement() instanceof SessionCommand.Commit
                 && own.transaction().state() != Transaction.State.FAILED
             ? registry.keepHeldCursors(own.transaction().block())
-            : completedFuture(this);
+            : prepared.statement() instanceof Modification
+                ? registry.keepStagedRows(own.transaction().block())
+                : completedFuture(this);
     return ready
         .thenCompose(_ -> run(own, prepared, arguments))
         .thenApply(result -> {

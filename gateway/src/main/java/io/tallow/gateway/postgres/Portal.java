@@ -2,12 +2,12 @@ package io.tallow.gateway.postgres;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.sql.ListedRows;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Argument;
-import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.Pages;
 import io.tallow.sql.api.Result;
@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -191,16 +192,14 @@ final class Portal {
         });
   }
 
-  /**
-   * Reads a cursor to its end now, if the commit of its block would change a table that it reads.
-   */
-  CompletableFuture<?> prepareToOutlive(Block block) {
+  /** Reads a cursor to its end now, if a table that it reads is about to change. */
+  CompletableFuture<?> keepRest(Predicate<TableSchema> changes) {
     Session own = session;
     if (own == null
         || page == null
         || page.last()
         || keptRest != null
-        || own.tablesRead().stream().noneMatch(block::changes)) {
+        || own.tablesRead().stream().noneMatch(changes)) {
       return completedFuture(this);
     }
     return start()

@@ -12,6 +12,7 @@ import io.tallow.sql.syntax.Statement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -163,8 +164,17 @@ final class Registry {
     CompletableFuture<?> done = completedFuture(this);
     for (Map.Entry<Portal, Boolean> cursor : held.entrySet()) {
       if (!cursor.getValue()) {
-        done = done.thenCompose(_ -> cursor.getKey().prepareToOutlive(block));
+        done = done.thenCompose(_ -> cursor.getKey().keepRest(block::changes));
       }
+    }
+    return done;
+  }
+
+  /** Call it before an UPDATE or DELETE, which open results would see in the block's new tables. */
+  CompletableFuture<?> keepStagedRows(Block block) {
+    CompletableFuture<?> done = completedFuture(this);
+    for (Portal portal : List.copyOf(portals.values())) {
+      done = done.thenCompose(_ -> portal.keepRest(block::stagesRowsOf));
     }
     return done;
   }

@@ -109,6 +109,12 @@ public final class Block {
     return touched(table) != null;
   }
 
+  /** Whether a table's rows wait in a staged table, which statements change at once. */
+  public boolean stagesRowsOf(TableSchema table) {
+    DraftTable drafted = touched(table);
+    return drafted != null && drafted.startsEmpty();
+  }
+
   public @Nullable DraftTable touched(TableSchema table) {
     CatalogDraft own = draftOf(table.databaseId());
     return own == null ? null : own.touched(table.id());

@@ -133,7 +133,7 @@ final class ArrayFunctions {
             .toList();
   }
 
-  private static @Nullable List<Expression> knownElements(Expression array) {
+  static @Nullable List<Expression> knownElements(Expression array) {
     if (array instanceof Constant constant && Values.of(constant) instanceof List<?> elements) {
       return elements.stream()
           .<Expression>map(each -> Values.constant(array.type().element(), each))
@@ -152,11 +152,9 @@ final class ArrayFunctions {
         Map.of("=", "<>", "<", ">=", "<=", ">", ">", "<=", ">=", "<").getOrDefault(symbol, "=");
     Operation comparison = Objects.requireNonNull(Comparisons.named(all ? opposite : symbol));
     Expression any =
-        Calls.test(
-            Operation.ANY,
-            binder.convert(value, type),
-            binder.convert(array, type.array()),
-            Constant.of(comparison.name()));
+        binder
+            .sentTimes()
+            .widenAny(binder.convert(value, type), comparison, binder.convert(array, type.array()));
     return all ? Operators.not(any) : any;
   }
 

@@ -46,6 +46,11 @@ final class Candidates {
       }
     }
     boolean areAllEqualities = !parts.isEmpty() && candidates.equalities.size() == parts.size();
+    if (!areAllEqualities) {
+      // The test is copied for each row, and may itself hold a long list of sent times.
+      requireFew(
+          (long) known.rows().size() * Math.ceilDiv(Expressions.parts(test).size(), MOST_CHOICES));
+    }
     List<List<Constant>> keys = new ArrayList<>();
     List<Expression> others = new ArrayList<>();
     for (int position = 0; position < known.rows().size(); position++) {
@@ -104,13 +109,17 @@ final class Candidates {
   }
 
   private Expression counted(Expression choice) {
-    if (++choices > MOST_CHOICES) {
+    requireFew(++choices);
+    return choice;
+  }
+
+  private static void requireFew(long choices) {
+    if (choices > MOST_CHOICES) {
       throw Errors.pastLimit(
           "a subquery here can give at most "
               + MOST_CHOICES
               + " rows, other than as the list of one column's IN");
     }
-    return choice;
   }
 
   private static Expression either(List<Expression> tests) {

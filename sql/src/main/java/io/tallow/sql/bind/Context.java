@@ -40,6 +40,7 @@ public final class Context {
   private final Map<Integer, ValueType> parameterTypes = new HashMap<>();
   private final Set<Integer> usedParameters = new HashSet<>();
   private final Map<Integer, ValueType> openParameters = new HashMap<>();
+  private final Set<Long> exactEnds = new HashSet<>();
   private long work;
   private int steps;
   private int draws;
@@ -124,6 +125,11 @@ public final class Context {
   /** The columns of the catalog that have the type {@code name} in PostgreSQL. */
   List<Expression> identifiers() {
     return identifiers;
+  }
+
+  /** The bounds that end in 999 ns as written, and not because {@link SentTimes} widened them. */
+  public Set<Long> exactEnds() {
+    return exactEnds;
   }
 
   public List<Lookup> lookups() {

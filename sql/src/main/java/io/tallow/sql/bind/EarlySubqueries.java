@@ -97,16 +97,38 @@ final class EarlySubqueries {
         join.mark() != null
             ? join.mark()
             : ((Node.Compute) join.right()).values().keySet().iterator().next();
-    boolean runsAlone =
-        !bound.isDependent()
-            && Nodes.referenced(Nodes.within(lets, join.right())).stream().noneMatch(scope::isOuter)
-            && !readsRecursion(Nodes.within(lets, join.right()));
+    boolean runsAlone = !bound.isDependent() && runsAlone(join.right());
     Expression value = runsAlone && isWanted.test(result) ? valueOf(join, result) : null;
     if (value == null) {
       return join;
     }
     values.put(result, value);
     return join.left();
+  }
+
+  private boolean runsAlone(Node rows) {
+    Node whole = Nodes.within(lets, rows);
+    return Nodes.referenced(whole).stream().noneMatch(scope::isOuter) && !readsRecursion(whole);
+  }
+
+  /** A value at the first of some rows, or null if they fail or cannot run alone. */
+  @Nullable Page valuesOf(Column result, Expression value, Node rows, int most) {
+    try {
+      Node first = new Node.Compute(Node.Top.limit(rows, most), Map.of(result, value));
+      return runsAlone(rows) ? rowsOf(result, first, List.of(result)) : null;
+    } catch (TallowException refusal) {
+      noteFailure(refusal);
+      return null;
+    }
+  }
+
+  private void noteFailure(TallowException refusal) {
+    if (refusal.code().httpStatus() >= 500
+        || refusal.code() == ErrorCode.CANCELLED
+        || Scratch.isTooSlow(refusal)) {
+      throw refusal;
+    }
+    failure = refusal;
   }
 
   /** The rows of the round before exist only once a recursive query runs. */
@@ -137,12 +159,7 @@ final class EarlySubqueries {
               : Node.Group.distinct(join.right(), read);
       return Candidates.anyPasses(test, new Node.Values(read, rowsOf(result, rows, read)));
     } catch (TallowException refusal) {
-      if (refusal.code().httpStatus() >= 500
-          || refusal.code() == ErrorCode.CANCELLED
-          || Scratch.isTooSlow(refusal)) {
-        throw refusal;
-      }
-      failure = refusal;
+      noteFailure(refusal);
       return null;
     }
   }

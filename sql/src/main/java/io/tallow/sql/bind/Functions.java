@@ -38,6 +38,7 @@ final class Functions {
   }
 
   Expression bind() {
+    ViewBinder.requireStorable(binder.context(), call.name());
     Expression bound = new Aggregates(binder, call).bind();
     if (bound != null) {
       return bound;

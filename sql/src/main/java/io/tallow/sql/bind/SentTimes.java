@@ -1,10 +1,13 @@
 package io.tallow.sql.bind;
 
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
+import static io.tallow.sql.bind.SentSources.CHOICES;
+import static io.tallow.sql.bind.SentSources.SHIFTS;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
@@ -15,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares stored times with those that a PostgreSQL client sends. Such a client reads times cut to
@@ -26,88 +31,101 @@ import java.util.stream.Collectors;
  * stored times are compared exactly.
  */
 final class SentTimes {
-  private static final Set<Operation> CHOICES =
-      Set.of(Operation.CASE, Operation.COALESCE, Operation.LEAST, Operation.GREATEST);
+  /** The most times of one source that are told from the stored times in the same column. */
+  private static final int MOST_LISTED = 100_000;
 
-  private static final Set<Operation> SHIFTS =
-      Set.of(
-          Operation.ADD, Operation.SHIFT, Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
-
+  private final Scope scope;
   private final Context context;
   private final ColumnIds ids;
 
   SentTimes(Scope scope) {
+    this.scope = scope;
     this.context = scope.context();
     this.ids = scope.ids();
   }
 
   /** Remembers which columns of a relation hold sent times, and returns the relation. */
   Relation noted(Relation rows) {
-    if (!Nodes.any(
-            rows.node(),
-            node ->
-                node instanceof Node.Table
-                    || (node instanceof Node.Shared use
-                        && !use.columns().stream().allMatch(ids::isSent)))
-        && readsOnlyItself(rows.node())) {
+    var sources = new SentSources(ids, rows.node());
+    if (sources.areSent(rows.node())) {
       Expressions.columns(rows.values()).stream()
           .filter(Nodes.of(rows.node()))
           .forEach(ids::markSent);
-    } else {
-      noteAmongStored(rows.node());
+    } else if (applies()) {
+      sources.noteColumns();
     }
     return rows;
   }
 
-  /** Remembers the sent times that each column of a tree may hold. */
-  private void noteAmongStored(Node tree) {
-    if (!applies()) {
-      return;
-    }
-    ListedValues listed = new ListedValues(tree);
-    listed.timesOfUnions().forEach(column -> noteListed(listed, column));
-    Nodes.forEachSource(tree, (column, value) -> ids.markSentAmongStored(column, sentIn(value)));
-  }
-
-  /** A union that reads a shared WITH query cannot see the lists in its definition. */
-  void carryLists(Node definition, Expression value, Expression.Column column) {
-    if (column.type().isTimestamp() && applies()) {
-      noteListed(new ListedValues(new Node.Compute(definition, Map.of(column, value))), column);
+  /** Remembers that a new column holds a value of some rows. */
+  void carry(Node rows, Expression value, Expression.Column column) {
+    if (isSent(value) || applies()) {
+      new SentSources(ids, rows).note(column, value);
     }
   }
 
-  private void noteListed(ListedValues listed, Expression.Column column) {
-    listed.of(column).forEach(time -> ids.markSentAmongStored(column, sentIn(time)));
-  }
-
-  private static boolean readsOnlyItself(Node rows) {
-    return Nodes.referenced(rows).stream()
-        .allMatch(column -> Nodes.any(rows, node -> Nodes.provides(node, column)));
-  }
-
-  /** Remembers that a new column holds a value. */
-  void carry(Expression value, Expression.Column column) {
-    if (isSent(value)) {
-      ids.markSent(column);
-    } else if (applies()) {
-      ids.markSentAmongStored(column, sentIn(value));
-    }
-  }
-
-  /** The whole microseconds of the statement that a value may turn out to be. */
-  private Set<Constant> sentIn(Expression value) {
-    if (!value.type().isTimestamp()) {
-      return Set.of();
-    }
+  /**
+   * A test of whether a whole microsecond is among the sent times that a value may hold. If those
+   * cannot be listed, every whole microsecond counts as sent.
+   */
+  private Expression isSentIn(Expression value, Expression microsecond) {
     Set<Constant> times = new LinkedHashSet<>();
-    if (value instanceof Constant time && isWhole(time)) {
-      times.add(time);
-    } else if (value instanceof Expression.Column column) {
-      times.addAll(ids.sentAmongStored(column));
-    } else if (value instanceof Expression.Call call && CHOICES.contains(call.operation())) {
-      call.arguments().forEach(each -> times.addAll(sentIn(each)));
+    for (ColumnIds.Sent source : new SentSources(ids, Node.ONE_ROW).in(value)) {
+      List<Expression> listed = timesOf(source);
+      if (listed == null) {
+        return Expressions.test(Operation.EQUAL, microsecond, cut(microsecond));
+      }
+      listed.stream().map(Constant.class::cast).filter(SentTimes::isWhole).forEach(times::add);
     }
-    return times;
+    return Expressions.in(microsecond, times);
+  }
+
+  private @Nullable List<Expression> timesOf(ColumnIds.Sent source) {
+    Expression value = source.value();
+    Node rows = source.rows();
+    if (!Expressions.reads(value, _ -> true)
+        && Expressions.foldIfPossible(value) instanceof Constant known) {
+      return known.hasValue() && known.type().isArray()
+          ? ArrayFunctions.knownElements(known)
+          : List.of(known);
+    }
+    Page found =
+        rows == null || value.type().isArray() || context.describing() || context.draws() > 0
+            ? null
+            : new EarlySubqueries(scope)
+                .valuesOf(ids.columnFor(source), value, rows, MOST_LISTED + 1);
+    return found == null || found.size() > MOST_LISTED
+        ? null
+        : IntStream.range(0, found.size())
+            .<Expression>mapToObj(row -> Constant.at(value.type(), found.column(0), row))
+            .toList();
+  }
+
+  /** Widens a comparison with ANY element of an array that is not known yet. */
+  Expression widenAny(Expression time, Operation comparison, Expression array) {
+    Expression exact = any(time, comparison, array);
+    if (!time.type().isTimestamp() || !mayBeFiner(time) || !applies()) {
+      return exact;
+    }
+    Expression isSent = isSent(array) ? Constant.TRUE : isSentIn(array, cut(time));
+    Expression widened =
+        switch (comparison) {
+          case EQUAL, LESS_OR_EQUAL ->
+              Expressions.test(Operation.OR, exact, any(cut(time), Operation.EQUAL, array));
+          case NOT_EQUAL, GREATER ->
+              any(
+                  time,
+                  comparison,
+                  Calls.call(Operation.ARRAY_REMOVE, array.type(), array, cut(time)));
+          default -> exact;
+        };
+    return isSent.equals(Constant.FALSE)
+        ? exact
+        : Expressions.test(Operation.CASE, isSent, widened, exact);
+  }
+
+  private static Expression any(Expression value, Operation comparison, Expression array) {
+    return Calls.test(Operation.ANY, value, array, Constant.of(comparison.name()));
   }
 
   /** Takes what {@link Comparisons} has built, and widens each sent time to its microsecond. */
@@ -137,6 +155,11 @@ final class SentTimes {
       return applies() ? widenChoices(comparison) : exact;
     }
     Comparison turned = isSent(comparison.left()) ? comparison.flipped() : comparison;
+    if (turned.right() instanceof Constant bound
+        && ColumnIds.endsMicrosecond(bound)
+        && context.traits().readsMicroseconds()) {
+      context.exactEnds().add(bound.asLong());
+    }
     // The start of a microsecond already is the right bound for these two.
     boolean usesEnd =
         turned.operation() != Operation.LESS && turned.operation() != Operation.GREATER_OR_EQUAL;
@@ -212,8 +235,9 @@ final class SentTimes {
     if (isSent(time)) {
       return endIf(Expressions.test(Operation.EQUAL, time, cut(time)), time);
     }
-    if (time instanceof Expression.Column column && !ids.sentAmongStored(column).isEmpty()) {
-      return endIf(Expressions.in(time, ids.sentAmongStored(column)), time);
+    if (time instanceof Expression.Column || Calls.operand(time, Operation.ELEMENT, 0) != null) {
+      Expression isSent = isSentIn(time, time);
+      return isSent.equals(Constant.FALSE) ? time : endIf(isSent, time);
     }
     return time instanceof Expression.Call call
             && (CHOICES.contains(call.operation())
@@ -223,7 +247,7 @@ final class SentTimes {
   }
 
   private static Expression endIf(Expression isWhole, Expression time) {
-    Expression end = Calls.call(Operation.ADD, time.type(), time, Calls.integer(MICROSECOND - 1));
+    Expression end = Calls.call(Operation.ADD, time.type(), time, ColumnIds.WIDENING);
     return Calls.call(Operation.CASE, time.type(), isWhole, end, time);
   }
 

@@ -76,7 +76,7 @@ final class Subqueries {
     }
     Expression value = rows.values().getFirst();
     Column result = scope.ids().next(value.type());
-    new SentTimes(scope).carry(value, result);
+    new SentTimes(scope).carry(rows.node(), value, result);
     Node right = new Node.Compute(rows.node(), Map.of(result, value));
     waiting.put(result, Node.Join.of(Node.Kind.SINGLE, Node.ONE_ROW, right, List.of()));
     return Label.carry(value, result);

@@ -41,6 +41,19 @@ import java.util.function.Supplier;
 public abstract sealed class ViewBinder {
   private static final int DEEPEST = 16;
 
+  /** A gateway computes these at any cluster version, but one of 0.4.0 does not know them. */
+  private static final Set<String> FUNCTIONS_SINCE_0_5 =
+      Set.of(
+          "integral",
+          "duration_where",
+          "counter_increase",
+          "atand",
+          "atan2d",
+          "string_to_table",
+          "regexp_split_to_table",
+          "pg_backend_pid",
+          "pg_partition_ancestors");
+
   /** How many views lie around this one. */
   final int depth;
 
@@ -95,6 +108,13 @@ public abstract sealed class ViewBinder {
   /** Whether its days are those of the zone that it was made in, whoever reads it. */
   final boolean keepsItsZone() {
     return !(this instanceof Using using) || using.viewed.view().materialized();
+  }
+
+  /** Until version 5 is on, a cluster may go back to 0.4.0, which must then read every view. */
+  static void requireStorable(Context context, String function) {
+    if (context.view() instanceof Defining && FUNCTIONS_SINCE_0_5.contains(function)) {
+      context.requireVersionFive("a view with " + function + "()");
+    }
   }
 
   /** Called if the query finds a table by a name in a text. */

@@ -104,9 +104,7 @@ final class WithQuery {
     for (Column column : columns) {
       Expression value = values.get(shown.size());
       if (!readsTableAgain) {
-        SentTimes sent = new SentTimes(scope);
-        sent.carry(value, column);
-        sent.carryLists(rows.node(), value, column);
+        new SentTimes(scope).carry(rows.node(), value, column);
       }
       shown.add(Label.carry(value, column));
     }

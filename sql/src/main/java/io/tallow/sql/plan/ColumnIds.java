@@ -13,14 +13,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Hands out the ids of one statement's columns. */
 public final class ColumnIds {
   /** Lets a template serve a table that has gained columns. */
   private static final int SPARE_IDS = 4096;
 
+  /** What takes a whole microsecond to its end. */
+  public static final Constant WIDENING = Constant.of(ValueType.BIGINT, Timestamps.MICROSECOND - 1);
+
+  /** A value that the statement has sent, with the rows that give it if they can run alone. */
+  public record Sent(Expression value, @Nullable Node rows) {}
+
+  private final Map<Sent, Column> listed = new HashMap<>();
+  private final Set<Long> exactEnds = new HashSet<>();
   private final Set<Column> sent = new HashSet<>();
-  private final Map<Column, Set<Constant>> sentAmongStored = new HashMap<>();
+  private final Map<Column, Set<Sent>> sentAmongStored = new HashMap<>();
   private boolean hasWidenedEquality;
   private boolean widensTimes;
   private int next;
@@ -61,14 +70,19 @@ public final class ColumnIds {
   }
 
   /** Notes that a column may hold these times of the statement, beside stored ones. */
-  public void markSentAmongStored(Column column, Set<Constant> times) {
+  public void markSentAmongStored(Column column, Set<Sent> times) {
     if (!times.isEmpty()) {
       sentAmongStored.computeIfAbsent(column, _ -> new LinkedHashSet<>()).addAll(times);
     }
   }
 
-  public Set<Constant> sentAmongStored(Column column) {
+  public Set<Sent> sentAmongStored(Column column) {
     return sentAmongStored.getOrDefault(column, Set.of());
+  }
+
+  /** The same column each time, so that the rows are read only once. */
+  public Column columnFor(Sent source) {
+    return listed.computeIfAbsent(source, _ -> next(source.value().type()));
   }
 
   /** How many ids a table is given. */
@@ -81,21 +95,37 @@ public final class ColumnIds {
     ColumnIds copy = new ColumnIds();
     copy.sent.addAll(sent);
     copy.widensTimes = widensTimes;
+    copy.exactEnds.addAll(exactEnds);
     copy.next = next;
     return copy;
   }
 
-  /** Notes that a bound of the statement may have been moved to the end of its microsecond. */
-  public void noteWidenedBounds() {
+  /**
+   * Notes that a bound of the statement may have been moved to the end of its microsecond.
+   *
+   * @param exact the bounds that were written so
+   */
+  public void noteWidenedBounds(Set<Long> exact) {
     widensTimes = true;
+    exactEnds.addAll(exact);
   }
 
-  /** A bound as the client wrote it. A range lasts up to there, whichever rows it takes in. */
-  long asWritten(Operation comparison, long bound) {
-    boolean isWidened =
-        widensTimes && (comparison == Operation.LESS_OR_EQUAL || comparison == Operation.GREATER);
-    long rest = Math.floorMod(bound, Timestamps.MICROSECOND);
-    return isWidened && rest == Timestamps.MICROSECOND - 1 ? bound - rest : bound;
+  public static boolean endsMicrosecond(Constant time) {
+    return time.type().isTimestamp()
+        && time.hasValue()
+        && Math.floorMod(time.asLong(), Timestamps.MICROSECOND) == WIDENING.asLong();
+  }
+
+  /** Whether a bound may turn out to be a whole microsecond that was moved to its end. */
+  boolean mayBeWidened(Operation comparison, Expression bound) {
+    return widensTimes
+        && (comparison == Operation.LESS_OR_EQUAL || comparison == Operation.GREATER)
+        && Expressions.parts(bound).stream()
+            .anyMatch(part ->
+                part.equals(WIDENING)
+                    || (part instanceof Constant time
+                        && endsMicrosecond(time)
+                        && !exactEnds.contains(time.asLong())));
   }
 
   /** Notes that the statement lets a sent time equal all stored times within its microsecond. */

@@ -120,7 +120,7 @@ public final class Expressions {
   }
 
   /** All parts of an expression, each after its own parts. */
-  static List<Expression> parts(Expression whole) {
+  public static List<Expression> parts(Expression whole) {
     List<Expression> parts = new ArrayList<>(List.of(whole));
     for (int next = 0; next < parts.size(); next++) {
       parts.addAll(parts.get(next).children());

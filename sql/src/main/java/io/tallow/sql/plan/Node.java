@@ -169,15 +169,29 @@ public sealed interface Node {
     }
   }
 
-  /** One end of a range, which says that {@code time operation value} holds. */
-  record Edge(Operation operation, Expression value) {
+  /**
+   * One end of a range, which says that {@code time operation value} holds.
+   *
+   * @param mayBeWidened see {@link ColumnIds#mayBeWidened}
+   */
+  record Edge(Operation operation, Expression value, boolean mayBeWidened) {
+    Edge(Operation operation, Expression value) {
+      this(operation, value, false);
+    }
+
+    /** Its value as the client wrote it. A range lasts up to there, whichever rows it takes in. */
+    long asWritten(Constant bound) {
+      return bound.asLong()
+          - (mayBeWidened && ColumnIds.endsMicrosecond(bound) ? ColumnIds.WIDENING.asLong() : 0);
+    }
+
     /** The condition, once the value reads no column. */
     Expression on(Expression time) {
       return Expressions.test(operation, time, Evaluator.fold(value));
     }
 
     Edge map(UnaryOperator<Expression> change) {
-      return new Edge(operation, change.apply(value));
+      return new Edge(operation, change.apply(value), mayBeWidened);
     }
 
     boolean isEnd() {

@@ -103,7 +103,7 @@ final class TimeWeightedPlanner {
       TimeRange stated = requireNonNull(TimeRange.statedBy(edge.on(time), time));
       Constant bound = Evaluator.fold(edge.value());
       if (bound.hasValue()) {
-        long at = ids.asWritten(edge.operation(), bound.asLong());
+        long at = edge.asWritten(bound);
         // Gap filling repeats "time > a" as "time >= a + 1 ns", and the range still starts at a.
         if (stated.first() != Long.MIN_VALUE && stated.first() >= times.first()) {
           from = stated.first() > times.first() ? at : Math.min(from, at);
@@ -116,7 +116,7 @@ final class TimeWeightedPlanner {
     for (Node.Edge edge : group.ends()) {
       Constant end = Evaluator.fold(edge.value());
       if (end.hasValue()) {
-        now = Math.min(now, ids.asWritten(edge.operation(), end.asLong()));
+        now = Math.min(now, edge.asWritten(end));
       }
     }
     return new Weighing(
@@ -140,7 +140,8 @@ final class TimeWeightedPlanner {
     Function<Weighing, Plan> plan = runsOnOwners() ? this::onOwners : this::onGateway;
     Layout groups =
         new Layout(
-            hasRow == null ? plan.apply(weighing) : inBucketsWithRows(weighing, plan),
+            new OldZoneOffsets(planner, group)
+                .plan(weighing, hasRow == null ? plan : each -> inBucketsWithRows(each, plan)),
             Expressions.concat(group.keys().keySet(), sums.values()));
     if (hasRow != null) {
       groups = groups.from(new Plan.Filter(groups.plan(), groups.resolve(hasRow)));

@@ -171,8 +171,7 @@ public final class Weighings {
     if (!bounds.isEmpty() && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
       samples = Nodes.where(samples, List.of(Expressions.isPresent(time)));
     }
-    List<Node.Edge> edges =
-        bounds.stream().map(each -> each.edge().map(this::aboveSamples)).toList();
+    List<Node.Edge> edges = bounds.stream().map(this::edgeOf).toList();
     List<Node.Edge> ends = ends();
     Map<Column, Reduction> reductions =
         Nodes.mapValues(
@@ -255,14 +254,19 @@ public final class Weighings {
       throw Errors.unsupported(
           "a time-weighted aggregate whose range has no plain end (compare the aggregate's own time with it, as in time < end)");
     }
-    return known.stream()
-        .filter(each -> each.depth() == Depth.GROUPED)
-        .map(each -> each.edge().map(this::aboveSamples))
-        .toList();
+    return known.stream().filter(each -> each.depth() == Depth.GROUPED).map(this::edgeOf).toList();
   }
 
   private boolean varies(Column column) {
     return WeighedRange.isMadeIn(group.input(), column) && range.scalarWith(column) == null;
+  }
+
+  private Node.Edge edgeOf(Bound bound) {
+    Node.Edge edge = bound.edge();
+    return new Node.Edge(
+        edge.operation(),
+        aboveSamples(edge.value()),
+        ids.mayBeWidened(edge.operation(), edge.value()));
   }
 
   /** Joins the subqueries of a bound to the samples, where the aggregate can see their values. */

@@ -24,7 +24,7 @@ public record WindowCall(
     Frame frame) {
 
   /** The arguments of the function, or of the aggregate. */
-  List<Expression> inputs() {
+  public List<Expression> inputs() {
     return reduction == null ? arguments : reduction.inputs();
   }
 

@@ -63,6 +63,7 @@ final class Template {
     use = names == null ? null : ColumnUse.ofNames(names);
     isReusable =
         conditions.allowReuse(query.input(), arguments)
+            && context.exactEnds().isEmpty()
             && context.lookups().stream().noneMatch(each -> each.found() instanceof Tables.Listed);
     free =
         isReusable ? conditions.free(parsed, requireNonNull(written.literals())) : new boolean[0];
@@ -131,6 +132,9 @@ final class Template {
       }
     }
     List<List<Expression>> values = conditions.bindAgain(context, tables, text.pieces());
+    if (!context.exactEnds().isEmpty()) {
+      return null;
+    }
     Plan plan = kept == null ? null : kept.over(successor(kept.scan().table(), found), values);
     if (plan == null) {
       UnaryOperator<Node.Table> present =

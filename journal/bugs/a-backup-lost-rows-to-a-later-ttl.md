@@ -6,4 +6,6 @@
 
 **Fix.** It goes by the TTL at its start. Regions keep those rows until the backup ends, even if the database has no undrop window.
 
+**What remains.** If a TTL is raised during a backup, the rows that expired between its start and that change are missing (`aBackupHoldsTheRowsThatExpireBeforeALongerTtl`). The change purges them, so that their times can be written again.
+
 **Test.** `ExpiryBoundariesTest.aBackupHoldsTheRowsThatALaterTtlHides`.

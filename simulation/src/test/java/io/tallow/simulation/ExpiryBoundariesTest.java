@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -263,6 +264,22 @@ final class ExpiryBoundariesTest extends SqlStage {
 
     stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a longer TTL makes earlier expiry final for the backup too",
+      withExceptions = AssertionError.class)
+  void aBackupHoldsTheRowsThatExpireBeforeALongerTtl(@TempDir Path folder) {
+    run(tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
+    suspendBackupOf(DATABASE, folder);
+    awaitUpkeep();
+    run(RESTORE);
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(1);
   }
 
   @Test

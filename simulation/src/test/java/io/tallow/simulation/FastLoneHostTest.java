@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone host that starts with its clock ahead hides rows, but no statement makes that final. */
 final class FastLoneHostTest extends SqlStage {
@@ -27,6 +28,17 @@ final class FastLoneHostTest extends SqlStage {
     restartAhead(Duration.ZERO);
     run(days(0, 0));
     assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the DELETE has passed over the hidden rows, as it must after a year switched off",
+      withExceptions = AssertionError.class)
+  void aLongerTtlLosesNoLiveRowAfterADelete() {
+    restartAhead(YEAR);
+    run("DELETE FROM t WHERE n < 0", RAISE);
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(29);
   }
 
   @Test

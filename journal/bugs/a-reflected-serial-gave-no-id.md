@@ -6,6 +6,8 @@
 
 **Cause.** It recognizes an identity column by its sequence, which it reads as JSON. The catalog had no sequences, and called the result of `json_build_object` a text.
 
-**Fix.** The catalog describes each serial column by a sequence, and drivers are told the type `json`.
+**Fix.** The catalog gives a serial column a default of `nextval`, which SQLAlchemy also accepts.
+
+**What failed.** The first fix listed a sequence for each serial column. A model-run outside test of that fix found that Alembic then generated a migration which removed the serial, that Liquibase tried to drop the sequence, and that a reflected table could not be made again.
 
 **Test.** `PythonClientsTest.sqlalchemyReflectsAndPandasAppends`.

@@ -4,6 +4,8 @@ from datetime import datetime, timezone
 
 import pandas
 import sqlalchemy
+from alembic.autogenerate import compare_metadata
+from alembic.migration import MigrationContext
 from sqlalchemy.dialects.postgresql import insert
 
 
@@ -46,4 +48,13 @@ with engine.begin() as connection:
 farms = sqlalchemy.Table("Farms", metadata, autoload_with=engine)
 with engine.begin() as connection:
     expect(connection.execute(farms.insert().values(name="marge")).inserted_primary_key[0], 1)
+    farms.to_metadata(metadata, name="copies").create(connection)
+    expect(connection.execute(metadata.tables["copies"].insert().values(name="marge")).inserted_primary_key[0], 1)
+    model = sqlalchemy.MetaData()
+    sqlalchemy.Table("Farms", model, sqlalchemy.Column("id", sqlalchemy.Integer, primary_key=True),
+                     sqlalchemy.Column("name", sqlalchemy.Text))
+    options = {"compare_server_default": True, "include_name": lambda name, kind, _: kind != "table" or name == "Farms"}
+    expect(compare_metadata(MigrationContext.configure(connection, opts=options), model), [])
+    # Liquibase would try to drop or to create any sequence that it saw.
+    expect(sqlalchemy.inspect(connection).get_sequence_names(), [])
 print("all checks passed")

@@ -55,7 +55,7 @@ final class BinaryArguments {
       case FLOAT8 -> NanText.exactly(Double.longBitsToDouble(fields.longInteger()));
       case NUMERIC -> numeric(fields);
       case OID -> Integer.toUnsignedString(fields.integer());
-      case TEXT, VARCHAR, BPCHAR, JSON, NAME -> Message.decodeText(value);
+      case TEXT, VARCHAR, BPCHAR, NAME -> Message.decodeText(value);
       case DATE -> date(fields.integer());
       case TIME -> clock(fields.longInteger());
       case TIMESTAMP -> time(fields.longInteger(), "");

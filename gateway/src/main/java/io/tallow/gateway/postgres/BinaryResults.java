@@ -42,8 +42,7 @@ final class BinaryResults {
           case NUMERIC ->
               numeric(
                   value instanceof Long whole ? Numerics.ofInteger(type, whole) : (Number) value);
-          case TEXT, VARCHAR, BPCHAR, JSON, NAME ->
-              ByteBuffer.wrap(((String) value).getBytes(UTF_8));
+          case TEXT, VARCHAR, BPCHAR, NAME -> ByteBuffer.wrap(((String) value).getBytes(UTF_8));
           case DATE -> bytes.putInt(date((Long) value));
           case TIME -> bytes.putLong((Long) value / Timestamps.MICROSECOND);
           case TIMESTAMP, TIMESTAMPTZ ->

@@ -37,10 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class CatalogFunctions {
   private static final Parser PARSER = new Parser(SqlLimits.DEFAULT);
 
-  /** They describe what Tallow does not have: triggers, rules and so on. */
+  /** They describe what Tallow does not have: sequences, triggers and so on. */
   private static final Set<String> ABOUT_NOTHING =
       Set.of(
           "shobj_description",
+          "pg_get_serial_sequence",
           "pg_get_partkeydef",
           "pg_get_triggerdef",
           "pg_get_ruledef",
@@ -125,7 +126,6 @@ final class CatalogFunctions {
           describe(Snapshot::constraints, PgIndex::constraintOid, PgIndex::constraintDefinition);
       case "col_description" ->
           comment(arguments.expect(2, 2).get(0, OID), arguments.get(1, BIGINT));
-      case "pg_get_serial_sequence" -> serialSequence();
       case "pg_get_indexdef" -> indexDefinition();
       case "pg_table_is_visible" -> isVisible();
       case "pg_type_is_visible",
@@ -144,7 +144,7 @@ final class CatalogFunctions {
               "CASE WHEN a THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END",
               arguments.expect(1, 1).get(0, BOOLEAN));
       case "pg_size_pretty" -> inSql(PRETTY_SIZE, arguments.expect(1, 1).get(0, ValueType.NUMERIC));
-      case "json_build_object" -> Label.JSON.on(jsonObject());
+      case "json_build_object" -> jsonObject();
       case "set_config" -> setConfig();
       default -> null;
     };
@@ -165,18 +165,6 @@ final class CatalogFunctions {
         .forEach(each -> comments.put(each.oid() * KEY_POSITIONS + each.column(), each.text()));
     return CatalogValues.textByOid(
         inSql("a::bigint * " + KEY_POSITIONS + " + b", oid, column), comments);
-  }
-
-  private Expression serialSequence() {
-    Map<Constant, Constant> names = new LinkedHashMap<>();
-    for (PgRelation each : binder.tables().snapshot().sequences()) {
-      names.put(
-          Constant.of(requireNonNull(each.table()).oid() + " " + each.serialColumn().name()),
-          Constant.of("public." + each.shownName()));
-    }
-    Expression table = values.oid(Label.REGCLASS, arguments.expect(2, 2).get(0, TEXT));
-    return CatalogValues.lookUp(
-        inSql("a::bigint || ' ' || b", table, arguments.get(1, TEXT)), names, TEXT);
   }
 
   private Expression named(Label label) {

@@ -115,9 +115,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
               null,
               Label.of(each.value) == Label.VECTOR
                   ? vector
-                  : Label.of(each.value) == Label.IDENTIFIERS
-                      ? PgType.NAME
-                      : Label.of(each.value) == Label.JSON ? PgType.JSON : null));
+                  : Label.of(each.value) == Label.IDENTIFIERS ? PgType.NAME : null));
     }
     return new Relation(node, new IndexedColumns(shown), List.of());
   }

@@ -12,7 +12,6 @@ public final class Oids {
   static final long BTREE = 403;
   static final long FIRST_OF_VIEWS = 12_000;
   private static final long FIRST_OF_USERS = 16_384;
-  private static final long FIRST_OF_SEQUENCES = 750_000_000;
   private static final long FIRST_OF_INDEXES = 1_000_000_000;
 
   /** The schemas, by name. */
@@ -33,9 +32,5 @@ public final class Oids {
   static long ofIndex(long tableId, int position) {
     return FIRST_OF_INDEXES
         + Math.floorMod(2 * (tableId * TableDeclaration.MOST_INDEXES + position), FIRST_OF_INDEXES);
-  }
-
-  static long ofSequence(long tableId) {
-    return FIRST_OF_SEQUENCES + Math.floorMod(tableId, FIRST_OF_INDEXES - FIRST_OF_SEQUENCES);
   }
 }

@@ -3,7 +3,6 @@ package io.tallow.sql.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Interval;
-import io.tallow.model.expression.ValueType;
 import io.tallow.sql.pgcatalog.PgRelation.Numbered;
 import io.tallow.sql.pgcatalog.PgRelation.Table;
 import java.util.Collections;
@@ -23,7 +22,6 @@ final class PgCatalog {
     return switch (table) {
       case "pg_class" -> PgCatalog::classes;
       case "pg_attribute" -> PgCatalog::attributes;
-      case "pg_sequence" -> PgCatalog::sequences;
       case "pg_index" -> PgCatalog::indexes;
       case "pg_constraint" ->
           seen ->
@@ -44,11 +42,11 @@ final class PgCatalog {
           seen ->
               Cells.of(
                       Numbered.all(seen.tables(), Table::attributes).stream()
-                          .filter(each -> each.attribute().defaultText() != null)
+                          .filter(each -> each.attribute().defaultTextIn(each.owner().name()) != null)
                           .toList())
                   .with("adrelid", each -> each.owner().oid())
                   .with("adnum", Numbered::number)
-                  .with("adbin", each -> each.attribute().defaultText());
+                  .with("adbin", each -> each.attribute().defaultTextIn(each.owner().name()));
       case "pg_description" ->
           seen ->
               Cells.of(seen.comments())
@@ -126,7 +124,7 @@ final class PgCatalog {
                 switch (each.kind()) {
                   case TABLE -> Oids.HEAP;
                   case INDEX -> Oids.BTREE;
-                  case VIEW, MATERIALIZED_VIEW, SEQUENCE -> 0L;
+                  case VIEW, MATERIALIZED_VIEW -> 0L;
                 })
         .with("relkind", each -> each.kind().code)
         .with("relhasindex", PgRelation::hasIndex)
@@ -151,7 +149,7 @@ final class PgCatalog {
             each ->
                 each.type().isArray() ? PgType.oidOf(each.type()) : each.attribute().pgType().oid)
         .with("atttypmod", each -> ColumnText.modifierOf(each.attribute().declared()))
-        .with("atthasdef", each -> each.attribute().defaultText() != null)
+        .with("atthasdef", each -> each.attribute().defaultTextIn(each.owner().name()) != null)
         .with("attidentity", each -> each.attribute().isSerial() ? "d" : "")
         .with("attlen", each -> each.type().isArray() ? -1 : PgType.of(each.type()).length)
         .with("attnum", Numbered::number)
@@ -170,15 +168,5 @@ final class PgCatalog {
         .with(
             "indcollation indclass indoption",
             each -> Collections.nCopies(each.columns().size(), 0L));
-  }
-
-  private static Cells<?> sequences(Snapshot seen) {
-    Function<PgRelation, PgType> type = each -> PgType.of(ValueType.shownFor(each.serialColumn()));
-    return Cells.of(seen.sequences())
-        .with("seqrelid", PgRelation::oid)
-        .with("seqtypid", each -> type.apply(each).oid)
-        .with("seqstart seqincrement seqmin seqcache", _ -> 1L)
-        .with(
-            "seqmax", each -> Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.apply(each).length));
   }
 }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of pg_class: a table, a view, an index or a sequence.
+ * A row of pg_class: a table, a view, or the index that stands for a table's key.
  *
  * @param table what it describes or belongs to, or null for a table of the catalog itself
  */
@@ -33,9 +33,7 @@ public record PgRelation(
     TABLE('r'),
     VIEW('v'),
     MATERIALIZED_VIEW('m'),
-    INDEX('i'),
-    /** It only describes a serial column, since tools recognize one by its sequence. */
-    SEQUENCE('S');
+    INDEX('i');
 
     final char code;
 
@@ -112,6 +110,12 @@ public record PgRelation(
       return ColumnText.defaultOf(type, declared);
     }
 
+    /** Tools recognize a serial column by this default. Its sequence does not exist. */
+    @Nullable String defaultTextIn(String table) {
+      String sequence = (table + "_" + name + "_seq").replace("\"", "\"\"").replace("'", "''");
+      return isSerial() ? "nextval('\"" + sequence + "\"'::regclass)" : defaultText();
+    }
+
     boolean isSerial() {
       return declared.hasDefault(Declaration.Default.Kind.SERIAL);
     }
@@ -165,28 +169,11 @@ public record PgRelation(
             table::attributes,
             table);
     return Stream.concat(
-        Stream.concat(Stream.of(own), sequenceOf(table)),
+        Stream.of(own),
         PgIndex.of(table).stream()
             .map(index ->
                 new PgRelation(
                     index.oid(), "public", index.name(), Kind.INDEX, index::attributes, table)));
-  }
-
-  private static Stream<PgRelation> sequenceOf(Table table) {
-    return Stream.ofNullable(table.schema.serialColumn())
-        .map(serial ->
-            new PgRelation(
-                Oids.ofSequence(table.schema.id()),
-                "public",
-                table.name() + "_" + requireNonNull(serial).name() + "_seq",
-                Kind.SEQUENCE,
-                List::of,
-                table));
-  }
-
-  /** The column that a sequence describes. */
-  public Column serialColumn() {
-    return requireNonNull(requireNonNull(table).schema.serialColumn());
   }
 
   /** Whether its name alone finds it. */

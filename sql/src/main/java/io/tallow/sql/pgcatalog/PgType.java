@@ -27,9 +27,7 @@ public enum PgType {
   UUID(2950, 2951, 16, 'U', ValueType.UUID),
   /** The catalog's lists of numbers. A result holds them as text, with spaces between. */
   INT2VECTOR(22, 1006, -1, 'A', ValueType.TEXT),
-  OIDVECTOR(30, 1013, -1, 'A', ValueType.TEXT),
-  /** Only json_build_object gives it. */
-  JSON(114, 199, -1, 'U', ValueType.TEXT);
+  OIDVECTOR(30, 1013, -1, 'A', ValueType.TEXT);
 
   private static final List<PgType> ALL = List.of(values());
 
@@ -85,7 +83,7 @@ public enum PgType {
     return switch (this) {
       case VARCHAR -> "character varying";
       case BPCHAR -> "character";
-      case NAME, JSON, INT2VECTOR, OIDVECTOR -> shortName();
+      case NAME, INT2VECTOR, OIDVECTOR -> shortName();
       default -> valueType.sqlName();
     };
   }

@@ -90,8 +90,4 @@ public record Snapshot(List<String> databases, List<PgRelation.Table> tables) {
   public List<PgRelation.Table> views() {
     return tables.stream().filter(table -> table.schema().isView()).toList();
   }
-
-  public List<PgRelation> sequences() {
-    return relations().stream().filter(each -> each.kind() == PgRelation.Kind.SEQUENCE).toList();
-  }
 }

@@ -9,3 +9,6 @@
 **Fix.** An unknown table counts as one that needs the key.
 
 **Test.** `LaggingGatewayTest.literalsKeepTheirKeyForATableThatIsNotYetKnown`.
+
+**A second way,** found by a model-run outside test of that fix. A lagging gateway dropped the key by an old table of that name, and then stored the rows in its keyless successor.
+The table that the rows are really bound to now decides, and the statement starts again under its key. `andForOneThatWasMadeAgainWithoutAKey` shows it.

@@ -103,6 +103,17 @@ final class LaggingGatewayTest {
   @Test
   void literalsKeepTheirKeyForATableThatIsNotYetKnown() {
     lagBehind("CREATE TABLE events (note TEXT)");
+    assertThatARepeatAddsNoRow();
+  }
+
+  @Test
+  void andForOneThatWasMadeAgainWithoutAKey() {
+    run("CREATE TABLE events (note TEXT PRIMARY KEY)");
+    lagBehind("DROP TABLE events; CREATE TABLE events (note TEXT)");
+    assertThatARepeatAddsNoRow();
+  }
+
+  private void assertThatARepeatAddsNoRow() {
     lagging.withUnkeyedLiterals();
     for (int sent = 0; sent < 2; sent++) {
       lagging.untilDecided(() ->

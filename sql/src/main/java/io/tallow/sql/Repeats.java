@@ -43,12 +43,23 @@ final class Repeats {
   }
 
   CompletableFuture<Result> run(TableName table, @Nullable String key) {
-    if (key == null
-        || (!session.keysLiterals()
-            && rows.isRepeatableInAnyTable()
-            && rows.isRepeatable(session))) {
+    if (key == null) {
       return attempt();
     }
+    if (session.keysLiterals() || !rows.isRepeatableInAnyTable() || !rows.isRepeatable(session)) {
+      return runKeyed(table, key);
+    }
+    // This gateway may lag, and find the table to be another.
+    session.setIgnoresKey(true);
+    return attempt()
+        .whenComplete((_, _) -> session.setIgnoresKey(false))
+        .exceptionallyCompose(failure ->
+            rows.isRepeatable(session) || session.transaction().hasChanges()
+                ? failedFuture(failure)
+                : runKeyed(table, key));
+  }
+
+  private CompletableFuture<Result> runKeyed(TableName table, String key) {
     String database = new Catalog(session).authorize(table, Backend.Access.WRITE);
     KeyedTry own = session.backend().newTry(database, key);
     String source =

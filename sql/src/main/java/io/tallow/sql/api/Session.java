@@ -34,6 +34,7 @@ public final class Session {
   private boolean seesCarriedRows = true;
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
+  private boolean ignoresKey;
   private NewIds.@Nullable Numbering numbering;
   private List<TableSchema> tablesRead = List.of();
   private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
@@ -102,6 +103,15 @@ public final class Session {
   /** Whether an INSERT that lists only literals uses the request's idempotency key. */
   public boolean keysLiterals() {
     return keysLiterals;
+  }
+
+  /** Whether an INSERT runs without its idempotency key, which its table must make needless. */
+  public boolean ignoresKey() {
+    return ignoresKey;
+  }
+
+  public void setIgnoresKey(boolean ignores) {
+    ignoresKey = ignores;
   }
 
   public void setKeysLiterals(boolean keys) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import io.tallow.sql.catalog.Replanning;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
@@ -54,6 +55,9 @@ final class NewRows {
       throw new TallowException(
           ErrorCode.INVALID_VALUE,
           "only a table without a primary key takes numbered rows; send this INSERT to /sql");
+    }
+    if (session.ignoresKey() && table.generatesValues()) {
+      throw Replanning.tableChanged();
     }
     this.session = session;
     this.table = table;

@@ -176,6 +176,7 @@ public sealed interface SchemaChange {
    * @param databaseId the database in which it found those, or 0 for whichever has the name
    * @param rowsPlusOne if the block is one statement, the count for its repeats, which its
    *     procedure's result keeps. It is one more than the rows, since 0 means unknown.
+   * @param sender null if the block goes on without its client
    */
   @Since(5)
   record Block(
@@ -183,11 +184,16 @@ public sealed interface SchemaChange {
       List<SchemaChange> changes,
       List<SeenTable> seen,
       @Since(value = 5, hint = true) long databaseId,
-      @Since(value = 5, hint = true) long rowsPlusOne)
+      @Since(value = 5, hint = true) long rowsPlusOne,
+      @Since(value = 5, hint = true) @Nullable Sender sender)
       implements SchemaChange {
+    /** The gateway to ask whether the client still waits, and its name for the statement. */
+    @Since(5)
+    public record Sender(String host, int port, long statement) {}
+
     public Block(
         String database, List<SchemaChange> changes, List<SeenTable> seen, long databaseId) {
-      this(database, changes, seen, databaseId, 0);
+      this(database, changes, seen, databaseId, 0, null);
     }
 
     public Block(String database, List<SchemaChange> changes, List<SeenTable> seen) {
@@ -195,7 +201,11 @@ public sealed interface SchemaChange {
     }
 
     public Block reporting(long rows) {
-      return new Block(database, changes, seen, databaseId, rows + 1);
+      return new Block(database, changes, seen, databaseId, rows + 1, sender);
+    }
+
+    public Block from(Sender gateway) {
+      return new Block(database, changes, seen, databaseId, rowsPlusOne, gateway);
     }
 
     /** A single statement, which acts on whatever has its names when its turn comes. */

@@ -146,6 +146,22 @@ class OneOutcomeTest extends InDatabase {
     expect("SELECT n FROM t", "[[2]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t VALUES (1, 7)", "DELETE FROM t WHERE id = 1"})
+  void aCommitThatTimedOutUndoesNoLaterWrite(String change) throws Exception {
+    makeTable();
+    run("BEGIN; " + change + "; SET LOCAL statement_timeout = '2s'");
+    administer("steps/hold?step=plan");
+    var outcome = CompletableFuture.supplyAsync(() -> catchThrowable(() -> run("COMMIT")));
+    String procedure = awaitProcedureAt("plan");
+    assertThat(outcome.get()).isNotNull();
+    cluster.http().execute(database, "INSERT INTO t VALUES (1, 0)");
+    administer("steps/release?step=plan");
+    cluster.http().get("/admin/procedures/show?wait=30&id=" + procedure);
+
+    expect("SELECT n FROM t WHERE id = 1", "[[0]]");
+  }
+
   @Test
   void describingAChangeDoesNotMakeIt() throws Exception {
     makeTable();

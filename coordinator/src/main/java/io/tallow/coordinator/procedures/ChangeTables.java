@@ -135,7 +135,11 @@ sealed interface ChangeTables extends Task {
     public Outcome<Task, Change> run(Context context) {
       if (heldSince != null) {
         return new BlockHold(context, job)
-            .check(heldSince, () -> new Commit(job).underHold(context));
+            .check(
+                heldSince,
+                () ->
+                    Senders.ifAwaited(
+                        context, job.block(), () -> new Commit(job).underHold(context)));
       }
       boolean isMarked =
           job.marked().stream()

@@ -2,18 +2,31 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.state.Change;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Address;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.GatewayRequest;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Asks a correction's gateway whether its client still waits (S20). */
+/** Asks the gateway of a correction or a block whether its client still waits (S19, S20). */
 final class Senders {
   private static final Duration LIMIT = Duration.ofSeconds(1);
 
   private Senders() {}
+
+  static Outcome<Task, Change> ifAwaited(
+      Context context, SchemaChange.Block block, Supplier<Outcome<Task, Change>> then) {
+    SchemaChange.Block.Sender from = block.sender();
+    if (from == null) {
+      return then.get();
+    }
+    var sender =
+        new CorrectionOrder.Sender(new Address(from.host(), from.port()), from.statement());
+    return ifAwaited(context, sender, true, then);
+  }
 
   /** A gateway that does not answer may have lost its client, and will send it again if not. */
   static Outcome<Task, Change> ifAwaited(
@@ -44,7 +57,8 @@ final class Senders {
           }
           if (!answer.byClient()) {
             throw new TallowException(
-                ErrorCode.SERIALIZATION_FAILURE, "its client no longer waited");
+                ErrorCode.SERIALIZATION_FAILURE,
+                "its client no longer waited, or its gateway did not answer");
           }
           return then.get();
         });

@@ -45,6 +45,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -288,8 +289,17 @@ final class ClusterBackend implements Backend {
     }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
     var delivery = new ChangeDelivery(router, statement().patience(), job::check);
-    return job.failOnStop(
-        delivery.run(change, idempotencyKey, principal.token().databaseId(), author(), ticket));
+    Function<SchemaChange, CompletableFuture<?>> send =
+        sent ->
+            job.failOnStop(
+                delivery.run(
+                    sent, idempotencyKey, principal.token().databaseId(), author(), ticket));
+    // Under a key, a block goes on between its client's tries.
+    return idempotencyKey == null
+            && change instanceof SchemaChange.Block block
+            && block.changes().stream().anyMatch(SchemaChange.PutRows.class::isInstance)
+        ? router.corrections().whileAwaited(job, block, send)
+        : send.apply(change);
   }
 
   @Override

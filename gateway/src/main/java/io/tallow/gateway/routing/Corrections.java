@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
+import io.tallow.wire.Address;
 import io.tallow.wire.Author;
 import io.tallow.wire.Codec;
 import io.tallow.wire.CoordinatorRequest;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ public final class Corrections {
 
   private final Router router;
   private final Map<Long, Run> awaited = new HashMap<>();
+  private final Map<Long, Job> awaitedBlocks = new HashMap<>();
 
   /**
    * Who asks, and in which database.
@@ -102,6 +106,17 @@ public final class Corrections {
             sender));
   }
 
+  /** Has a block commit only while its job waits, so that its rows undo no later write (S19). */
+  public CompletableFuture<?> whileAwaited(
+      Job job, SchemaChange.Block block, Function<SchemaChange, CompletableFuture<?>> send) {
+    long statement = router.loop().random().nextLong();
+    Address self = router.self().address();
+    CompletableFuture<?> sent =
+        send.apply(block.from(new SchemaChange.Block.Sender(self.host(), self.port(), statement)));
+    awaitedBlocks.put(statement, job);
+    return sent.whenComplete((_, _) -> awaitedBlocks.remove(statement));
+  }
+
   /** A client's hang-up may be unread until the next poll. */
   CompletableFuture<GatewayRequest.Awaited> answer(GatewayRequest.IsAwaited question) {
     return CompletableFuture.supplyAsync(() -> question, router.loop()::afterPoll)
@@ -125,6 +140,10 @@ public final class Corrections {
   }
 
   private GatewayRequest.Awaited answerNow(GatewayRequest.IsAwaited question) {
+    Job ofBlock = awaitedBlocks.get(question.statement());
+    if (ofBlock != null) {
+      return new GatewayRequest.Awaited(!ofBlock.isStopped(), false);
+    }
     Run run = awaited.get(question.statement());
     if (run == null || run.client.job().isStopped()) {
       return new GatewayRequest.Awaited(false, false);

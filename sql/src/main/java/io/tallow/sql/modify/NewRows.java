@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import io.tallow.sql.catalog.Replanning;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Column;
@@ -19,6 +18,7 @@ import io.tallow.sql.api.NewIds;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.DeclaredValues;
 import io.tallow.sql.bind.GivenRow;
+import io.tallow.sql.catalog.Replanning;
 import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -42,7 +42,8 @@ final class PgCatalog {
           seen ->
               Cells.of(
                       Numbered.all(seen.tables(), Table::attributes).stream()
-                          .filter(each -> each.attribute().defaultTextIn(each.owner().name()) != null)
+                          .filter(
+                              each -> each.attribute().defaultTextIn(each.owner().name()) != null)
                           .toList())
                   .with("adrelid", each -> each.owner().oid())
                   .with("adnum", Numbered::number)

@@ -3,7 +3,12 @@ package io.tallow.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -124,12 +129,29 @@ class HiddenTimesTest {
           nullif(power * (time BETWEEN HALF AND TEN)::int, 0) @ fleet r @ 150
           CASE WHEN time >= HALF - INTERVAL '10 minutes' THEN power END @ fleet r @ 100
           p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('minute', r.time) AND p.time >= HALF @ 150
+          coalesce(p.power, 0) @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF @ 150
           p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF - INTERVAL '10 minutes' @ 100
           """)
   void aRepeatedRangeKeepsTheSampleBeforeIt(String value, String source, String expected) {
     String sql = query(value, source, "r.time >= HALF AND r.time < TEN");
     assertThat(client.run(sql.replace("HALF", "TIMESTAMPTZ '2024-07-01 08:30Z'")))
         .containsExactly(expected);
+  }
+
+  @Test
+  @Timeout(60)
+  void aLongTariffAndADeepValueAreJudged() {
+    String week =
+        IntStream.range(0, 7 * 24)
+            .mapToObj(n ->
+                "WHEN extract(dow FROM time) = %d AND HOUR = %d THEN power"
+                    .formatted(n / 24, n % 24))
+            .collect(Collectors.joining(" ", "CASE ", " END"));
+    String deep = "coalesce(CASE WHEN HOUR >= 0 THEN ".repeat(14) + "power" + " END, 0)".repeat(14);
+    for (String value : List.of(week, deep)) {
+      assertThat(client.run(query(value, "fleet r", "time >= EIGHT AND time < TEN")))
+          .containsExactly("200");
+    }
   }
 
   private static String query(String value, String source, String range) {

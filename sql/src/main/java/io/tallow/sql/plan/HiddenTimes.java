@@ -99,16 +99,15 @@ final class HiddenTimes {
     TimeMatch match = new TimeMatch(lookup.join, above, this::isTime);
     matches.add(match);
     partnerTimes.addAll(match.times());
-    if (effect == Effect.NONE) {
-      return;
-    }
-    mayRunOut |= effect != Effect.EXCLUDES && match.mayRunOut();
+    mayRunOut |= effect != Effect.NONE && effect != Effect.EXCLUDES && match.mayRunOut();
     for (Expression limit : match.limits(testsOf(match.times()))) {
       if (!Expressions.reads(limit, partnerTimes::contains) && !own.dependsOnTime(limit)) {
         continue;
       }
       List<Expression> spellings = spellingsOf(limit, false);
-      check(spellings, lookup.depth, effect);
+      if (effect != Effect.NONE) {
+        check(spellings, lookup.depth, effect);
+      }
       if (effect != Effect.EXCLUDES
           && lookup.depth.compareTo(Depth.LIMITED) < 0
           && match.picksOnlyByMatch(limit)

@@ -8,6 +8,7 @@
 It also skips an eighth of the values that are left, up to a billion, since clients and other tables may have the values of lost or deleted rows.
 
 **What failed.** Skipping a million values missed greater ones, and took a `SMALLSERIAL` past its range.
+An outside test then truncated a marked table, reloaded it and brought the old rows back, and an `INSERT` overwrote one. So `UNDROP` now brings the mark back too (`SalvageTest`).
 
 **What stays.** A value beyond that gap can be used again if its row is gone. No rule can avoid that: a client may have given any value and deleted its row, and a compaction leaves no trace of it. A gateway of 0.5.0 ignores the mark.
 

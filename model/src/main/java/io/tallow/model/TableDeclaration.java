@@ -46,7 +46,7 @@ public record TableDeclaration(
     return new TableDeclaration(comment, keyName, indexes, Math.max(lastSerial, value), false);
   }
 
-  TableDeclaration withSerialInDoubt() {
+  public TableDeclaration withSerialInDoubt() {
     return new TableDeclaration(comment, keyName, indexes, lastSerial, true);
   }
 

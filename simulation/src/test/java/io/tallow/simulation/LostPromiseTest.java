@@ -2,7 +2,6 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Operation;
 import io.tallow.wire.simulated.Machine;
@@ -88,7 +87,8 @@ final class LostPromiseTest {
     // Time for the disk nodes to delete a parent's objects.
     stage.world.runFor(Duration.ofSeconds(50));
 
-    acceptTheLoss(coordinator);
+    stage.acceptLoss(coordinator, loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
 
     var rows = client.decide(DATABASE, "SELECT v FROM t").rows();
     assertThat(IntStream.range(0, rows.size()).mapToObj(row -> rows.integer(row, 0)))
@@ -127,15 +127,5 @@ final class LostPromiseTest {
 
   private static String line(long value) {
     return "t,k=k%d v=%di 1".formatted(value, value);
-  }
-
-  private void acceptTheLoss(Machine coordinator) throws IOException {
-    coordinator.kill();
-    // The catalog goes back, which the usual checks would report.
-    stage.consensus.afterEachCommit(() -> {});
-    loseLaterEntries.run();
-    coordinator.volume().create(Consensus.ACCEPT_LOSS).close();
-    stage.cluster.bootIfDown(coordinator);
-    stage.world.runFor(Duration.ofSeconds(15));
   }
 }

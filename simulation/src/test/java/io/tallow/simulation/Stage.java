@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Region;
@@ -31,6 +32,7 @@ import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -251,6 +253,16 @@ final class Stage {
             action.run();
           }
         });
+  }
+
+  /** Restarts a lone coordinator from {@link IdealConsensus#rollBackLater}. */
+  void acceptLoss(Machine coordinator, Runnable loseLaterEntries) throws IOException {
+    coordinator.kill();
+    // The catalog goes back, which the usual checks would report.
+    consensus.afterEachCommit(() -> {});
+    loseLaterEntries.run();
+    coordinator.volume().create(Consensus.ACCEPT_LOSS).close();
+    cluster.bootIfDown(coordinator);
   }
 
   void killForAWhile(Machine machine, Duration time) {

@@ -12,6 +12,7 @@ import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.ObjectName;
 import io.tallow.wire.Address;
+import io.tallow.wire.DiskRequest.FenceLog;
 import io.tallow.wire.DiskRequest.HeldEntries;
 import io.tallow.wire.DiskRequest.HeldLog;
 import io.tallow.wire.DiskRequest.Listing;
@@ -55,8 +56,13 @@ public final class Salvage {
     this.state = state;
   }
 
-  /** Gives what could not be asked or read. No manifest may be committed meanwhile. */
-  public CompletableFuture<Set<String>> survey() {
+  /**
+   * Gives what could not be asked or read. No manifest may be committed meanwhile.
+   *
+   * @param running disk nodes that have called, and may have yet to register
+   */
+  public CompletableFuture<Set<String>> survey(Set<String> running) {
+    running.stream().filter(disk -> state.findNode(disk) == null).forEach(gaps::add);
     return CompletableFuture.allOf(
             state.nodes(Role.DISK).stream()
                 .map(this::takeStock)
@@ -147,6 +153,7 @@ public final class Salvage {
         .thenAccept(stock -> {
           stocks.put(disk.name(), stock);
           stock.folders().forEach(folder -> note(folder, address));
+          stock.logs().forEach(log -> fence(log, address));
         })
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -154,6 +161,11 @@ public final class Salvage {
           }
         })
         .exceptionally(_ -> null);
+  }
+
+  /** Its writer may follow lost orders, so nobody might replay what it still acknowledged. */
+  private void fence(HeldLog log, Address disk) {
+    var _ = network.call(disk, new FenceLog(log.lease(), log.endEntry()), TIMEOUT);
   }
 
   private void note(Listing listing, Address disk) {

@@ -10,8 +10,10 @@ import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,10 +32,14 @@ public final class LostHistory {
   /** A disk node may be gone for good. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** Every running disk node calls within this time, also one that the older catalog lacks. */
+  private static final Duration TIME_TO_CALL = Duration.ofSeconds(5);
+
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
   private final Workspace workspace;
   private final Membership membership;
+  private final Set<String> callers = new HashSet<>();
   private boolean begun;
   private long shown;
   private long skippedTo;
@@ -61,6 +67,7 @@ public final class LostHistory {
       shown = Math.max(shown, stamp.index());
     }
     shown = ids(disk).filter(id -> id >= state.nextId()).reduce(shown, Math::max);
+    callers.add(disk.disk());
     if (!begun) {
       begun = true;
       salvage(workspace.term().nanoTime());
@@ -72,12 +79,14 @@ public final class LostHistory {
 
   private void salvage(long since) {
     Term term = workspace.term();
+    long waited = term.nanoTime() - since;
     var salvage = new Salvage(term.environment(), workspace.state());
     salvage
-        .survey()
+        .survey(callers)
         .thenAccept(gaps ->
             term.soon(() -> {
-              if (!gaps.isEmpty() && term.nanoTime() - since < PATIENCE.toNanos()) {
+              if (waited < TIME_TO_CALL.toNanos()
+                  || (!gaps.isEmpty() && term.nanoTime() - since < PATIENCE.toNanos())) {
                 term.schedule(RETRY_PAUSE, () -> salvage(since));
                 return;
               }

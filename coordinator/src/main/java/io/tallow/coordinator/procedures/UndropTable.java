@@ -146,6 +146,9 @@ sealed interface UndropTable extends Task {
       TableSchema next =
           Expiry.of(context, old, truncatedAt)
               .withRegionsOf(kept.schema(), old.after(TableChange.Kind.ROWS_REPLACED));
+      if (kept.schema().declaration().serialInDoubt()) {
+        next = next.withDeclaration(next.declaration().withSerialInDoubt());
+      }
       List<Change> changes = new ArrayList<>();
       context
           .regions()

@@ -284,7 +284,8 @@ public final class LogStore {
       runs.add(new HeldEntries(first, copy.nextAbsent(first)));
       first = copy.nextPresent(runs.getLast().endEntry());
     }
-    return new HeldLog(lease, runs, copy.endEntry());
+    // A log that has left this disk is trimmed past its last entry here, and a seal counts that.
+    return new HeldLog(lease, runs, Math.max(copy.endEntry(), copy.trimmedBefore()));
   }
 
   /** Returns the first entry held from one on, or {@code Long.MAX_VALUE}. */

@@ -10,4 +10,4 @@
 
 **Tests.** `LastingMemoryTest`, which still passes if no connection is watched. `TenantMemoryTest.idlePreparedStatementsOfManyTenantsLeaveRoomForWrites` does not.
 
-**Left.** Tenants that connect and fill it again without pause still cause 503s. What a silent COPY holds is not counted.
+**Later.** [Refills and silent COPYs](refills-and-silent-copies-stopped-all-writes.md) got past this.

@@ -1,5 +1,12 @@
 package io.tallow.gateway;
 
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.Channel;
+import io.tallow.model.ErrorCode;
+import io.tallow.model.memory.MemoryBudget;
+import io.tallow.gateway.connection.ConnectionMemory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -313,6 +320,57 @@ class TenantMemoryTest extends GatewayOnPorts {
     }
   }
 
+  @Test
+  void silentCopiesOfManyTenantsLeaveRoomForWrites() throws Exception {
+    start("root", 10L * HEAP);
+    List<WireSession> sessions = new ArrayList<>();
+    try {
+      for (int tenant = 0; tenant < 4; tenant++) {
+        String name = "silent" + tenant;
+        sessions.add(sessionOfNewTenant(name));
+        assertThat(post("/write?p=root&db=" + name, text("m,k=a v=1")).statusCode()).isEqualTo(204);
+        for (int copy = 0; copy < 20 >> tenant; copy++) {
+          sessions.add(new WireSession(postgresPort, name, name));
+          sessions.getLast().send("Q", "COPY m FROM STDIN\0");
+          sessions.getLast().readThrough('G');
+        }
+      }
+      for (WireSession session : sessions) {
+        session.send("d", "2");
+      }
+      long most = 10L * HEAP / 3 * 3 / 4;
+      await(() -> held("bodies") > most);
+
+      await(() -> held("bodies") <= most);
+    } finally {
+      for (WireSession session : sessions) {
+        session.close();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a closed connection's memory returns only in the loop's next turn",
+      withExceptions = AssertionError.class)
+  void headsThatArriveInOneTurnLeaveRoomForANewcomer() {
+    var memory = new ConnectionMemory(new MemoryBudget("memory", MEBIBYTE, ErrorCode.OVERLOADED));
+    List<Channel> channels = new ArrayList<>();
+    var loop = new DefaultEventLoop();
+    loop.submit(() -> {
+          for (int i = 0; i < 500; i++) {
+            channels.add(new LocalChannel());
+            channels.getLast().pipeline().addLast(new ChannelOutboundHandlerAdapter());
+            loop.register(channels.getLast());
+            memory.of(channels.getLast()).holdRequestOrClose(10_000);
+          }
+        })
+        .syncUninterruptibly();
+    loop.shutdownGracefully();
+
+    assertThat(channels.getLast().isOpen()).isTrue();
+  }
+
   private static void prepareUntilRefused(WireSession session) throws IOException {
     String error = "";
     try {
@@ -330,7 +388,7 @@ class TenantMemoryTest extends GatewayOnPorts {
   private WireSession sessionOfNewTenant(String name) throws IOException {
     onLoop(() -> {
       Database database = coordinator.addDatabase(name, Database.Options.DEFAULT);
-      coordinator.addToken(name, database.id(), Token.Right.READ);
+      coordinator.addToken(name, database.id(), Token.Right.ADMIN);
     });
     return new WireSession(postgresPort, name, name);
   }

@@ -1,5 +1,6 @@
 package io.tallow.gateway.connection;
 
+import java.util.function.LongSupplier;
 import static java.util.Comparator.comparingInt;
 
 import io.netty.channel.Channel;
@@ -86,14 +87,14 @@ public final class ConnectionLimiter {
       }
     }
 
-    /** The connection may be closed if it keeps much of this for long, after {@code explain}. */
-    public void watch(Reservation memory, Consumer<TallowException> explain) {
-      holder = lastingMemory.watch(channel, memory, explain);
+    /** The connection may be closed if it keeps much of these for long, after {@code explain}. */
+    public void watch(Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> explain) {
+      holder = lastingMemory.watch(channel, memory, waitingCopy, explain);
     }
 
-    public void noteMessageHandled() {
+    public void noteMessageHandled(long preparedBytes) {
       if (holder != null) {
-        holder.noteMessageHandled();
+        holder.noteMessageHandled(preparedBytes);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.tallow.gateway.connection;
 
+import java.util.function.LongSupplier;
 import static java.util.Comparator.comparingLong;
 
 import io.netty.channel.Channel;
@@ -28,36 +29,68 @@ final class LastingMemory {
 
   private final Set<Holder> holders = new LinkedHashSet<>();
   private boolean watching;
+  private long preparedInAll;
 
   /** One connection's account. */
-  static final class Holder {
+  final class Holder {
     private final Reservation memory;
+    private final LongSupplier waitingCopy;
     private final Consumer<TallowException> end;
+    private long prepared;
+
+    /** What its COPY held at the last look, if no message has come since. */
+    private long silentCopy;
 
     /** The least that it has held since the last look. A batch or a message comes and goes. */
     private long lasting;
 
-    private Holder(Reservation memory, Consumer<TallowException> end) {
+    private Holder(Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> end) {
       this.memory = memory;
+      this.waitingCopy = waitingCopy;
       this.end = end;
     }
 
-    void noteMessageHandled() {
+    /** Prepared statements count at once, or new connections could refill the memory after each look. */
+    void noteMessageHandled(long preparedBytes) {
       lasting = lasting == 0 ? 0 : Math.min(lasting, memory.held());
+      silentCopy = 0;
+      if (preparedBytes != prepared && holders.contains(this)) {
+        countPrepared(preparedBytes);
+        if (preparedInAll > memory.largest()) {
+          trimTo(memory.largest());
+        }
+      }
+    }
+
+    private void countPrepared(long bytes) {
+      preparedInAll += bytes - prepared;
+      prepared = bytes;
+    }
+
+    private long kept() {
+      return Math.max(lasting, prepared) + silentCopy;
+    }
+
+    private void beginPeriod() {
+      lasting = memory.held();
+      silentCopy = waitingCopy.getAsLong();
     }
   }
 
   /** Closing the channel must free the reservation. {@code explain} tells the client why. */
-  Holder watch(Channel channel, Reservation memory, Consumer<TallowException> explain) {
+  Holder watch(Channel channel, Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> explain) {
     var holder =
         new Holder(
-            memory,
+            memory, waitingCopy,
             reason -> {
               explain.accept(reason);
               Holding.closeAtOnce(channel);
             });
     holders.add(holder);
-    channel.closeFuture().addListener(_ -> holders.remove(holder));
+    channel.closeFuture().addListener(_ -> {
+ holders.remove(holder);
+ holder.countPrepared(0);
+});
     if (!watching) {
       lookLater(channel.eventLoop(), memory.largest());
     }
@@ -72,7 +105,7 @@ final class LastingMemory {
               () -> {
                 lookLater(loop, limit);
                 trimTo(limit);
-                holders.forEach(holder -> holder.lasting = holder.memory.held());
+                holders.forEach(Holder::beginPeriod);
               },
               SECONDS_BETWEEN_LOOKS,
               TimeUnit.SECONDS);
@@ -87,24 +120,24 @@ final class LastingMemory {
     }
     Map<String, List<Holder>> byTenant = new TreeMap<>();
     for (Holder holder : holders) {
-      if (holder.lasting > 0) {
+      if (holder.kept() > 0) {
         byTenant.computeIfAbsent(holder.memory.tenant(), _ -> new ArrayList<>()).add(holder);
       }
     }
     while (total > limit) {
       List<Holder> heaviest = Collections.max(byTenant.values(), comparingLong(LastingMemory::sum));
-      Holder largest = Collections.max(heaviest, comparingLong(holder -> holder.lasting));
+      Holder largest = Collections.max(heaviest, comparingLong(Holder::kept));
       heaviest.remove(largest);
-      total -= largest.lasting;
+      total -= largest.kept();
       largest.end.accept(
           new TallowException(
               ErrorCode.OVERLOADED,
-              "this connection was closed, since prepared statements and unfinished messages filled"
-                  + " a gateway's memory for request bodies"));
+              "this connection was closed, since prepared statements, unfinished messages and"
+                  + " silent COPYs filled a gateway's memory for request bodies"));
     }
   }
 
   private static long sum(Collection<Holder> some) {
-    return some.stream().mapToLong(holder -> holder.lasting).sum();
+    return some.stream().mapToLong(Holder::kept).sum();
   }
 }

@@ -65,7 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
 
   /** From now on, all that the connection holds is charged to the tenant of this account. */
   void loggedIn(Reservation memory) {
-    place.watch(memory, this::breakOff);
+    place.watch(memory, () -> stage.bytesOfWaitingCopy(), this::breakOff);
     intake.chargeTo(memory.tenant());
     unsent.chargeTo(memory.tenant());
   }
@@ -134,7 +134,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Intake.Re
           return;
         }
         decoder.handled(message);
-        place.noteMessageHandled();
+        place.noteMessageHandled(next.preparedBytes());
         stage = next;
         busy = false;
         if (later) {

@@ -196,6 +196,16 @@ final class Conversation implements Stage, Seniority.Sender {
   }
 
   @Override
+  public long preparedBytes() {
+    return KeptMemory.due(registry.preparedBytes());
+  }
+
+  @Override
+  public long bytesOfWaitingCopy() {
+    return copy == null ? 0 : copy.bytesWhileWaiting();
+  }
+
+  @Override
   public TallowException lastError(TallowException reason) {
     if (busy) {
       String text = copy == null ? reason.getMessage() : copy.breakOff(reason.getMessage());

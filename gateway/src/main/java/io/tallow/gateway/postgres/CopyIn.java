@@ -71,6 +71,10 @@ final class CopyIn {
     return outcome;
   }
 
+  long bytesWhileWaiting() {
+    return working ? 0 : load.memory().held();
+  }
+
   boolean isLarge() {
     return load.isLarge();
   }

@@ -58,7 +58,7 @@ final class KeptMemory {
     settled = Math.min(settled, counted);
   }
 
-  private static long due(long bytes) {
+  static long due(long bytes) {
     return Math.max(0, bytes - FREE_BYTES);
   }
 

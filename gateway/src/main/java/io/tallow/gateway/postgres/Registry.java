@@ -82,6 +82,11 @@ final class Registry {
     return statements.size() + portals.size();
   }
 
+  /** Most of what its statements keep, without a look at each. */
+  long preparedBytes() {
+    return statements.size() * KeptMemory.ofStatement(0) + KeptMemory.ofTree(statementBytes);
+  }
+
   /** All that it keeps. A portal keeps its statement, also once that is closed or read. */
   long bytes() {
     Set<Prepared> kept = new HashSet<>(statements.values());

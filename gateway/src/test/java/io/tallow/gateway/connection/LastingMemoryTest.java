@@ -40,12 +40,23 @@ class LastingMemoryTest {
       pass(1);
       for (Client loader : loaders) {
         loader.memory.release(450);
-        loader.place.noteMessageHandled();
+        loader.place.noteMessageHandled(0);
         loader.memory.charge(450);
       }
     }
 
     assertThat(closed).isEmpty();
+  }
+
+  @Test
+  void preparedStatementsCountAtOnce() {
+    new Client("a", 450).place.noteMessageHandled(450);
+    new Client("b", 300).place.noteMessageHandled(300);
+    assertThat(closed).isEmpty();
+
+    new Client("c", 100).place.noteMessageHandled(100);
+
+    assertThat(closed).containsExactly("a 450");
   }
 
   private void pass(int seconds) {
@@ -65,7 +76,7 @@ class LastingMemoryTest {
       memory = bodies.open(tenant);
       memory.charge(bytes);
       channel.closeFuture().addListener(_ -> memory.close());
-      place.watch(memory, _ -> closed.add(tenant + " " + bytes));
+      place.watch(memory, () -> 0, _ -> closed.add(tenant + " " + bytes));
     }
   }
 }

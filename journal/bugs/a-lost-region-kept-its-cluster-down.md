@@ -11,6 +11,6 @@ A model-run outside test of the operator's tools found the same on a full disk, 
 
 **Fix.** If all nodes run and have a leader, `up` leaves them running, names the tables or the full disks, and exits with 1. `roll` counts such a region among its reasons to wait, before it restarts anything.
 
-**Left.** `up` still waits its two minutes, since a slow opening looks the same. `roll` goes on only once the table is dropped or opens; `cluster restart` does not wait.
+**Left.** `up` still waits its two minutes, since a slow opening looks the same. `roll` [later learnt to go on](a-lost-region-barred-an-upgrade.md).
 
 **Test.** `ClusterFolderTest.aLostRegionLeavesTheClusterRunningAndIsNamed`, which failed before the fix, and `FullDiskStartTest.aLocalClusterIsLeftRunningOnAFullDisk`, whose script did.

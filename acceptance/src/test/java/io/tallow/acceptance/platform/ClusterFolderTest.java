@@ -188,7 +188,7 @@ class ClusterFolderTest {
 
   @Test
   void aLostRegionLeavesTheClusterRunningAndIsNamed() throws IOException {
-    LocalCluster cluster = up("own");
+    LocalCluster cluster = up("own", "--storage=2");
     cluster.client().execute(null, "CREATE DATABASE north WITH (regions = 1)");
     cluster.client().store("north", "lost,k=a v=1 1\nsound,k=a v=1 1");
     cluster.client().post("/admin/flush?db=north&table=lost&wait=60", new byte[0]).orThrow();
@@ -205,12 +205,15 @@ class ClusterFolderTest {
     Path log = top.resolve("roll.log");
     Process roll =
         Tallow.start(
-            log, "cluster", "roll", "--role=gateway", "--settle=1ms", "--dir", cluster.folder());
+            log, "cluster", "roll", "--settle=1ms", "--dir", cluster.folder());
     started.add(roll.toHandle());
     Pause.until("the roll's reason", LIMIT, () -> Files.readString(log).contains("north.lost"));
     assertThat(cluster.file().node("gateway-1").pid()).isEqualTo(gateway);
+    assertThat(roll.onExit().join().exitValue()).as(Files.readString(log)).isZero();
+    assertThat(Files.readString(log)).contains("going on, although regions of north.lost", "restarted storage-2");
+    assertThat(cluster.file().node("gateway-1").pid()).isNotEqualTo(gateway);
+    assertThat(cluster.client().execute("north", "SELECT * FROM sound").size()).isEqualTo(1);
     cluster.client().execute("north", "DROP TABLE lost PURGE");
-    assertThat(roll.onExit().join().exitValue()).isZero();
   }
 
   @Test

@@ -257,6 +257,11 @@ final class Health implements AutoCloseable {
 
   /** Waits until these nodes are ready and every region is open. */
   void awaitServing(List<Member> nodes) throws IOException {
+    awaitReady(nodes, Set.of("open"));
+  }
+
+  /** The same until every region is in one of these states. */
+  void awaitReady(List<Member> nodes, Set<String> states) throws IOException {
     Duration limit = Duration.ofSeconds(120 + 2L * nodes.size());
     List<Member> late = await(nodes, node -> isReady(node).orElse(false), limit);
     if (!late.isEmpty()) {
@@ -275,7 +280,7 @@ final class Health implements AutoCloseable {
           if (regions.isEmpty()) {
             return haveCoordinatorsJoined(nodes);
           }
-          boolean allOpen = regions.stream().allMatch(region -> region.state().equals("open"));
+          boolean allOpen = regions.stream().allMatch(region -> states.contains(region.state()));
           if (!allOpen) {
             // Each listing takes the leader's time, just when it has regions to open.
             Pause.sleep(Duration.ofMillis(Math.min(regions.size() / 5, 2000)));

@@ -1,5 +1,8 @@
 package io.tallow.cli.cluster;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
 import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
@@ -35,6 +38,12 @@ final class RollCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration HEALING_LIMIT = Duration.ofMinutes(10);
 
+  /** The promised time of a recovery. */
+  private static final Duration LOST_AFTER = Duration.ofSeconds(60);
+
+  /** The regions that could not open before the roll began. They must not bar an upgrade. */
+  private Set<Long> lost = Set.of();
+
   @Mixin ClusterFolder folder = new ClusterFolder();
 
   @Option(names = "--role", description = "Only the nodes of this role.")
@@ -66,6 +75,7 @@ final class RollCommand implements Callable<Integer> {
         putBack(health, name, _ -> {}, true);
         System.out.println("undrained " + name + ", which an earlier roll had left drained");
       }
+      lost = findLostRegions(health);
       for (Member node : layout.nodes()) {
         if (role == null || role == node.kind()) {
           roll(health, node.name());
@@ -87,7 +97,12 @@ final class RollCommand implements Callable<Integer> {
             .filter(node -> node.role() == Role.STORAGE && node.state().equals("up"))
             .map(Reports.Node::node)
             .toList();
-    boolean drain = storage.contains(name) && storage.size() > 1;
+    // A region that cannot open cannot be moved either, so its owner's regions fail over.
+    boolean ownsLost =
+        !lost.isEmpty()
+            && health.regions().stream()
+                .anyMatch(region -> lost.contains(region.regionId()) && name.equals(region.node()));
+    boolean drain = storage.contains(name) && storage.size() > 1 && !ownsLost;
     if (drain) {
       DurableFiles.replace(note(), name + "\n");
       run(health.client(), new Operation.Drain(name));
@@ -100,7 +115,7 @@ final class RollCommand implements Callable<Integer> {
   private void putBack(Health health, String name, Restart.Stop stop, boolean drained)
       throws IOException {
     new Restart(folder, name)
-        .run(Release.own(), stop, _ -> {}, (_, node) -> health.awaitServing(List.of(node)));
+        .run(Release.own(), stop, _ -> {}, (_, node) -> health.awaitReady(List.of(node), Set.of("open", "opening")));
     Files.deleteIfExists(stopNote());
     if (drained) {
       run(health.client(), new Operation.Undrain(name));
@@ -150,11 +165,38 @@ final class RollCommand implements Callable<Integer> {
     return folder.path().resolve("drained-by-roll");
   }
 
-  private static void awaitWhole(Health health) throws IOException {
+  /** Gives the regions that are still opening after every node has been up for a minute. */
+  private static Set<Long> findLostRegions(Health health) throws IOException {
+    long deadline = System.nanoTime() + LOST_AFTER.toNanos();
+    List<Reports.Region> stuck = health.regions();
+    for (int round = 1; health.unsettled().isEmpty(); round++) {
+      Set<Long> earlier = idsOf(stuck);
+      stuck =
+          health.regions().stream()
+              .filter(region -> region.state().equals("opening") && earlier.contains(region.regionId()))
+              .toList();
+      Optional<String> description = ClosedRegions.describe(stuck);
+      if (description.isEmpty() || System.nanoTime() - deadline > 0) {
+        description.ifPresent(why -> System.err.println("going on, although " + why));
+        return idsOf(stuck);
+      }
+      if (round % 5 == 0) {
+ System.err.println("waiting, because " + description.get());
+}
+      Pause.sleep(Duration.ofSeconds(1));
+    }
+    return Set.of();
+  }
+
+  private static Set<Long> idsOf(List<Reports.Region> regions) {
+    return regions.stream().map(Reports.Region::regionId).collect(Collectors.toSet());
+  }
+
+  private void awaitWhole(Health health) throws IOException {
     long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
     for (int round = 1; ; round++) {
       List<String> unsettled = new ArrayList<>(health.unsettled());
-      ClosedRegions.describe(health.regions()).ifPresent(unsettled::add);
+      ClosedRegions.describe(health.regions().stream().filter(region -> !(lost.contains(region.regionId()) && region.state().equals("opening"))).toList()).ifPresent(unsettled::add);
       if (unsettled.isEmpty()) {
         return;
       }

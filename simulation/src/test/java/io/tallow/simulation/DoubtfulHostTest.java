@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -266,6 +267,20 @@ final class DoubtfulHostTest {
 
   @Test
   void leadershipSlowsDownWhenLeadingIsWhatCutsAHostOff() {
+    assertThat(cutOffEachLeaderForFiveMinutes()).hasSizeBetween(2, 10);
+    stage.owner(stage.region()).kill();
+    stage.awaitService();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a link that leading fills cannot be told from a cut that a successor would not have",
+      withExceptions = AssertionError.class)
+  void leadershipGoesRoundOnlyOnceWhenLeadingIsWhatCutsAHostOff() {
+    assertThat(cutOffEachLeaderForFiveMinutes()).hasSizeLessThanOrEqualTo(4);
+  }
+
+  private List<Machine> cutOffEachLeaderForFiveMinutes() {
     stage = Stage.onSevenHosts(1);
     stage.slowLoad(Duration.ofSeconds(2));
     List<Machine> leaders = new ArrayList<>();
@@ -277,10 +292,7 @@ final class DoubtfulHostTest {
       }
       stage.world.runFor(Duration.ofSeconds(1));
     }
-
-    assertThat(leaders).hasSizeBetween(2, 10);
-    stage.owner(stage.region()).kill();
-    stage.awaitService();
+    return leaders;
   }
 
   @ParameterizedTest

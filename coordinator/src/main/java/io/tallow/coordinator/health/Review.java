@@ -41,6 +41,13 @@ final class Review {
 
   private final Blame blame;
   private final boolean disksAreToBlame;
+
+  /**
+   * Whether many hosts' answers do come, but late. A few of the leader's many connections then stall
+   * for long, and each failover would fill its link further.
+   */
+  private final boolean mayTheLinkBeFull;
+
   private final List<NodeWatch> up = new ArrayList<>();
 
   /**
@@ -99,6 +106,9 @@ final class Review {
     farFromTheirDisks = standingOut(far);
 
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
+    mayTheLinkBeFull =
+        health.isSilent(health.commonPause)
+            && health.isSilent(health.sharedBy(health.manyHosts(), host -> host.lately.longest(now)));
   }
 
   /** Takes whether an operator has taken a node out of use. */
@@ -266,7 +276,8 @@ final class Review {
       return 3 * health.hostSilence;
     }
     boolean hasWork = health.strained || health.isBusy(node);
-    return hasWork && node.reply != null && !node.isDead() ? 4 * health.patience : health.patience;
+    boolean isExcused = (hasWork && node.reply != null) || mayTheLinkBeFull;
+    return isExcused && !node.isDead() ? 4 * health.patience : health.patience;
   }
 
   private boolean isLate(NodeWatch node) {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.health;
 
+import io.tallow.model.Backoff;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
@@ -39,6 +40,9 @@ public final class Succession {
 
   private static final Duration STAY_AFTER_RELAPSE = Duration.ofMinutes(10);
 
+  /** Nothing commits for a second while a hand-over fails, as it does on a full link. */
+  private static final Backoff BETWEEN_TRIES = Backoff.doubling(PERIOD, Duration.ofSeconds(10));
+
   private final Term term;
   private final String self;
   private final ClusterState state;
@@ -52,6 +56,8 @@ public final class Succession {
   private long busyUntil;
   private long startedAt;
   private long stayUntil;
+  private int tries;
+  private long triedAt;
 
   public Succession(
       Term term,
@@ -148,7 +154,9 @@ public final class Succession {
   }
 
   private Optional<Node> handOver(HealthState worstHeir, String reason) {
-
+    if (tries > 0 && term.nanoTime() - triedAt < BETWEEN_TRIES.after(tries).toNanos()) {
+      return Optional.empty();
+    }
     List<Consensus.Member> members = consensus.members();
     Optional<Node> successor =
         state.nodes(Role.COORDINATOR).stream()
@@ -160,6 +168,8 @@ public final class Succession {
             .filter(peer -> !liveness.finding(peer.name()).verdict().isWorseThan(worstHeir));
     successor.ifPresent(peer -> {
       LOG.info("handing leadership to {}: {}", peer.name(), reason);
+      tries++;
+      triedAt = term.nanoTime();
       consensus.handOver(peer.name());
     });
     return successor;

@@ -107,7 +107,7 @@ final class Candidacy {
   private void handOver(String successor) {
     nextHandOverAt = loop.nanoTime() + HAND_OVER_PAUSE_NANOS;
     LOG.warn(
-        "handing leadership to {}: too few voters get this host's large packets; check its links and their MTU",
+        "handing leadership to {}: too few voters answer this host, or get its large packets; if they run, check its links and their MTU",
         successor);
     loop.offload(() -> self.handOver(successor));
   }

@@ -410,6 +410,20 @@ class HealthTest {
     assertThat(names).allMatch(name -> verdict(name) == HealthState.HEALTHY);
   }
 
+  @Test
+  void whileManyHostsAnswerLateOneThatOnlyTheLeaderMissesGetsLonger() {
+    observersAnswer = false;
+    int millis = 0;
+    for (; verdict("s2") != HealthState.DEAD; millis += 500) {
+      silent.addAll(List.of("s2", "s3", "s4", "s5"));
+      run(400);
+      silent.retainAll(List.of("s2"));
+      run(100);
+    }
+
+    assertThat(millis).isBetween(20_000, 21_000);
+  }
+
   private void endAGatewayOn(String host) {
     health.expect(new NodeIdentity("g", Role.GATEWAY, host, address("g"), 1), health.now);
     health.gone("g");

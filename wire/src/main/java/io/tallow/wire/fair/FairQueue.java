@@ -135,7 +135,7 @@ final class FairQueue {
   }
 
   /**
-   * Gives the next turn that there is room for. Those of stopped requests come first and need no
+   * Gives the next turn that there is room for. Those of requests that were just stopped come first and need no
    * room, since they only let go of what they hold.
    */
   synchronized @Nullable Turn poll() {
@@ -214,7 +214,7 @@ final class FairQueue {
   }
 
   private boolean unwindIfStopped(Turn turn) {
-    if (!turn.job.isStopped()) {
+    if (!turn.job.isUnwinding()) {
       return false;
     }
     turn.amount = 0;

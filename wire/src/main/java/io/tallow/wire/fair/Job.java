@@ -18,6 +18,9 @@ public final class Job {
   /** About what it takes to parse a byte and to store it. */
   private static final long NANOS_PER_BYTE = 8;
 
+  /** Far more than it takes to notice a stop and to let go. */
+  private static final long NANOS_TO_UNWIND = 10_000_000;
+
   /** No database has this name. */
   private static final String UPKEEP = "\0upkeep";
 
@@ -30,6 +33,7 @@ public final class Job {
   private final AtomicReference<@Nullable TallowException> reason = new AtomicReference<>();
   private final List<Runnable> pending = new ArrayList<>(0);
   private volatile boolean awaited;
+  private volatile long usedUntilStopped = Long.MAX_VALUE;
   private long receivedBytes;
   private long heldUpNanos;
   private boolean waitedForOwner;
@@ -122,6 +126,7 @@ public final class Job {
   /** Ends the request's work. The first reason counts. Any thread may call it. */
   public void stop(TallowException why) {
     if (reason.compareAndSet(null, why)) {
+      usedUntilStopped = usedNanos();
       memory.stop(why);
       if (awaited) {
         loop.execute(() -> List.copyOf(pending).forEach(Runnable::run));
@@ -148,6 +153,11 @@ public final class Job {
 
   public boolean isStopped() {
     return reason.get() != null;
+  }
+
+  /** Whether it has only just been stopped. A part with its own reservation can go on for long. */
+  boolean isUnwinding() {
+    return isStopped() && usedNanos() - usedUntilStopped < NANOS_TO_UNWIND;
   }
 
   /** Throws the reason, if the request has been stopped. Any thread may call it. */

@@ -128,6 +128,23 @@ class FairQueueTest {
   }
 
   @Test
+  void stoppedRequestsThatGoOnWorkingTakeTheirTenantsTurns() {
+    for (int i = 0; i < 20; i++) {
+      Job stopped = job("impatient");
+      keepBusy(stopped, MILLI);
+      stopped.close();
+    }
+    Job other = job("other");
+    keepBusy(other, MILLI);
+    for (int sweep = 0; sweep < 100; sweep++) {
+      queue.sweepLater();
+      world.runFor(Duration.ofMillis(60));
+      serve(20);
+    }
+    assertThat((double) other.usedNanos() / served).isBetween(0.45, 0.55);
+  }
+
+  @Test
   void aLoopFullOfRequestsStillRunsItsTimers() {
     try (var real = new NettyLoop("test")) {
       var shared = new SharedLoop(real);

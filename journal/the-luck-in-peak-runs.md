@@ -38,3 +38,17 @@ Relieving a saturated node by half as much gave 55 against 54, on 18 rolling res
 ## New seeds
 
 Of 722 seeds between 500000 and 501999, run on a build just before 0ec6a328, **2 failed**. Among them are 501321, a rolling restart at 79%, and 501858, a blackout at 70%. Both had caught up.
+
+## Cancellations, and the fixes for replays
+
+Simulated storage nodes never heard that a call was cancelled, since `DistortingNetwork` did not pass that on. It does now. Cancelled scans are 6% of the scans' time in blackouts and rolling restarts, so they were not the luck.
+
+| Seeds 900000 to 900359 | Failed | Calm after over 60 s | Rolling restart on own cores, mean s | Blackout on own cores |
+|---|---|---|---|---|
+| Before | 0 | 2 | 42 | 40 |
+| With that, and the [fixes for failovers in a row](bugs/failovers-in-a-row-grew-slower.md) | 1 | 5 | 41 | 45 |
+
+Those fixes gain nothing here, where a node has 15 regions with short tails. We read two of the slow runs. Seed 900027 had caught up 20 s before its lasting calm, and then lost the calm whenever some 20 rows of one second's burst were late.
+In 900264, which failed, wide queries gave way to live requests for 74 s. The balancer then ended the calm by moving a region that went back to its home a second later.
+
+So the luck is that a run at about 83% loses its calm every 10 to 20 s by itself, and needs 15 s in a row. `PeakTest.calmsDownWithinAMinuteHoweverBusyItIs` is expected to fail.

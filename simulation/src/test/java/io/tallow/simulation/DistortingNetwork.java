@@ -31,7 +31,10 @@ record DistortingNetwork(
 
   @Override
   public void serve(Handler handler) {
-    real.serve(request -> handler.handle(holdable(request)).thenApply(distortion));
+    real.serve(request -> {
+      CompletableFuture<?> work = handler.handle(holdable(request));
+      return Network.passCancel(work.thenApply(distortion), work);
+    });
   }
 
   /** A test holds a node's scans by holding its confirmations, so the node must make those. */

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,6 +20,16 @@ final class PeakTest {
   void calmsDownInTheHardestRunsToo() {
     LongStream hardest = LongStream.of(20000, 20007, 20009, 20019, 20150, 20208, 20210);
     assertThat(SimulationTest.failuresOf(hardest, seed -> new Peak(seed).run())).isEmpty();
+  }
+
+  /** Any change gives each seed a new run, so it takes many to fail for certain. */
+  @Test
+  @ExpectedToFail(
+      value = "on cores that are about 80% busy, cold hosts need longer to catch up",
+      withExceptions = AssertionError.class)
+  void calmsDownWithinAMinuteHoweverBusyItIs() {
+    LongStream.of(900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 20208, 20019, 501321, 40503)
+        .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 
   @Test

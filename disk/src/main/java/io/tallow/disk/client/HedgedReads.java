@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads from whichever replica answers. One is asked first; the next as soon as that one fails or
  * falls silent, so that a stalled node costs a few milliseconds, and only once.
+ *
+ * <p>When all replicas are slow, asking another only triples their work. So the next one is asked
+ * no sooner than a read of its own would count as late.
  */
 public final class HedgedReads {
   private static final Duration SHORTEST_SILENCE = Duration.ofMillis(8);
@@ -27,6 +30,10 @@ public final class HedgedReads {
   /** A node that answers other reads is only busy, and gets this many periods for ours. */
   private static final int PERIODS_FOR_A_BUSY_NODE = 4;
 
+  /** Short enough for a second replica to answer within the usual time-outs. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+  private static final Duration SLOWNESS_KEPT = Duration.ofSeconds(20);
   private static final Duration DEMOTION = Duration.ofSeconds(5);
 
   private final Loop loop;
@@ -35,15 +42,20 @@ public final class HedgedReads {
 
   private static final class Standing {
     long answers;
+    long answeredAt;
     boolean demoted;
     long demotedAt;
     final UsualDelay delay =
         new UsualDelay(SHORTEST_SILENCE.multipliedBy(2), SHORTEST_SILENCE, LONGEST_SILENCE);
 
+    /** Far past {@link #LONGEST_SILENCE} only while the node is slow. */
+    final UsualDelay slowDelay = new UsualDelay(Duration.ZERO, Duration.ZERO, LONGEST_WAIT);
+
     void answeredAfter(long nanos) {
       answers++;
       demoted = false;
       delay.add(nanos);
+      slowDelay.add(nanos);
     }
 
     Duration silence() {
@@ -102,8 +114,7 @@ public final class HedgedReads {
         }
         return;
       }
-      Address source =
-          unasked.stream().filter(each -> !isDemoted(each)).findFirst().orElse(unasked.getFirst());
+      Address source = next();
       unasked.remove(source);
       outstanding++;
       long start = loop.nanoTime();
@@ -111,18 +122,32 @@ public final class HedgedReads {
           .call(source, request, timeout)
           .whenComplete((reply, failure) -> answered(standing(source), start, reply, failure));
       if (!unasked.isEmpty()) {
-        watch(standing(source), 1);
+        watch(standing(source), start, 1);
       }
     }
 
-    void watch(Standing source, int period) {
+    Address next() {
+      return unasked.stream().filter(each -> !isDemoted(each)).findFirst().orElse(unasked.getFirst());
+    }
+
+    boolean wouldNextBeAsSlow(long start) {
+      Standing next = standing(next());
+      long now = loop.nanoTime();
+      long limit = next.slowDelay.limitNanos();
+      return limit > LONGEST_SILENCE.toNanos()
+          && now - start < limit
+          && now - next.answeredAt < SLOWNESS_KEPT.toNanos();
+    }
+
+    void watch(Standing source, long start, int period) {
       long answersBefore = source.answers;
       hedge =
           loop.schedule(
               source.silence(),
               () -> {
-                if (source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE) {
-                  watch(source, period + 1);
+                boolean isBusy = source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE;
+                if (isBusy || wouldNextBeAsSlow(start)) {
+                  watch(source, start, period + 1);
                 } else {
                   demote(source);
                   askNext();
@@ -133,6 +158,7 @@ public final class HedgedReads {
     void answered(Standing source, long start, @Nullable R reply, @Nullable Throwable failure) {
       outstanding--;
       if (failure == null) {
+        source.answeredAt = loop.nanoTime();
         source.answeredAfter(loop.nanoTime() - start);
         cancelHedge();
         result.complete(Objects.requireNonNull(reply));

@@ -69,9 +69,13 @@ final class RecordReads {
     }
   }
 
-  /** Takes only a share of the queue, so that a few large regions are still read side by side. */
-  private static List<Read> take(Deque<Read> queue) {
-    int most = Math.min(MOST_READS_A_CALL, Math.ceilDiv(queue.size(), MOST_CALLS));
+  /**
+   * Takes only a share of the last queue, so that a few large regions are still read side by side.
+   * While reads wait for other disks too, those fill the other calls.
+   */
+  private List<Read> take(Deque<Read> queue) {
+    int shares = Math.max(1, MOST_CALLS - waiting.size());
+    int most = Math.min(MOST_READS_A_CALL, Math.ceilDiv(queue.size(), shares));
     List<Read> reads = new ArrayList<>(List.of(queue.remove()));
     while (reads.size() < most && !reads.getFirst().goesAlone && !queue.element().goesAlone) {
       reads.add(queue.remove());

@@ -9,6 +9,7 @@ record Links(
     CatalogMirror mirror,
     Network network,
     CoordinatorClient coordinator,
+    DoubtedRegions doubted,
     Credit credit,
     OwnerClocks clocks,
     Successors successors) {}

@@ -1,5 +1,6 @@
 package io.tallow.gateway.routing;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Backoff;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * is up. However the delivery ends, the nodes that still work on it are told to stop. The result is
  * empty if the table or its regions have changed.
  *
+ * <p>If some of the regions are {@linkplain DoubtedRegions doubted}, the other parts are held back
+ * until those have answered, or are evidently being worked on.
+ *
  * <p>When a scan goes to many nodes, they leave it to this gateway to confirm that they are still
  * the owners. Such an answer counts only after its {@link OwnersCheck}. If that fails, the regions
  * are asked again, and on any later try the nodes confirm for themselves.
@@ -41,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 final class ReadDelivery<R, T> {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
   private static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(1);
+
+  /** Longer than a node waits for a region to open before it refuses. */
+  private static final Duration HOLD = Duration.ofMillis(1500);
+
   private static final Backoff BACKOFF =
       Backoff.doubling(Duration.ofMillis(2), Duration.ofMillis(64));
 
@@ -67,6 +75,7 @@ final class ReadDelivery<R, T> {
   private final class Part {
     Target target;
     boolean settled;
+    boolean isHeld;
 
     /** The call that may still act on this part. A reply to any other call is ignored. */
     @Nullable Call call;
@@ -103,6 +112,7 @@ final class ReadDelivery<R, T> {
   private final Runnable check = this::check;
   private Loop.@Nullable Timer nextCheck;
   private int unsettled;
+  private int held;
 
   /** Answers whose check has not begun. */
   private final List<OwnersCheck.Answer> unchecked = new ArrayList<>(0);
@@ -143,8 +153,35 @@ final class ReadDelivery<R, T> {
     underWay.add(this);
     checkAfter(context.patience().remaining());
     job.whenStopped(check);
+    if (!links.doubted().isEmpty()) {
+      holdAllButTheDoubted();
+    }
     advance();
     return result;
+  }
+
+  private void holdAllButTheDoubted() {
+    List<Part> sound =
+        parts.stream().filter(part -> !links.doubted().contains(part.target.regionId())).toList();
+    if (!sound.isEmpty() && sound.size() < parts.size()) {
+      sound.forEach(part -> part.isHeld = true);
+      held = sound.size();
+      loop.schedule(
+          Collections.min(List.of(HOLD, context.patience().remaining().dividedBy(2))),
+          () -> {
+            if (pauses == 0 && parts.stream().allMatch(part -> part.isHeld || !part.isBlocked())) {
+              endHold();
+            }
+          });
+    }
+  }
+
+  private void endHold() {
+    if (held > 0) {
+      held = 0;
+      parts.forEach(part -> part.isHeld = false);
+      advance();
+    }
   }
 
   /** Does whatever the current routes allow. It runs again on each change to the catalog. */
@@ -161,7 +198,7 @@ final class ReadDelivery<R, T> {
     List<Call> calls = new ArrayList<>(1);
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
-      if (!part.settled && part.call == null && (!resting || part.hasMoved())) {
+      if (!part.settled && !part.isHeld && part.call == null && (!resting || part.hasMoved())) {
         assign(part, calls);
       }
     }
@@ -212,10 +249,14 @@ final class ReadDelivery<R, T> {
 
   private void settle(Part part) {
     part.settled = true;
+    links.doubted().remove(part.target.regionId());
     unsettled--;
   }
 
   private void finishIfSettled() {
+    if (unsettled == held) {
+      endHold();
+    }
     // A region that has refused may need a confirmed answer to vouch for the version (S6).
     if (!unchecked.isEmpty() && !ended && (unsettled == 0 || pauses > 0)) {
       OwnersCheck.run(links.network(), unchecked);
@@ -268,8 +309,11 @@ final class ReadDelivery<R, T> {
   }
 
   private void giveUp() {
+    parts.stream()
+        .filter(part -> !part.settled && !part.isHeld)
+        .forEach(part -> links.doubted().add(part.target.regionId()));
     for (Part part : parts) {
-      if (!part.settled) {
+      if (!part.settled && !part.isHeld) {
         String cause =
             part.call == null
                 ? obstacle
@@ -442,6 +486,8 @@ final class ReadDelivery<R, T> {
           refused("its owner is not serving it");
         }
         case BUSY -> {
+          // Another region's answer may be what this one waits for (S6).
+          endHold();
           backOff();
           refused("its owner is overloaded, or waits for a coordinator");
         }

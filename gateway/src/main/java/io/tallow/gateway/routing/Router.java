@@ -80,6 +80,7 @@ public final class Router {
             mirror,
             network,
             coordinator,
+            new DoubtedRegions(loop),
             new Credit(loop),
             new OwnerClocks(),
             new Successors(loop, network, coordinator, mirror));

@@ -1,5 +1,8 @@
 package io.tallow.gateway.routing;
 
+import io.tallow.wire.StorageRequest.Outcome;
+import java.util.function.Supplier;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
@@ -52,5 +55,28 @@ class ReadDeliveryTest {
     cluster.world.runFor(MOMENT);
 
     assertThat(read).isCompletedWithValue(true);
+  }
+
+  @Test
+  void whileOneRegionIsAwayRetriesLeaveTheOthersAlone() {
+    cluster.ownerMachine.resume();
+    cluster.write("n v=0 0");
+    Route sound = cluster.coordinator.routes().getLast();
+    cluster.coordinator.assign(sound, 2, cluster.spareNode);
+    cluster.world.runFor(MOMENT);
+    cluster.owner.answers.addAll(Collections.nCopies(10_000, Outcome.NOT_SERVING));
+    cluster.spare.answers.addAll(Collections.nCopies(10, Outcome.DONE));
+    Supplier<CompletableFuture<Boolean>> both =
+        () -> cluster.router.flush(cluster.coordinator.table("m"), List.of(region, sound), false, Duration.ofMinutes(1));
+
+    for (int retry = 0; retry < 5; retry++) {
+      assertThat(cluster.failureOf(both.get())).hasMessageContaining("region " + region.regionId() + " is");
+    }
+    assertThat(cluster.spare.answers).hasSize(9);
+
+    cluster.owner.answers.clear();
+    cluster.owner.gate = cluster.router.loop().sleep(Duration.ofSeconds(10)).thenAccept(_ -> {});
+    assertThat(cluster.world.await(both.get())).isTrue();
+    assertThat(cluster.spare.answers).hasSize(8);
   }
 }

@@ -1,5 +1,6 @@
 package io.tallow.storage.region;
 
+import io.tallow.storage.region.LogPages.Logged;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
@@ -19,13 +20,11 @@ final class Replay {
   /** About a millisecond's work. Another thread would cost more, most of all a new one. */
   private static final int MOST_BYTES_ON_THE_LOOP = 512 << 10;
 
-  private record Logged(LogSpan span, byte[] payload) {}
-
   private final Services services;
   private final CompletableFuture<RegionStore> store;
   private final RegionSpec spec;
   private final RecentBatches recent;
-  private final Deque<LogSpan> spans;
+  private final LogPages pages;
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
@@ -40,7 +39,7 @@ final class Replay {
     this.services = services;
     this.store = store;
     this.spec = spec;
-    this.spans = new ArrayDeque<>(spec.replay());
+    pages = new LogPages(spec.replay(), (span, bytes) -> services.inheritances().read(spec.regionId(), span, bytes));
     memory = services.replays().open();
   }
 
@@ -75,13 +74,13 @@ final class Replay {
             store.thenAccept(RegionStore::close);
             memory.close();
             replayed.completeExceptionally(failure);
-          } else if (spans.isEmpty() && unapplied.isEmpty()) {
+          } else if (!pages.hasNext() && unapplied.isEmpty()) {
             memory.close();
             replayed.complete(opened);
           } else {
             memory.applied(
                 opened.unflushedBytes(),
-                unapplied.stream().mapToLong(left -> left.payload.length).sum());
+                pages.bytesAhead() + unapplied.stream().mapToLong(left -> left.payload().length).sum());
             takePage();
           }
         });
@@ -91,16 +90,7 @@ final class Replay {
     if (!unapplied.isEmpty()) {
       return completedFuture(Done.DONE);
     }
-    LogSpan span = spans.remove();
-    return services
-        .inheritances()
-        .read(spec.regionId(), span, bytes)
-        .thenAccept(page -> {
-          if (page.rest() != null) {
-            spans.push(page.rest());
-          }
-          page.payloads().forEach(payload -> unapplied.add(new Logged(span, payload)));
-        });
+    return pages.next(bytes).thenAccept(unapplied::addAll);
   }
 
   /**
@@ -112,7 +102,7 @@ final class Replay {
     long bytes = 0;
     while (bytes < room && !unapplied.isEmpty()) {
       changes.add(unapplied.remove());
-      bytes += Change.plainBytes(changes.getLast().payload);
+      bytes += Change.plainBytes(changes.getLast().payload());
     }
     if (bytes <= MOST_BYTES_ON_THE_LOOP) {
       return completedFuture(applyAll(opened, changes));
@@ -129,13 +119,13 @@ final class Replay {
 
   private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
     for (Logged logged : changes) {
-      Change change = Change.fromPayload(logged.payload);
+      Change change = Change.fromPayload(logged.payload());
       // Corrections are not logged, so a flushed record would undo them.
-      if (logged.span.mayBeFlushed() && lastFlush(opened).covers(change, logged.span.epoch())) {
+      if (logged.span().mayBeFlushed() && lastFlush(opened).covers(change, logged.span().epoch())) {
         continue;
       }
-      (logged.span.ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
-      recent.replayed(change, logged.span.epoch());
+      (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
+      recent.replayed(change, logged.span().epoch());
     }
     return opened;
   }

@@ -20,6 +20,7 @@ The cut also takes over after 64 catch-ups, which replaces the rules on what to 
 A storage node of 0.3.0 ignores the cut's name. The job's component for passes became one hash; neither was released.
 
 **Left.** If in each of 16 passes a table changes and cannot be copied in 10 s, the backup fails and says so.
+It could succeed only by holding such statements for as long as a copy takes. `aBackupSucceedsBesideATableThatIsReplacedFasterThanItIsCopied` is expected to fail.
 
 **Tests.** `BackupsUnderChangeTest`: `aBackupEndsThoughTablesNeverStopChanging`, `rowsThatNeverStopMovingAreInTheBackup` and `aBackupEndsBesideATableThatIsReplacedFasterThanItIsCopied`.
 The second replaces `aBackupFailsIfRowsNeverStopMoving`, which asked only for a failure.

@@ -46,7 +46,8 @@ class HedgedReadsTest {
 
   private void read(int times) {
     for (int i = 0; i < times; i++) {
-      world.await(reads.read(disks, new DiskRequest.WitnessPact(1, false, null), Duration.ofSeconds(3)));
+      world.await(
+          reads.read(disks, new DiskRequest.WitnessPact(1, false, null), Duration.ofSeconds(3)));
     }
   }
 

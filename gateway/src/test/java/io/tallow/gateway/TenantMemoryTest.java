@@ -1,23 +1,22 @@
 package io.tallow.gateway;
 
-import io.netty.channel.local.LocalChannel;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.Channel;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.memory.MemoryBudget;
-import io.tallow.gateway.connection.ConnectionMemory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalChannel;
+import io.tallow.gateway.connection.ConnectionMemory;
 import io.tallow.model.Database;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.Token;
 import java.io.EOFException;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a client makes a gateway keep is charged, so that it cannot fill the heap. */
 class TenantMemoryTest extends GatewayOnPorts {
@@ -357,14 +357,15 @@ class TenantMemoryTest extends GatewayOnPorts {
     var memory = new ConnectionMemory(new MemoryBudget("memory", MEBIBYTE, ErrorCode.OVERLOADED));
     List<Channel> channels = new ArrayList<>();
     var loop = new DefaultEventLoop();
-    loop.submit(() -> {
-          for (int i = 0; i < 500; i++) {
-            channels.add(new LocalChannel());
-            channels.getLast().pipeline().addLast(new ChannelOutboundHandlerAdapter());
-            loop.register(channels.getLast());
-            memory.of(channels.getLast()).holdRequestOrClose(10_000);
-          }
-        })
+    loop.submit(
+            () -> {
+              for (int i = 0; i < 500; i++) {
+                channels.add(new LocalChannel());
+                channels.getLast().pipeline().addLast(new ChannelOutboundHandlerAdapter());
+                loop.register(channels.getLast());
+                memory.of(channels.getLast()).holdRequestOrClose(10_000);
+              }
+            })
         .syncUninterruptibly();
     loop.shutdownGracefully();
 

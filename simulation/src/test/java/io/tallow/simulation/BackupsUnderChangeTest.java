@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tables change their ids, names, regions and columns while a backup copies them. */
 final class BackupsUnderChangeTest {
@@ -200,6 +201,18 @@ final class BackupsUnderChangeTest {
 
   @Test
   void aBackupEndsBesideATableThatIsReplacedFasterThanItIsCopied() {
+    assertThat(String.valueOf(failureBesideQuickReplacements())).contains("rows may have moved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a statement waits only 10 s for its table's copy",
+      withExceptions = AssertionError.class)
+  void aBackupSucceedsBesideATableThatIsReplacedFasterThanItIsCopied() {
+    assertThat(failureBesideQuickReplacements()).isNull();
+  }
+
+  private Object failureBesideQuickReplacements() {
     Scene scene = new Scene(-7);
     scene.begin("east");
     scene
@@ -215,8 +228,7 @@ final class BackupsUnderChangeTest {
       scene.sql("INSERT INTO t3 VALUES ('2020-01-01', 'k', 1)");
       scene.stage.world.runFor(Duration.ofSeconds(5));
     }
-    assertThat(String.valueOf(scene.stage.ledger().result(scene.backup).failure()))
-        .contains("rows may have moved");
+    return scene.stage.ledger().result(scene.backup).failure();
   }
 
   @Test

@@ -47,7 +47,8 @@ final class FaultsInARowTest {
                 .map(stage::now)
                 .allMatch(each -> each.lease() != first.lease() && each.tenure().isConfirmed()));
 
-    assertThat(Duration.ofNanos(stage.world.nanoTime() - start)).isLessThan(Duration.ofMillis(2700));
+    assertThat(Duration.ofNanos(stage.world.nanoTime() - start))
+        .isLessThan(Duration.ofMillis(2700));
     stage.world.links().repair();
     for (int table = 0; table < TABLES; table += 7) {
       String query = "SELECT count(*), max(v), min(v) FROM m" + table;
@@ -61,7 +62,9 @@ final class FaultsInARowTest {
     for (int first = 0; first < TABLES; first += 200) {
       String lines =
           IntStream.range(first, first + 200)
-              .mapToObj(table -> "m%1$d v=%2$di %2$d\nm%1$d v=%2$di %3$d".formatted(table, round, Math.max(1, round - 1)))
+              .mapToObj(table ->
+                  "m%1$d v=%2$di %2$d\nm%1$d v=%2$di %3$d"
+                      .formatted(table, round, Math.max(1, round - 1)))
               .collect(Collectors.joining("\n"));
       assertThat(stage.await(client.write("metrics", lines)).status()).isEqualTo(204);
     }

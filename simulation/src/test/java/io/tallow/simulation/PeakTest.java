@@ -1,12 +1,12 @@
 package io.tallow.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dtallow.seeds} and {@code -Dtallow.trace} work as in {@link SimulationTest}. */
 final class PeakTest {
@@ -28,7 +28,9 @@ final class PeakTest {
       value = "on cores that are about 80% busy, cold hosts need longer to catch up",
       withExceptions = AssertionError.class)
   void calmsDownWithinAMinuteHoweverBusyItIs() {
-    LongStream.of(900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 20208, 20019, 501321, 40503)
+    LongStream.of(
+            900192, 900111, 900264, 900228, 900027, 900306, 900207, 900012, 20208, 20019, 501321,
+            40503)
         .forEach(seed -> assertThat(new Peak(seed).run().calmAfter()).isLessThanOrEqualTo(60));
   }
 

@@ -203,14 +203,13 @@ class ClusterFolderTest {
 
     long gateway = cluster.file().node("gateway-1").pid();
     Path log = top.resolve("roll.log");
-    Process roll =
-        Tallow.start(
-            log, "cluster", "roll", "--settle=1ms", "--dir", cluster.folder());
+    Process roll = Tallow.start(log, "cluster", "roll", "--settle=1ms", "--dir", cluster.folder());
     started.add(roll.toHandle());
     Pause.until("the roll's reason", LIMIT, () -> Files.readString(log).contains("north.lost"));
     assertThat(cluster.file().node("gateway-1").pid()).isEqualTo(gateway);
     assertThat(roll.onExit().join().exitValue()).as(Files.readString(log)).isZero();
-    assertThat(Files.readString(log)).contains("going on, although regions of north.lost", "restarted storage-2");
+    assertThat(Files.readString(log))
+        .contains("going on, although regions of north.lost", "restarted storage-2");
     assertThat(cluster.file().node("gateway-1").pid()).isNotEqualTo(gateway);
     assertThat(cluster.client().execute("north", "SELECT * FROM sound").size()).isEqualTo(1);
     cluster.client().execute("north", "DROP TABLE lost PURGE");

@@ -1,8 +1,5 @@
 package io.tallow.cli.cluster;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.Set;
 import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.common.Units;
 import io.tallow.cli.server.NodeKind;
@@ -20,8 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -115,7 +115,11 @@ final class RollCommand implements Callable<Integer> {
   private void putBack(Health health, String name, Restart.Stop stop, boolean drained)
       throws IOException {
     new Restart(folder, name)
-        .run(Release.own(), stop, _ -> {}, (_, node) -> health.awaitReady(List.of(node), Set.of("open", "opening")));
+        .run(
+            Release.own(),
+            stop,
+            _ -> {},
+            (_, node) -> health.awaitReady(List.of(node), Set.of("open", "opening")));
     Files.deleteIfExists(stopNote());
     if (drained) {
       run(health.client(), new Operation.Undrain(name));
@@ -173,7 +177,8 @@ final class RollCommand implements Callable<Integer> {
       Set<Long> earlier = idsOf(stuck);
       stuck =
           health.regions().stream()
-              .filter(region -> region.state().equals("opening") && earlier.contains(region.regionId()))
+              .filter(
+                  region -> region.state().equals("opening") && earlier.contains(region.regionId()))
               .toList();
       Optional<String> description = ClosedRegions.describe(stuck);
       if (description.isEmpty() || System.nanoTime() - deadline > 0) {
@@ -181,8 +186,8 @@ final class RollCommand implements Callable<Integer> {
         return idsOf(stuck);
       }
       if (round % 5 == 0) {
- System.err.println("waiting, because " + description.get());
-}
+        System.err.println("waiting, because " + description.get());
+      }
       Pause.sleep(Duration.ofSeconds(1));
     }
     return Set.of();
@@ -196,7 +201,12 @@ final class RollCommand implements Callable<Integer> {
     long deadline = System.nanoTime() + HEALING_LIMIT.toNanos();
     for (int round = 1; ; round++) {
       List<String> unsettled = new ArrayList<>(health.unsettled());
-      ClosedRegions.describe(health.regions().stream().filter(region -> !(lost.contains(region.regionId()) && region.state().equals("opening"))).toList()).ifPresent(unsettled::add);
+      ClosedRegions.describe(
+              health.regions().stream()
+                  .filter(region ->
+                      !(lost.contains(region.regionId()) && region.state().equals("opening")))
+                  .toList())
+          .ifPresent(unsettled::add);
       if (unsettled.isEmpty()) {
         return;
       }

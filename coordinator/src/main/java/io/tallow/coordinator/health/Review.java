@@ -43,8 +43,8 @@ final class Review {
   private final boolean disksAreToBlame;
 
   /**
-   * Whether many hosts' answers do come, but late. A few of the leader's many connections then stall
-   * for long, and each failover would fill its link further.
+   * Whether many hosts' answers do come, but late. A few of the leader's many connections then
+   * stall for long, and each failover would fill its link further.
    */
   private final boolean mayTheLinkBeFull;
 
@@ -108,7 +108,8 @@ final class Review {
     health.commonPause = health.sharedBy(health.manyHosts(), this::lateness);
     mayTheLinkBeFull =
         health.isSilent(health.commonPause)
-            && health.isSilent(health.sharedBy(health.manyHosts(), host -> host.lately.longest(now)));
+            && health.isSilent(
+                health.sharedBy(health.manyHosts(), host -> host.lately.longest(now)));
   }
 
   /** Takes whether an operator has taken a node out of use. */

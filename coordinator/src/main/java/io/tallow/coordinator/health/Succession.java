@@ -1,10 +1,10 @@
 package io.tallow.coordinator.health;
 
-import io.tallow.model.Backoff;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.Backoff;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.CoreTimes;
 import java.time.Duration;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.util.ResourceSemaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -512,5 +513,19 @@ class RatisConsensusTest {
 
       assertThat(group.settle().words).isEqualTo(words);
     }
+  }
+
+  /**
+   * A leader that steps down closes the semaphore of its pending requests, and one may end later.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Ratis 3.3.0 then finds that `available = -2 < 0`",
+      withExceptions = IllegalStateException.class)
+  void ratisLetsARequestEndAfterItsLeaderHasSteppedDown() {
+    var pending = new ResourceSemaphore(10);
+    assertThat(pending.tryAcquire(2)).isTrue();
+    pending.close();
+    pending.release(1);
   }
 }

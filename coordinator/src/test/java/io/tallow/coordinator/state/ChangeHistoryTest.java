@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.wire.RecordedChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeHistoryTest {
   private final ChangeHistory history = new ChangeHistory(null);
@@ -28,6 +29,18 @@ class ChangeHistoryTest {
     assertThat(new ChangeHistory(history.image()).all())
         .flatMap(RecordedChange::statements)
         .containsExactly("kept", "new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the record has a fixed size, and changes are not refused when it is full",
+      withExceptions = AssertionError.class)
+  void aDatabaseCannotDisplaceItsOwnEntries() {
+    history.add(change(0, 1, "DROP TABLE t"));
+    for (int i = 1; i <= 2000; i++) {
+      history.add(change(i, 1, "x".repeat(8000)));
+    }
+    assertThat(history.of(1).getFirst().atNanos()).isZero();
   }
 
   private static RecordedChange change(long nanos, long databaseId, String statement) {

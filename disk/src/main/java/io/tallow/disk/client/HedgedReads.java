@@ -127,7 +127,10 @@ public final class HedgedReads {
     }
 
     Address next() {
-      return unasked.stream().filter(each -> !isDemoted(each)).findFirst().orElse(unasked.getFirst());
+      return unasked.stream()
+          .filter(each -> !isDemoted(each))
+          .findFirst()
+          .orElse(unasked.getFirst());
     }
 
     boolean wouldNextBeAsSlow(long start) {
@@ -145,7 +148,8 @@ public final class HedgedReads {
           loop.schedule(
               source.silence(),
               () -> {
-                boolean isBusy = source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE;
+                boolean isBusy =
+                    source.answers != answersBefore && period < PERIODS_FOR_A_BUSY_NODE;
                 if (isBusy || wouldNextBeAsSlow(start)) {
                   watch(source, start, period + 1);
                 } else {

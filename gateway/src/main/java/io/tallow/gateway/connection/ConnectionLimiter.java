@@ -1,6 +1,5 @@
 package io.tallow.gateway.connection;
 
-import java.util.function.LongSupplier;
 import static java.util.Comparator.comparingInt;
 
 import io.netty.channel.Channel;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,8 @@ public final class ConnectionLimiter {
     }
 
     /** The connection may be closed if it keeps much of these for long, after {@code explain}. */
-    public void watch(Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> explain) {
+    public void watch(
+        Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> explain) {
       holder = lastingMemory.watch(channel, memory, waitingCopy, explain);
     }
 

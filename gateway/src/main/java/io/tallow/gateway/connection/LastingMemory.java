@@ -1,6 +1,5 @@
 package io.tallow.gateway.connection;
 
-import java.util.function.LongSupplier;
 import static java.util.Comparator.comparingLong;
 
 import io.netty.channel.Channel;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps what connections hold for long, such as prepared statements and half-sent messages, from
@@ -50,7 +50,10 @@ final class LastingMemory {
       this.end = end;
     }
 
-    /** Prepared statements count at once, or new connections could refill the memory after each look. */
+    /**
+     * Prepared statements count at once, or new connections could refill the memory after each
+     * look.
+     */
     void noteMessageHandled(long preparedBytes) {
       lasting = lasting == 0 ? 0 : Math.min(lasting, memory.held());
       silentCopy = 0;
@@ -78,19 +81,26 @@ final class LastingMemory {
   }
 
   /** Closing the channel must free the reservation. {@code explain} tells the client why. */
-  Holder watch(Channel channel, Reservation memory, LongSupplier waitingCopy, Consumer<TallowException> explain) {
+  Holder watch(
+      Channel channel,
+      Reservation memory,
+      LongSupplier waitingCopy,
+      Consumer<TallowException> explain) {
     var holder =
         new Holder(
-            memory, waitingCopy,
+            memory,
+            waitingCopy,
             reason -> {
               explain.accept(reason);
               Holding.closeAtOnce(channel);
             });
     holders.add(holder);
-    channel.closeFuture().addListener(_ -> {
- holders.remove(holder);
- holder.countPrepared(0);
-});
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          holders.remove(holder);
+          holder.countPrepared(0);
+        });
     if (!watching) {
       lookLater(channel.eventLoop(), memory.largest());
     }

@@ -1,6 +1,5 @@
 package io.tallow.gateway.routing;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.Backoff;
@@ -19,6 +18,7 @@ import io.tallow.wire.fair.Window.Kind;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,15 +1,15 @@
 package io.tallow.gateway.routing;
 
-import io.tallow.wire.StorageRequest.Outcome;
-import java.util.function.Supplier;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
 import io.tallow.wire.Route;
+import io.tallow.wire.StorageRequest.Outcome;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,10 +67,16 @@ class ReadDeliveryTest {
     cluster.owner.answers.addAll(Collections.nCopies(10_000, Outcome.NOT_SERVING));
     cluster.spare.answers.addAll(Collections.nCopies(10, Outcome.DONE));
     Supplier<CompletableFuture<Boolean>> both =
-        () -> cluster.router.flush(cluster.coordinator.table("m"), List.of(region, sound), false, Duration.ofMinutes(1));
+        () ->
+            cluster.router.flush(
+                cluster.coordinator.table("m"),
+                List.of(region, sound),
+                false,
+                Duration.ofMinutes(1));
 
     for (int retry = 0; retry < 5; retry++) {
-      assertThat(cluster.failureOf(both.get())).hasMessageContaining("region " + region.regionId() + " is");
+      assertThat(cluster.failureOf(both.get()))
+          .hasMessageContaining("region " + region.regionId() + " is");
     }
     assertThat(cluster.spare.answers).hasSize(9);
 

@@ -1,12 +1,11 @@
 package io.tallow.storage.region;
 
-import io.tallow.storage.region.LogPages.Logged;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
+import io.tallow.storage.region.LogPages.Logged;
 import io.tallow.wire.Done;
-import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +38,10 @@ final class Replay {
     this.services = services;
     this.store = store;
     this.spec = spec;
-    pages = new LogPages(spec.replay(), (span, bytes) -> services.inheritances().read(spec.regionId(), span, bytes));
+    pages =
+        new LogPages(
+            spec.replay(),
+            (span, bytes) -> services.inheritances().read(spec.regionId(), span, bytes));
     memory = services.replays().open();
   }
 
@@ -80,7 +82,8 @@ final class Replay {
           } else {
             memory.applied(
                 opened.unflushedBytes(),
-                pages.bytesAhead() + unapplied.stream().mapToLong(left -> left.payload().length).sum());
+                pages.bytesAhead()
+                    + unapplied.stream().mapToLong(left -> left.payload().length).sum());
             takePage();
           }
         });

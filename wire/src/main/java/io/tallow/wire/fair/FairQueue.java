@@ -135,8 +135,8 @@ final class FairQueue {
   }
 
   /**
-   * Gives the next turn that there is room for. Those of requests that were just stopped come first and need no
-   * room, since they only let go of what they hold.
+   * Gives the next turn that there is room for. Those of requests that were just stopped come first
+   * and need no room, since they only let go of what they hold.
    */
   synchronized @Nullable Turn poll() {
     if (!unwinding.isEmpty()) {

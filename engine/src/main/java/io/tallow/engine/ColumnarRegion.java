@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.model.scan.ScanPlan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -521,6 +522,20 @@ final class ColumnarRegion implements RegionStore {
   public boolean hasForeignStage(TableSchema schema) {
     Corrections.Staged staged = versions.current().manifest.corrections().staged();
     return staged != null && staged.tableId() != schema.id();
+  }
+
+  @Override
+  public boolean hasStagedWriteIn(TableSchema schema, ScanPlan plan) {
+    Corrections.Staged staged = versions.current().manifest.corrections().staged();
+    if (staged == null || !staged.isWrite() || hasForeignStage(schema)) {
+      return false;
+    }
+    List<KeyRange> keys = plan.keyRanges(range);
+    // The times of a rollup's scan are those at which its buckets begin.
+    return staged.rows().stream()
+        .map(StoredObject::extent)
+        .filter(rows -> plan.table().rollup() != null || (rows.minTime() <= plan.maxTime() && plan.minTime() <= rows.maxTime()))
+        .anyMatch(rows -> keys.stream().anyMatch(rows.keys()::overlaps));
   }
 
   @Override

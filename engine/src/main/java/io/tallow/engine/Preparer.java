@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.model.scan.Correction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -235,9 +236,8 @@ final class Preparer implements RegionStore.Preparation {
         request.id(),
         request.table().id(),
         Corrections.namesOf(manifest.objects().stream()),
-        masks,
-        List.of());
-  }
+        masks, List.of(), request.correction() instanceof Correction.Listed listed && listed.isWrite());
+}
 
   @Override
   public boolean isComplete() {

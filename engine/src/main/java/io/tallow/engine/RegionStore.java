@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.engine.object.Section;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
@@ -131,7 +132,10 @@ public interface RegionStore {
   /** Returns the id of the correction that is staged, if there is one. */
   OptionalLong stagedCorrection();
 
-  /** Whether the staged correction came with another table's objects, and so never takes effect. */
+  /** Whether a staged correction stores a plain INSERT that the scan might show. */
+boolean hasStagedWriteIn(TableSchema schema, ScanPlan plan);
+
+/** Whether the staged correction came with another table's objects, and so never takes effect. */
   boolean hasForeignStage(TableSchema schema);
 
   /** Tells whether it should compact before another correction, to free the memory of masks. */

@@ -52,8 +52,10 @@ final class CorrectedSnapshotsTest extends SqlStage {
         "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS hour, farm, sum(mark) AS n FROM t GROUP BY 1, 2");
     var answer =
         client.sql(DATABASE, "UPDATE t SET mark = 1 FROM " + LATEST + " AND time = latest");
-    for (int turn = 1; turn <= 300 && !answer.isDone(); turn++) {
-      run(rowsAt(turn), rowsAt(turn - 1));
+    for (int turn = 1; turn <= 3000 && !answer.isDone(); turn++) {
+      for (int time : List.of(turn, Math.max(0, turn - 40))) {
+        stage.await(client.write(DATABASE, "t,farm=f" + turn % 40 + " mark=0i " + time));
+      }
     }
     assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
     assertThat(count("t, " + LATEST + " AND time < latest AND mark = 1")).isZero();
@@ -153,11 +155,7 @@ final class CorrectedSnapshotsTest extends SqlStage {
     assertThat(count("t WHERE mark = 1")).isEqualTo(2);
   }
 
-  private static String rowsAt(int second) {
-    return IntStream.range(0, 40)
-        .mapToObj(farm -> "(to_timestamp(%d), 'f%d', 0)".formatted(second, farm))
-        .collect(Collectors.joining(", ", "INSERT INTO t (time, farm, mark) VALUES ", ""));
-  }
+  
 
   /** Runs some writes after a statement has read its rows, and before they are staged. */
   private void overtake(String statement, String... writes) {

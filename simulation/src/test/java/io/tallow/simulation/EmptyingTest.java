@@ -62,7 +62,7 @@ final class EmptyingTest extends SqlStage {
   }
 
   @Test
-  void fullDisksEndTheHoldBeforeAQueryFails() {
+  void itNeedsNoRoomOnTheDisks() {
     var lines = new StringBuilder();
     while (written < 5000) {
       lines.append("t,k=k%d v=1i %<d\n".formatted(++written));
@@ -75,8 +75,9 @@ final class EmptyingTest extends SqlStage {
       var query = client.sql(DATABASE, "SELECT count(*) FROM t", "q", () -> completedFuture(null));
       assertThat(stage.await(query).error()).isEmpty();
     }
-    assertThat(stage.await(deletion).error()).contains("too full", "TRUNCATE");
-    assertThat(count("t")).isEqualTo(written);
+    assertThat(stage.await(deletion).error()).isEmpty();
+assertThat(reported()).isEqualTo(written);
+assertThat(count("t")).isZero();
   }
 
   private boolean isHeld() {

@@ -1,5 +1,8 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tallow.wire.Role;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +28,11 @@ final class HiddenRowsTest extends SqlStage {
           """
           DELETE FROM t WHERE k = 'a'                                      | false | 0
           DELETE FROM t WHERE n > 10                                       | true  | 10
+          DELETE FROM t WHERE k IN (SELECT k FROM t WHERE n = 1)           | true  | 0
+          DELETE FROM t WHERE n IN (SELECT n FROM t WHERE n > 10)          | true  | 10
+          DELETE FROM t WHERE time IN (SELECT time FROM t WHERE n > 10)    | true  | 10
+          DELETE FROM t USING t u WHERE u.time = t.time AND u.n > 10       | false | 10
+          WITH w AS (SELECT n FROM t) UPDATE t SET n = n - (SELECT max(n) FROM w) WHERE n IN (SELECT n FROM w) | false | 100
           DELETE FROM t WHERE n > 10 RETURNING n                           | false | 10
           UPDATE t SET n = 0                                               | false | 100
           UPDATE t SET n = 0 WHERE n > 10                                  | true  | 100
@@ -50,6 +58,25 @@ final class HiddenRowsTest extends SqlStage {
         "WITH w AS (SELECT n FROM t) DELETE FROM t WHERE n > (SELECT max(n) FROM w) AND n > (SELECT min(n) FROM w)");
     run(RESTORE);
     assertThat(count("t")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " RETURNING n"})
+  void visibleRowsAreJudgedByVisibleOnes(String returning) {
+    run(SHORTEN, "UPDATE t SET n = (SELECT count(*) FROM t)" + returning, RESTORE);
+    assertThat(rows("SELECT n, count(*) FROM t GROUP BY 1 ORDER BY 1")).hasToString("[[30, 30], [100, 70]]");
+  }
+
+  @Test
+  void aRowThatHasExpiredFailsNoUpdateAfterARestart() {
+    
+    run(tableWithTtl("1 day").replace("TABLE t", "TABLE u"),
+        "INSERT INTO u VALUES (now() - INTERVAL '86395 seconds', 'a', 0), (now(), 'a', 5)",
+        "UPDATE u SET n = n");
+    stage.cluster.machines(Role.STORAGE).forEach(node -> stage.killForAWhile(node, Duration.ofSeconds(1)));
+    stage.world.runFor(Duration.ofSeconds(10));
+    run("UPDATE u SET n = 100 / n");
+    assertThat(rows("SELECT n FROM u")).hasToString("[[20]]");
   }
 
   @Test

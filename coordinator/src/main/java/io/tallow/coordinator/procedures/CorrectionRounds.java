@@ -1,5 +1,7 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.model.scan.Correction;
+import io.tallow.wire.Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.state.Change;
@@ -52,6 +54,7 @@ final class CorrectionRounds {
 
   private final Set<Long> owners = new HashSet<>();
   private int roundsWithLosses;
+private boolean onlyCounts;
   private long rows;
 
   CorrectionRounds(Context context, CorrectRows.Job job) {
@@ -91,12 +94,21 @@ final class CorrectionRounds {
 
     return round(
         left,
-        target -> new RegionRequest.PrepareCorrection(target, job.id(), database, correction),
+        target -> new RegionRequest.PrepareCorrection(target, job.id(), database, correction, onlyCounts),
         this::count,
         () ->
             left().isEmpty()
                 ? then.apply(rows)
                 : between.apply(() -> prepare(database, correction, between, then)));
+  }
+
+  /** Counts the rows of a held table. An owner of 0.5.0 stages their deletion to do so. */
+  Outcome<Task, Change> countRows(
+      String database,
+      Function<Supplier<Outcome<Task, Change>>, Outcome<Task, Change>> between,
+      LongFunction<Outcome<Task, Change>> then) {
+    onlyCounts = true;
+    return prepare(database, Codec.encode(Correction.deletingAll()), between, then);
   }
 
   private boolean count(RegionRequest.Prepared reply) {

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A DELETE without a condition. It runs the steps of a TRUNCATE, so that UNDROP can undo it, but
  * commits only while its client waits (S20).
  *
- * <p>Just before the commit it holds the table, as a block does (S19), and counts the rows. Owners
- * count by staging a deletion of them all, which is then discarded.
+ * <p>Just before the commit it holds the table, as a block does (S19), and counts the rows.
  *
  * @param rows the gateway's earlier count, until the rows have been counted under the hold
  */
@@ -38,7 +37,7 @@ record EmptyTable(
     implements Task {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
 
-  /** Flushed rows can be counted on full disks, but a flush would wait for room. */
+  /** An owner of 0.5.0 flushes before it counts, and would wait for room. */
   private static final Duration LONGEST_HOLD_ON_FULL_DISKS = Duration.ofSeconds(1);
 
   /** The deletion that counts the rows, and the wall time at which the table was held for it. */
@@ -104,9 +103,9 @@ record EmptyTable(
                 held.counting().regions(context),
                 () ->
                     new CorrectionRounds(context, held.counting())
-                        .prepare(
+                        .countRows(
                             job().block().database(),
-                            Codec.encode(Correction.deletingAll()),
+                            
                             more -> whileHeld(context, held, more),
                             finish)));
   }

@@ -34,11 +34,12 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
    * @param read the objects that the region had when the correction began. It takes its place after
    *     their runs, so they are not compacted meanwhile.
    * @param rows the objects that hold the new values
+   * @param isWrite see {@code Correction.Listed}. It is stored last, where 0.5.0 does not look.
    */
   public record Staged(
-      long id, long tableId, Set<ObjectName> read, List<Applied> masks, List<StoredObject> rows) {
+      long id, long tableId, Set<ObjectName> read, List<Applied> masks, List<StoredObject> rows, boolean isWrite) {
     public Staged withRows(List<StoredObject> others) {
-      return new Staged(id, tableId, read, masks, others);
+      return new Staged(id, tableId, read, masks, others, isWrite);
     }
 
     /** Returns at least the times at which it changes rows. */
@@ -97,6 +98,9 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
       writeNames(staged.read, sink);
       writeMasks(staged.masks, sink);
       Manifest.write(staged.rows, sink);
+if (staged.isWrite) {
+sink.putByte(1);
+}
     }
     return sink.toArray();
   }
@@ -116,7 +120,7 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
                 source.getLong(),
                 readNames(source),
                 readMasks(source),
-                Manifest.read(source, folder, cache)));
+                Manifest.read(source, folder, cache), source.position() < section.length));
   }
 
   private static void writeMasks(List<Applied> masks, ByteSink sink) {

@@ -168,7 +168,7 @@ public final class NetRows {
             .map(field -> new Expression.Column(field.id(), ValueType.of(field)))
             .toList();
     return new Correction.Listed(
-        tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired, null);
+        tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired, null, false);
   }
 
   private List<Column> committedColumns(ColumnRole role) {

@@ -130,30 +130,33 @@ public sealed interface Correction {
    * @param assigned the fields that it sets
    * @param expired the conditions of deletes by tags and time that reach back beyond the table's
    *     TTL. No list of live rows can name the buckets that they take from its rollups.
+   * @param isWrite whether it stores a plain INSERT, which must not appear after its error (S9)
    */
-  record Listed(
+ record Listed(
       List<Integer> tagIds,
       List<Expression.Column> compared,
       List<Expression.Column> assigned,
       List<Edit> edits,
       List<Where> expired,
-      @Since(value = 5, hint = true) @Nullable Basis basis)
-      implements Correction {
-    public Listed(
+      @Since(value = 5, hint = true) @Nullable Basis basis, @Since(value = 5, hint = true) boolean isWrite) implements Correction { public Listed(
         List<Integer> tagIds,
         List<Expression.Column> compared,
         List<Expression.Column> assigned,
         List<Edit> edits) {
-      this(tagIds, compared, assigned, edits, List.of(), null);
+      this(tagIds, compared, assigned, edits, List.of(), null, false);
     }
 
     public Listed withExpired(List<Where> deletes) {
-      return new Listed(tagIds, compared, assigned, edits, deletes, basis);
-    }
+      return new Listed(tagIds, compared, assigned, edits, deletes, basis, isWrite);
+}
+
+public Listed asWrite() {
+return new Listed(tagIds, compared, assigned, edits, expired, basis, true);
+}
 
     @Override
     public Listed basedOn(Basis snapshot) {
-      return new Listed(tagIds, compared, assigned, edits, expired, snapshot);
+      return new Listed(tagIds, compared, assigned, edits, expired, snapshot, isWrite);
     }
 
     @Override

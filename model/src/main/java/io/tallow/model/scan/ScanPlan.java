@@ -289,6 +289,12 @@ public record ScanPlan(
         table, minTime, maxTime, tagFilters, seriesFilter, rowFilter, other, resume);
   }
 
+  /** Gives the number of a table's rows. */
+  public static ScanPlan counting(TableSchema table) {
+    var count = new Groups(List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
+    return of(table, Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null, count);
+  }
+
   public ScanPlan ofSeries(List<TagFilter> tags, @Nullable Expression filter) {
     return new ScanPlan(table, minTime, maxTime, tags, filter, rowFilter, output, resume);
   }

@@ -54,6 +54,12 @@ public record BoundUpdate(
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
+    return bind(context, tables, ids, update, false);
+  }
+
+  /** With {@code readsHiddenRows}, its subqueries and joins also read what a shorter TTL hides. */
+  public static BoundUpdate bind(
+      Context context, Tables tables, ColumnIds ids, Modification.Update update, boolean readsHiddenRows) {
     TableSchema table = tables.stored(update.table(), Backend.Access.ADMIN);
     List<Column> assigned = assignedBy(table, update.assignments(), !table.hasTime());
     Relation found = QueryBinder.bind(context, tables, ids, queryOf(update));
@@ -88,9 +94,13 @@ public record BoundUpdate(
     List<String> names = found.names().subList(first, found.names().size());
     var subqueries =
         new EarlySubqueries(new Scope(context, tables, ids, null, Relation.oneRow(), null));
+    Node rows =
+        readsHiddenRows
+            ? Nodes.upwards(found.node(), node -> node instanceof Node.Table other && !other.equals(source) ? withHiddenRows(other) : node)
+            : found.node();
     Projection plain =
         subqueries.putInto(
-            new OrderedLimits(new Projection(found.node(), Expressions.concat(values, returned)))
+            new OrderedLimits(new Projection(rows, Expressions.concat(values, returned)))
                 .added());
     List<Expression> all = plain.outputs();
     return new BoundUpdate(
@@ -104,6 +114,17 @@ public record BoundUpdate(
         ComparedTimes.in(found.node(), source),
         otherReadsIn(found.node(), source),
         !table.allRollups().isEmpty() && new ExpiringSubqueries(found.node()).mayChooseByAbsence());
+  }
+
+  private static Node withHiddenRows(Node.Table table) {
+    return table.schema().ttlCut() == null
+        ? table
+        : new Node.Table(table.schema().withHiddenRows(), table.regions(), table.firstId());
+  }
+
+  /** Rows that a shorter TTL hides are changed too, since they can come back. */
+  public Node restorableRows() {
+    return Nodes.upwards(rows, node -> node.equals(source) ? withHiddenRows(source) : node);
   }
 
   private static List<TableSchema> otherReadsIn(Node rows, Node.Table source) {

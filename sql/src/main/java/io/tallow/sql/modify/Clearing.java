@@ -232,7 +232,7 @@ final class Clearing {
                     session
                         .backend()
                         .rowChanges()
-                        .correct(target, Edits.of(latest, read, fields, edits), null)));
+                        .correct(target, Edits.of(latest, read, fields, edits).asWrite(), null)));
   }
 
   private Correction.Edit edit(RowKey key, List<Column> read, @Nullable List<Constant> before) {

@@ -32,13 +32,13 @@ record StagedRule(Correction.ByRule staged, Updates later) {
       return completedFuture(false);
     }
     TableSchema table = later.bound().table();
-    Expression chosen = conditionOf(staged.where(), table);
+    Expression chosen = Rules.conditionOf(staged.where(), table);
     return later
         .context()
         .session()
         .backend()
         .compute(() ->
-            Expressions.conjuncts(conditionOf(now.where(), table)).stream()
+            Expressions.conjuncts(Rules.conditionOf(now.where(), table)).stream()
                 .filter(part -> !Implication.holds(chosen, part))
                 .toList())
         .thenCompose(doubts -> {
@@ -82,26 +82,5 @@ record StagedRule(Correction.ByRule staged, Updates later) {
         : value.mapChildren(this::overRows);
   }
 
-  /** Columns are named by their ids in the table. */
-  private static Expression conditionOf(Correction.Where where, TableSchema table) {
-    List<Expression> all = new ArrayList<>();
-    for (ScanPlan.TagFilter filter : where.tagFilters()) {
-      all.add(
-          Expressions.in(
-              new Expression.Column(filter.columnId(), ValueType.TEXT),
-              filter.values().stream().sorted().map(Constant::of).toList()));
-    }
-    if (table.hasTime()) {
-      var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
-      all.add(
-          Expressions.test(
-              Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), where.minTime())));
-      all.add(
-          Expressions.test(
-              Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), where.maxTime())));
-    }
-    Stream.ofNullable(where.seriesFilter()).forEach(all::add);
-    Stream.ofNullable(where.rowFilter()).forEach(all::add);
-    return requireNonNullElse(Expressions.all(all), Constant.TRUE);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.tallow.sql.modify;
 
+import io.tallow.sql.plan.Expressions;
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out the effect of an UPDATE or a DELETE. If its query needs only one row of the table at a
  * time, the regions get it as a rule. Otherwise the gateway runs the query, and lists the changes.
+ *
+ * @param ofHiddenRows the statement as it judges the rows that a shorter TTL hides, if that differs.
+ *     Its subqueries must see such rows too, or they would all lack their partners.
  */
 record Updates(
     Context context,
@@ -46,14 +51,27 @@ record Updates(
     Tables tables,
     ColumnIds ids,
     Modification.Update update,
-    BoundUpdate bound)
-    implements Reading {
+    BoundUpdate bound, @Nullable BoundUpdate ofHiddenRows) implements Reading {
 
   static Updates bind(
       Context context, SqlLimits limits, Tables tables, Modification.Update update) {
     ColumnIds ids = new ColumnIds();
+    BoundUpdate bound = BoundUpdate.bind(context, tables, ids, update);
+    Session session = context.session();
+    boolean differs =
+        hidesRows(session, bound.table()) && bound.otherReads().stream().anyMatch(other -> hidesRows(session, other));
     return new Updates(
-        context, limits, tables, ids, update, BoundUpdate.bind(context, tables, ids, update));
+        context, limits, tables, ids, update, bound, differs ? BoundUpdate.bind(context, tables, ids, update, true) : null);
+  }
+
+  private static boolean hidesRows(Session session, TableSchema table) {
+    var database = session.backend().database(table.databaseId());
+    return database != null
+        && table.settledAt(session.backend().expiryNanos(), database.options().undropWindow()).ttlCut() != null;
+  }
+
+  private long visibleFrom() {
+    return table().hiddenBefore(context.session().backend().expiryNanos());
   }
 
   CompletableFuture<Effect> effect() {
@@ -98,13 +116,10 @@ record Updates(
         && update.others() == null
         && !changesKey()
         && !context.session().defers(bound.table())) {
-      // Emptying gives the table a new version, which an open block would take for a conflict.
-      if (update.assignments().isEmpty()
-          && update.where() == null
-          && context.session().transaction().block().isEmpty()) {
+      if (update.assignments().isEmpty() && update.where() == null) {
         return lockRows().thenCompose(_ -> emptying());
       }
-      Correction rule = sparesHiddenRows() ? null : asRule();
+      Correction rule = asRule();
       if (rule != null) {
         return lockRows()
             .thenApply(_ -> Effect.withoutReturning(bound.table(), sparingBuckets(rule), 0));
@@ -180,11 +195,8 @@ record Updates(
   /** Only a leader of 0.5.0 reports this count. A later one counts again as it commits. */
   private CompletableFuture<Effect> emptying() {
     TableSchema table = bound.table();
-    var count =
-        new ScanPlan.Groups(
-            List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
-    ScanPlan all = ScanPlan.of(table, Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null, count);
-    return Edits.rowsOf(context.session(), new Plan.Scan(table, all), List.of(table))
+    
+    return Edits.rowsOf(context.session(), new Plan.Scan(table, ScanPlan.counting(table)), List.of(table))
         .thenApply(
             rows -> Effect.withoutReturning(table, null, rows.getFirst().getFirst().asLong()));
   }
@@ -198,6 +210,15 @@ record Updates(
   }
 
   @Nullable Correction asRule() {
+    Correction.ByRule visible = ruleOf(bound);
+    if (visible == null || ofHiddenRows == null) {
+      return visible;
+    }
+    Correction.ByRule hidden = ruleOf(ofHiddenRows);
+    return hidden == null ? null : Rules.joinedAt(visibleFrom(), hidden, visible, table());
+  }
+
+  private Correction.@Nullable ByRule ruleOf(BoundUpdate bound) {
     // A scan must give some column.
     Expression key = bound.valueOf(bound.table().rowKey().getLast());
     Plan plan = planOf(Stream.concat(bound.values().stream(), Stream.of(key)).toList());
@@ -207,8 +228,7 @@ record Updates(
       values.replaceAll(value -> over(project.outputs(), value));
       plan = project.input();
     }
-    if (!(plan instanceof Plan.Scan scan && scan.scan().output() instanceof ScanPlan.RawRows rows)
-        || !context.session().transaction().block().isEmpty()) {
+    if (!(plan instanceof Plan.Scan scan && scan.scan().output() instanceof ScanPlan.RawRows rows)) {
       return null;
     }
     List<Correction.Assignment> assignments = new ArrayList<>();
@@ -230,19 +250,12 @@ record Updates(
     TableSchema table = bound.table();
     List<Column> key = table.rowKey();
     List<Column> compared = fieldsNamed();
-    List<Expression> outputs = new ArrayList<>();
-    Stream.concat(key.stream(), compared.stream()).map(bound::valueOf).forEach(outputs::add);
-    int firstValue = outputs.size();
-    outputs.addAll(bound.values());
-    int firstReturned = outputs.size();
-    outputs.addAll(bound.returning().values());
-    long visibleFrom = table.hiddenBefore(context.session().backend().expiryNanos());
-    return Edits.rowsOf(
-            context.session(), planOf(new Projection(withHiddenRows(), outputs)), tables.named())
-        .thenCompose(rows -> {
-          Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+    int firstValue = key.size() + compared.size();
+    int firstReturned = firstValue + bound.values().size();
+    return readRows(Expressions.concat(key, compared))
+        .thenCompose(read -> { Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
           List<List<Constant>> returned = new ArrayList<>();
-          for (List<Constant> row : rows) {
+          for (List<Constant> row : read.rows()) {
             RowKey found = RowKey.of(key, row::get);
             List<Constant> after =
                 update.assignments().isEmpty() ? null : row.subList(firstValue, firstReturned);
@@ -250,7 +263,7 @@ record Updates(
             if (edits.putIfAbsent(
                         found, Edits.edit(table, found, row.subList(key.size(), firstValue), after))
                     == null
-                && found.time() >= visibleFrom) {
+                && found.time() >= read.visibleFrom()) {
               returned.add(row.subList(firstReturned, row.size()));
             }
           }
@@ -268,30 +281,30 @@ record Updates(
         });
   }
 
-  /** They would be judged by a subquery that cannot see their like. A rule cannot spare them. */
-  private boolean sparesHiddenRows() {
-    if (bound.otherReads().stream().allMatch(other -> other.ttlCut() == null)) {
-      return false;
+  private record Read(List<List<Constant>> rows, long visibleFrom) {}
+
+  /** Each row has some stored columns, then its new values, and then those of RETURNING. */
+  private CompletableFuture<Read> readRows(List<Column> stored) {
+    long visibleAtFirst = visibleFrom();
+    CompletableFuture<List<List<Constant>>> judgedByVisible = readRows(bound, stored);
+    BoundUpdate other = ofHiddenRows;
+    if (other == null) {
+      return judgedByVisible.thenApply(rows -> new Read(rows, visibleAtFirst));
     }
-    Session session = context.session();
-    var database = session.backend().database(bound.table().databaseId());
-    return database == null
-        || bound
-                .table()
-                .settledAt(session.backend().expiryNanos(), database.options().undropWindow())
-                .ttlCut()
-            != null;
+    return judgedByVisible.thenCompose(late ->
+        readRows(other, stored).thenApply(early -> {
+          // Taken last, since a row that expired meanwhile may have been missed by a subquery.
+          long from = visibleFrom();
+          Predicate<List<Constant>> isVisible = row -> RowKey.of(table().rowKey(), row::get).time() >= from;
+          return new Read(Stream.concat(early.stream().filter(isVisible.negate()), late.stream().filter(isVisible)).toList(), from);
+        }));
   }
 
-  /** Rows that a shorter TTL hides are changed too, since they can come back. */
-  private Node withHiddenRows() {
-    Node.Table source = bound.source();
-    if (source.schema().ttlCut() == null || sparesHiddenRows()) {
-      return bound.rows();
-    }
-    Node whole =
-        new Node.Table(source.schema().withHiddenRows(), source.regions(), source.firstId());
-    return Nodes.upwards(bound.rows(), node -> node.equals(source) ? whole : node);
+  private CompletableFuture<List<List<Constant>>> readRows(BoundUpdate query, List<Column> stored) {
+    List<Expression> outputs = new ArrayList<>(stored.stream().map(query::valueOf).toList());
+    outputs.addAll(query.values());
+    outputs.addAll(query.returning().values());
+    return Edits.rowsOf(context.session(), planOf(new Projection(query.restorableRows(), outputs)), tables.named());
   }
 
   private List<Column> fieldsNamed() {

@@ -183,8 +183,8 @@ public final class Scans {
       int[] fields = services.engine().fieldsOf(request.plan());
       for (int i = 0; i < request.targets().size(); i++) {
         Region region = regions.serving(request.targets().get(i));
-        if (region == null) {
-          stopWork();
+        // Its client may have had an error already, so no query may miss a staged write (S9).
+if (region == null || region.store().hasStagedWriteIn(region.schema(), request.plan())) { stopWork();
           answer(refusal(Outcome.NOT_SERVING));
           return;
         }

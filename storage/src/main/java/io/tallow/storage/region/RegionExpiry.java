@@ -41,6 +41,11 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
     return restorableAt(settled).oldestLiveTime(nowNanos);
   }
 
+  /** The same, without the rows that only a leap before the start could have hidden. */
+  public long surelyRestorableFrom(long nowNanos) {
+    return restorableAt(clock.settledNanos(window(), false)).oldestLiveTime(nowNanos);
+  }
+
   /** Returns the schema with the TTLs by which rewrites delete, at {@link #rewriteTime}. */
   public TableSchema keptSchema() {
     long deletable = clock.deletableNanos(region.schema().databaseId());

@@ -1,5 +1,12 @@
 package io.tallow.storage.upkeep;
 
+import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.expression.Vector;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import io.tallow.model.scan.ScanResults;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -126,6 +133,15 @@ public final class Corrector {
         .thenCompose(committed -> committed ? shedMasks(region) : completedFuture(Done.DONE));
   }
 
+  /** Queries wait for a staged write, so one that a rollback has left behind must go soon. */
+  private void discardIfAbandoned(Region region, long id) {
+    services.loop().schedule(LONGEST_WAIT, () -> {
+      if (region.state() == RegionState.SERVING && region.store().stagedCorrection().equals(OptionalLong.of(id))) {
+        var _ = housekeeper.rewriterOf(region).compactUnlessHeld().thenRun(() -> discardIfAbandoned(region, id));
+      }
+    });
+  }
+
   private Work workOn(Region region, long id) {
     Work earlier = latest.get(region);
     if (earlier != null && earlier.id >= id) {
@@ -219,40 +235,86 @@ public final class Corrector {
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
         housekeeper.rewriterOf(region).hurry();
-        CompletableFuture<Correction> correction =
-            CompletableFuture.supplyAsync(
-                () -> Codec.decode(request.correction(), Correction.class),
-                services.workers().of(job));
-        // A write that failed for its client may still wait in the log, and counts as earlier (S9).
-        prepared =
-            idle.thenCompose(_ -> shedMasks(region))
-                .thenCompose(_ -> services.loop().adopt(correction))
-                .thenAccept(decoded -> {
-                  region.deletions().preparationBegan(id, decoded);
-                  reader = decoded;
-                  readerBytes = (long) DECODED_GROWTH * request.correction().length;
-                })
-                .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
-                .thenCompose(
-                    _ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
-                .thenCompose(_ -> rewrite(region, () -> open(request, correction.join(), job)))
-                .thenCompose(_ -> stageAll(requireNonNull(preparation)))
+        
+        prepared = idle.thenCompose(_ -> request.onlyCounts() ? count(job) : stage(request, job))
                 .whenComplete((_, _) -> {
                   job.close();
                   region.deletions().preparationEnded(id);
-                  if (preparation != null) {
-                    preparation.close();
-                    preparation = null;
-                  }
+                  closePreparation();
                 });
         idle = prepared.handle((_, _) -> Done.DONE);
       }
       return prepared;
     }
 
+    private void closePreparation() {
+      if (preparation != null) {
+        preparation.close();
+        preparation = null;
+      }
+    }
+
+    private CompletableFuture<Long> count(Job job) {
+      ScanPlan plan =
+          new RegionExpiry(region, services.clock())
+              .limit(ScanPlan.counting(region.schema()), services.clock().agreedNanos())
+              .withoutSeriesOfLostTags(region.schema());
+      RegionStore.Snapshot rows = region.store().pin();
+      return services
+          .loop()
+          .adopt(services.engine().scan(plan, List.of(rows), services.workers().of(job), job.memory()))
+          .thenApply(found -> ((Vector.Longs) ScanResults.finish(plan, List.of(found)).columns().getFirst()).values()[0])
+          .whenComplete((_, _) -> rows.close());
+    }
+
+    private CompletableFuture<Long> stage(RegionRequest.PrepareCorrection request, Job job) {
+      CompletableFuture<Correction> correction =
+          CompletableFuture.supplyAsync(
+              () -> Codec.decode(request.correction(), Correction.class), services.workers().of(job));
+      // A write that failed for its client may still wait in the log, and counts as earlier (S9).
+      return shedMasks(region)
+          .thenCompose(_ -> services.loop().adopt(correction))
+          .thenAccept(decoded -> {
+            region.deletions().preparationBegan(id, decoded);
+            
+reader = decoded;
+            readerBytes = (long) DECODED_GROWTH * request.correction().length;
+          })
+          .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
+          .thenCompose(_ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
+          .thenCompose(_ -> stageRestorable(correction.join(), job))
+ .thenApply(rows -> {
+   if (correction.join() instanceof Correction.Listed listed && listed.isWrite()) {
+     discardIfAbandoned(region, id);
+   }
+   return rows;
+ });
+    }
+
+    /**
+     * After a start, even rows that have most likely just expired count as restorable. They are
+     * corrected if they can be, but must not fail a statement whose client cannot see them.
+     */
+    private CompletableFuture<Long> stageRestorable(Correction correction, Job job) {
+      var expiry = new RegionExpiry(region, services.clock());
+      return stageFrom(expiry::restorableFrom, correction, job)
+          .exceptionallyCompose(failure -> {
+            long now = services.clock().agreedNanos();
+            long reached = Math.max(expiry.restorableFrom(now), region.store().oldestStoredTime());
+            return !TallowException.of(failure).code().isTemporary() && reached < expiry.surelyRestorableFrom(now)
+                ? stageFrom(expiry::surelyRestorableFrom, correction, job)
+                : failedFuture(failure);
+          });
+    }
+
+    private CompletableFuture<Long> stageFrom(LongUnaryOperator restorableFrom, Correction correction, Job job) {
+      closePreparation();
+      return rewrite(region, () -> open(restorableFrom, correction, job))
+          .thenCompose(_ -> stageAll(requireNonNull(preparation)));
+    }
+
     /** Takes a rewrite's turn only so that no compaction is under way, and starts none. */
-    private RegionStore.@Nullable Rewrite open(
-        RegionRequest.PrepareCorrection request, Correction correction, Job job) {
+    private RegionStore.@Nullable Rewrite open(LongUnaryOperator restorableFrom, Correction correction, Job job) {
       long now = services.clock().agreedNanos();
       long snapshot = correction.basis() == null ? 0 : correction.basis().snapshot();
       preparation =
@@ -265,9 +327,9 @@ public final class Corrector {
                       snapshot == 0 ? null : region.snapshots().require(snapshot),
                       region.schema(),
                       now,
-                      new RegionExpiry(region, services.clock()).restorableFrom(now),
+                      restorableFrom.applyAsLong(now),
                       services.workers().of(job),
-                      () -> services.engine().scanMemory().open(request.tenant())));
+                      () -> services.engine().scanMemory().open(job.tenant())));
       return null;
     }
 

@@ -1,0 +1,73 @@
+package io.tallow.sql.modify;
+
+import io.tallow.model.scan.Correction;
+import java.util.ArrayList;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.model.scan.ScanPlan;
+import java.util.List;
+import java.util.stream.Stream;
+import io.tallow.model.expression.ValueType;
+import static java.util.Objects.requireNonNullElse;
+import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+/** Works on the conditions of corrections that their regions evaluate. */
+final class Rules {
+  private Rules() {}
+
+  /** Columns are named by their ids in the table. */
+  static Expression conditionOf(Correction.Where where, TableSchema table) {
+    List<Expression> all = new ArrayList<>();
+    for (ScanPlan.TagFilter filter : where.tagFilters()) {
+      all.add(
+          Expressions.in(
+              new Expression.Column(filter.columnId(), ValueType.TEXT),
+              filter.values().stream().sorted().map(Constant::of).toList()));
+    }
+    if (table.hasTime()) {
+      var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
+      all.add(
+          Expressions.test(
+              Operation.GREATER_OR_EQUAL, time, Constant.of(time.type(), where.minTime())));
+      all.add(
+          Expressions.test(
+              Operation.LESS_OR_EQUAL, time, Constant.of(time.type(), where.maxTime())));
+    }
+    Stream.ofNullable(where.seriesFilter()).forEach(all::add);
+    Stream.ofNullable(where.rowFilter()).forEach(all::add);
+    return requireNonNullElse(Expressions.all(all), Constant.TRUE);
+  }
+
+  /** A rule that acts as one rule before a time, and as another from then on. */
+  static Correction.ByRule joinedAt(long time, Correction.ByRule early, Correction.ByRule late, TableSchema table) {
+    if (early.equals(late)) {
+      return late;
+    }
+    var column = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
+    Expression isEarly = Expressions.test(Operation.LESS, column, Constant.of(column.type(), time));
+    List<Correction.Assignment> assignments = new ArrayList<>();
+    for (Correction.Assignment each : late.assignments()) {
+      Expression earlyValue = early.assignments().get(assignments.size()).value();
+      assignments.add(
+          new Correction.Assignment(
+              each.columnId(),
+              Expression.Call.of(Operation.CASE, earlyValue.type(), isEarly, earlyValue, each.value())));
+    }
+    Correction.Where first = within(early.where(), Long.MIN_VALUE, time - 1);
+    Correction.Where second = within(late.where(), time, Long.MAX_VALUE);
+    return new Correction.ByRule(
+        new Correction.Where(
+            Math.min(first.minTime(), second.minTime()),
+            Math.max(first.maxTime(), second.maxTime()),
+            List.of(),
+            null,
+            Expressions.test(Operation.OR, conditionOf(first, table), conditionOf(second, table))),
+        assignments);
+  }
+
+  private static Correction.Where within(Correction.Where where, long minTime, long maxTime) {
+    return new Correction.Where(
+        Math.max(minTime, where.minTime()), Math.min(maxTime, where.maxTime()), where.tagFilters(), where.seriesFilter(), where.rowFilter());
+  }
+}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """During an upgrade, a new gateway's large DELETE with a slow subquery is rolled back again and again,
-if a collector writes to its table. --control has a leader of the new release."""
+if a collector writes to its table, and leader and owner both run 0.5.0. --control has the new release."""
 
 import threading
 import time

@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.model.scan.ScanPlan;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,6 +27,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.FieldKind;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -170,12 +170,8 @@ final class ColumnarRegion implements RegionStore {
   public KeptSnapshot keep(Reservation account) {
     var laterWrites = new Memtable(resources.nanoClock().getAsLong(), new PagePool(0));
     keptSnapshots.add(
-        new RecordingSnapshot(
-            pin(account),
-            account,
-            laterWrites,
-            stagedCorrection().isPresent(),
-            keptSnapshots::remove));
+        new RecordingSnapshot(pin(account), account, laterWrites, keptSnapshots::remove));
+
     return keptSnapshots.getLast();
   }
 
@@ -534,7 +530,9 @@ final class ColumnarRegion implements RegionStore {
     // The times of a rollup's scan are those at which its buckets begin.
     return staged.rows().stream()
         .map(StoredObject::extent)
-        .filter(rows -> plan.table().rollup() != null || (rows.minTime() <= plan.maxTime() && plan.minTime() <= rows.maxTime()))
+        .filter(rows ->
+            plan.table().rollup() != null
+                || (rows.minTime() <= plan.maxTime() && plan.minTime() <= rows.maxTime()))
         .anyMatch(rows -> keys.stream().anyMatch(rows.keys()::overlaps));
   }
 

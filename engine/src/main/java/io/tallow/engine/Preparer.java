@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.model.scan.Correction;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +19,7 @@ import io.tallow.engine.series.Mask;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.memory.MemoryBudget.Reservation;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -126,7 +126,7 @@ final class Preparer implements RegionStore.Preparation {
         })
         .thenApplyAsync(
             found -> {
-              laterReaders.requireUnaffectedBy(request.correction(), found);
+              laterReaders.requireUnaffectedBy(found);
               if (!laterWrites.isEmpty()) {
                 Editor.Reader writes = reader.of(Manifest.EMPTY, laterWrites);
                 found
@@ -236,8 +236,10 @@ final class Preparer implements RegionStore.Preparation {
         request.id(),
         request.table().id(),
         Corrections.namesOf(manifest.objects().stream()),
-        masks, List.of(), request.correction() instanceof Correction.Listed listed && listed.isWrite());
-}
+        masks,
+        List.of(),
+        request.correction() instanceof Correction.Listed listed && listed.isWrite());
+  }
 
   @Override
   public boolean isComplete() {

@@ -20,7 +20,6 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   private final ViewedSnapshot rows;
   private final MemoryBudget.Reservation account;
   private final Memtable laterWrites;
-  private final boolean hadStagedCorrection;
   private final Consumer<RecordingSnapshot> whenClosed;
   private final List<Correction> readers = new ArrayList<>();
   private int users = 1;
@@ -29,12 +28,10 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
       ViewedSnapshot rows,
       MemoryBudget.Reservation account,
       Memtable laterWrites,
-      boolean hadStagedCorrection,
       Consumer<RecordingSnapshot> whenClosed) {
     this.rows = rows;
     this.account = account;
     this.laterWrites = laterWrites;
-    this.hadStagedCorrection = hadStagedCorrection;
     this.whenClosed = whenClosed;
   }
 
@@ -94,7 +91,7 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   }
 
   LaterReaders laterReaders() {
-    return new LaterReaders(List.copyOf(readers), hadStagedCorrection);
+    return new LaterReaders(List.copyOf(readers));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.engine.object.Section;
 import io.tallow.model.ObjectName;
 import io.tallow.model.ObjectPart;
@@ -8,6 +7,7 @@ import io.tallow.model.RollupProgress;
 import io.tallow.model.TableSchema;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.ScanPlan;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -133,9 +133,9 @@ public interface RegionStore {
   OptionalLong stagedCorrection();
 
   /** Whether a staged correction stores a plain INSERT that the scan might show. */
-boolean hasStagedWriteIn(TableSchema schema, ScanPlan plan);
+  boolean hasStagedWriteIn(TableSchema schema, ScanPlan plan);
 
-/** Whether the staged correction came with another table's objects, and so never takes effect. */
+  /** Whether the staged correction came with another table's objects, and so never takes effect. */
   boolean hasForeignStage(TableSchema schema);
 
   /** Tells whether it should compact before another correction, to free the memory of masks. */

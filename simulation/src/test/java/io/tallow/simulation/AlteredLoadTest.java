@@ -24,7 +24,8 @@ final class AlteredLoadTest {
           RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | true  | 503 | "Power" | []
           ADD COLUMN "power" BIGINT                               | true  | 503 | "Power" | []
           RENAME COLUMN "Power" TO old, ADD COLUMN "Power" BIGINT | false | 503 | "Power" | []
-          RENAME COLUMN "Power" TO old, ADD COLUMN wind BIGINT    | false | 200 | old     | [[817]]
+          RENAME COLUMN "Power" TO old, ADD COLUMN wind BIGINT    | false | 503 | old     | []
+          RENAME "Power" TO old, ADD kw BIGINT; UPDATE t SET kw = old | false | 503 | kw | []
           ADD COLUMN wind BIGINT                                  | true  | 200 | "Power" | [[817]]
           """)
   void itsRowsCountAsOlderThanAllChangesOrAsNewerThanAll(

@@ -77,6 +77,24 @@ final class BlockCommitTest {
   }
 
   @Test
+  void aSealedRowFailsNoBlockThatChangesNothingInItsView() {
+    run("ALTER DATABASE south SET (undrop_window = 'none')");
+    run("ALTER TABLE t SET (ttl = '1 minute')");
+    run(VIEW);
+    run("INSERT INTO t VALUES (now() - INTERVAL '55 seconds', 'a', 1), (now(), 'a', 7)");
+    stoppedAt("plan", "ALTER TABLE t ADD m BIGINT; UPDATE t SET m = n");
+    long id = stage.running("block").id();
+    for (int second = 0; second < 30; second++) {
+      write("t,farm=a n=1i");
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+    stage.hold("plan", false);
+    stage.settle();
+    assertThat(stage.ledger().result(id).failure()).isNull();
+    assertThat(run("SELECT m FROM t WHERE m IS NOT NULL")).hasToString("[[7]]");
+  }
+
+  @Test
   void aLargeBlockReachesEachOwnerInSmallRequests() {
     List<StorageRequest.Write> writes = watchBlocksWrites();
     run(

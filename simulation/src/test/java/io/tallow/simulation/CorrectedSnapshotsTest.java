@@ -3,12 +3,14 @@ package io.tallow.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,7 +157,35 @@ final class CorrectedSnapshotsTest extends SqlStage {
     assertThat(count("t WHERE mark = 1")).isEqualTo(2);
   }
 
-  
+  @Test
+  void aStatementOutlastsManyBlocksOnTheTableOfItsSubqueries() {
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    var other =
+        new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getLast());
+    stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof StorageRequest.Scan) {
+            gateway.pause();
+          }
+        });
+    var answer =
+        new TextClient(stage.world, stage.cluster, gateway)
+            .sql(
+                DATABASE,
+                "UPDATE t SET mark = (SELECT max(cap) FROM farms) - (SELECT min(cap) FROM farms)");
+    for (int cap = 1; cap <= 25 && !answer.isDone(); cap++) {
+      stage.until("it reads", () -> !gateway.isAwake() || answer.isDone());
+      var block =
+          other.sql(DATABASE, "BEGIN; INSERT INTO farms VALUES ('f0', " + cap + "); COMMIT");
+      assertThat(stage.await(block).error()).isEmpty();
+      gateway.resume();
+    }
+    stage.world.links().observeWith((_, _, _, _) -> {});
+    assertThat(stage.await(answer).error()).isEmpty();
+    assertThat(count("t WHERE mark = 75")).isEqualTo(40);
+  }
 
   /** Runs some writes after a statement has read its rows, and before they are staged. */
   private void overtake(String statement, String... writes) {

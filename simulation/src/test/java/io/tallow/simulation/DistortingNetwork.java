@@ -48,7 +48,8 @@ record DistortingNetwork(
             scan.vouched(),
             scan.use(),
             false,
-            scan.snapshot())
+            scan.snapshot(),
+            scan.cut())
         : request;
   }
 }

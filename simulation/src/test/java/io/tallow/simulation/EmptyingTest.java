@@ -76,8 +76,8 @@ final class EmptyingTest extends SqlStage {
       assertThat(stage.await(query).error()).isEmpty();
     }
     assertThat(stage.await(deletion).error()).isEmpty();
-assertThat(reported()).isEqualTo(written);
-assertThat(count("t")).isZero();
+    assertThat(reported()).isEqualTo(written);
+    assertThat(count("t")).isZero();
   }
 
   private boolean isHeld() {

@@ -439,10 +439,14 @@ final class ExpiryBoundariesTest extends SqlStage {
     stage.until("the expired rows are deleted", () -> objects.getAsLong() < before);
   }
 
-  @Test
-  void aMigrationFillsANewColumnWhileItsRowsExpire() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMigrationFillsANewColumnWhileItsRowsExpire(boolean hasView) {
+    run(tableWithTtl("30 days"));
+    if (hasView) {
+      run(viewWithTtl("none"));
+    }
     run(
-        tableWithTtl("30 days"),
         "INSERT INTO t SELECT now() - INTERVAL '30 days' + g * INTERVAL '0.2 ms', 'a', 1 FROM generate_series(4500, 8500) g");
     stage.world.runFor(Duration.ofSeconds(1));
     run("BEGIN; ALTER TABLE t ADD m BIGINT; UPDATE t SET m = n; COMMIT");

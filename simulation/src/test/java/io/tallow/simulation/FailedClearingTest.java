@@ -1,10 +1,12 @@
 package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
+
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+
 /** An INSERT whose NULL clears a value does not appear after a query has missed it. */
 final class FailedClearingTest extends SqlStage {
   @Test
@@ -25,8 +27,9 @@ final class FailedClearingTest extends SqlStage {
 
     var query = client.sql(DATABASE, "SELECT a, b FROM t WHERE time = to_timestamp(0)");
     assertThat(stage.await(query).status()).isEqualTo(503);
-    stage.hold("publish", false);
+
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::resume);
+    stage.hold("publish", false);
     assertThat(rows("SELECT a, b FROM t WHERE time = to_timestamp(0)")).hasToString("[[null, 2]]");
   }
 }

@@ -1,14 +1,14 @@
 package io.tallow.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tallow.wire.Role;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.Role;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrections and new constraints cover the rows that a shorter TTL hides and can give back. */
 final class HiddenRowsTest extends SqlStage {
@@ -64,16 +64,21 @@ final class HiddenRowsTest extends SqlStage {
   @ValueSource(strings = {"", " RETURNING n"})
   void visibleRowsAreJudgedByVisibleOnes(String returning) {
     run(SHORTEN, "UPDATE t SET n = (SELECT count(*) FROM t)" + returning, RESTORE);
-    assertThat(rows("SELECT n, count(*) FROM t GROUP BY 1 ORDER BY 1")).hasToString("[[30, 30], [100, 70]]");
+    assertThat(rows("SELECT n, count(*) FROM t GROUP BY 1 ORDER BY 1"))
+        .hasToString("[[30, 30], [100, 70]]");
   }
 
   @Test
   void aRowThatHasExpiredFailsNoUpdateAfterARestart() {
-    
-    run(tableWithTtl("1 day").replace("TABLE t", "TABLE u"),
+
+    run(
+        tableWithTtl("1 day").replace("TABLE t", "TABLE u"),
         "INSERT INTO u VALUES (now() - INTERVAL '86395 seconds', 'a', 0), (now(), 'a', 5)",
         "UPDATE u SET n = n");
-    stage.cluster.machines(Role.STORAGE).forEach(node -> stage.killForAWhile(node, Duration.ofSeconds(1)));
+    stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(node -> stage.killForAWhile(node, Duration.ofSeconds(1)));
     stage.world.runFor(Duration.ofSeconds(10));
     run("UPDATE u SET n = 100 / n");
     assertThat(rows("SELECT n FROM u")).hasToString("[[20]]");

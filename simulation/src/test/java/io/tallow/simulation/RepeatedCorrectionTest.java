@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.simulation.TextClient.Answer;
+import io.tallow.wire.CoordinatorRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,24 @@ final class RepeatedCorrectionTest extends SqlStage {
 
     assertThat(decide(load).error()).isEmpty();
     assertThat(count("archive")).isEqualTo(30000);
+  }
+
+  @Test
+  void aLoadInPiecesCountsThemAllThoughItsLastMeetsAWrite() {
+    run("CREATE TABLE archive (time TIMESTAMPTZ PRIMARY KEY, note TEXT) WITH (regions = 1)");
+    int writes = 0;
+    var load =
+        send(
+            "INSERT INTO archive SELECT to_timestamp(n), repeat('x', 3200) FROM generate_series(1, 3100) n ON CONFLICT DO NOTHING");
+    while (!load.isDone()) {
+      if (count("archive") > 2700 && writes < 60) {
+        run("INSERT INTO archive VALUES (to_timestamp(%d), 'live')".formatted(3100 - writes++));
+      }
+    }
+    assertThat(load.join().error()).isEmpty();
+    assertThat(count("archive WHERE note = 'live'")).isPositive();
+    var known = new CoordinatorRequest.CorrectRows(DATABASE, 0, "key", null, null, true);
+    assertThat(stage.await(stage.ask(known)).rows()).isBetween(3100L - writes, 3099L);
   }
 
   private String loadInPieces(String value) {

@@ -108,7 +108,12 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
    *     An owner of 0.5.0 stages the correction all the same, which needs room on the disks.
    */
   @Since(5)
-  record PrepareCorrection(StorageRequest.Target region, long id, String tenant, byte[] correction, @Since(value = 5, hint = true) boolean onlyCounts)
+  record PrepareCorrection(
+      StorageRequest.Target region,
+      long id,
+      String tenant,
+      byte[] correction,
+      @Since(value = 5, hint = true) boolean onlyCounts)
       implements RegionRequest<Prepared> {}
 
   /** With an error, asking again would not help. */

@@ -226,6 +226,8 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param gatewayConfirms the node may leave it to the gateway to confirm that it is the owner
    *     (S13)
    * @param snapshot the {@link SnapshotOrder#id} of the rows to read, or 0 for the present ones
+   * @param cut if there, a region waits until it has settled that correction, and answers
+   *     STALE_SCHEMA if it is beyond it
    */
   record Scan(
       List<Target> targets,
@@ -234,10 +236,11 @@ public sealed interface StorageRequest<R> extends Request<R> {
       boolean vouched,
       @Since(value = 3, hint = true) @Nullable ColumnUse use,
       @Since(5) boolean gatewayConfirms,
-      @Since(value = 5, hint = true) long snapshot)
+      @Since(value = 5, hint = true) long snapshot,
+      @Since(value = 5, hint = true) @Nullable CorrectionCut cut)
       implements StorageRequest<Scanned> {
     public Scan(List<Target> targets, ScanPlan plan, Caller caller, boolean vouched) {
-      this(targets, plan, caller, vouched, null, false, 0);
+      this(targets, plan, caller, vouched, null, false, 0, null);
     }
 
     @Override
@@ -258,14 +261,16 @@ public sealed interface StorageRequest<R> extends Request<R> {
    * @param result there only when every region answered DONE
    * @param unconfirmed if there, the result may be stale until this log's replicas confirm it (S13)
    * @param folded there in place of the result, if that is a page whose texts repeat
+   * @param laterCut that of a region which has refused because it is beyond the scan's
    */
   record Scanned(
       Outcome outcome,
       @Nullable ScanResult result,
       @Since(5) @Nullable OpenLog unconfirmed,
-      @Since(5) @Nullable FoldedPage folded) {
+      @Since(5) @Nullable FoldedPage folded,
+      @Since(value = 5, hint = true) @Nullable CorrectionCut laterCut) {
     public Scanned(Outcome outcome, @Nullable ScanResult result) {
-      this(outcome, result, null, null);
+      this(outcome, result, null, null, null);
     }
   }
 

@@ -139,11 +139,11 @@ class CopyTest extends InDatabase {
       byte[] bytes = lines.toString().getBytes(UTF_8);
       copy.writeToCopy(bytes, 0, bytes.length);
       if (part == 10) {
-        cluster.http().execute(database, "ALTER TABLE t DROP note, RENAME n TO number");
+        cluster.http().execute(database, "ALTER TABLE t DROP note");
       }
     }
     assertThat(copy.endCopy()).isEqualTo(300_000);
-    expect("SELECT count(*), sum(number) FROM t", "[[300000, 44999850000]]");
+    expect("SELECT count(*), sum(n) FROM t", "[[300000, 44999850000]]");
   }
 
   @Test

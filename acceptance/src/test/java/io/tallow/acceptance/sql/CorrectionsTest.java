@@ -180,7 +180,8 @@ class CorrectionsTest extends InDatabase {
   void aTransactionsOtherChangesDoNotLimitADeleteOfTelemetry() throws SQLException {
     run("CREATE TABLE sites (name TEXT PRIMARY KEY)");
     run("CREATE TABLE meter (time TIMESTAMPTZ, site TEXT, PRIMARY KEY (site, time))");
-    run("INSERT INTO meter SELECT to_timestamp(g), 's' || g / 160000 FROM generate_series(0, 160009) g");
+    run(
+        "INSERT INTO meter SELECT to_timestamp(g), 's' || g / 160000 FROM generate_series(0, 160009) g");
     run("BEGIN");
     run("INSERT INTO sites VALUES ('s2')");
     run("DELETE FROM meter WHERE site = 's0'");
@@ -189,5 +190,4 @@ class CorrectionsTest extends InDatabase {
     run("UNDROP TABLE meter");
     expect("SELECT (SELECT count(*) FROM meter), name FROM sites", "[[10, s2]]");
   }
-
 }

@@ -16,7 +16,6 @@ import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -106,20 +105,12 @@ record BlockHold(Context context, Job job) {
     long sealedBefore = reports.sealedBefore(table.schema(), regions);
     if (getsRows(table)
         && sealedBefore != Long.MIN_VALUE
-        && changesRowBefore(sealedBefore, table)) {
+        && new NetRows(table).changesRollupsBefore(sealedBefore)) {
       throw SeenTable.conflict(
           "a row for \""
               + table.schema().name()
               + "\" expired before the commit, so its materialized views could not count it");
     }
-  }
-
-  private static boolean changesRowBefore(long time, DraftTable table) {
-    return TableRows.of(table).countBefore(time) > 0
-        || new NetRows(table)
-            .correction().edits().stream()
-                .anyMatch(
-                    edit -> edit.time() < time && !Objects.equals(edit.before(), edit.after()));
   }
 
   private Outcome<Task, Change> whenRoomy(

@@ -1,7 +1,5 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.model.scan.Correction;
-import io.tallow.wire.Codec;
 import static java.util.Objects.requireNonNull;
 
 import io.tallow.coordinator.state.Change;
@@ -10,7 +8,9 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TallowException;
+import io.tallow.model.scan.Correction;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Codec;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.StorageRequest;
@@ -54,7 +54,7 @@ final class CorrectionRounds {
 
   private final Set<Long> owners = new HashSet<>();
   private int roundsWithLosses;
-private boolean onlyCounts;
+  private boolean onlyCounts;
   private long rows;
 
   CorrectionRounds(Context context, CorrectRows.Job job) {
@@ -94,7 +94,8 @@ private boolean onlyCounts;
 
     return round(
         left,
-        target -> new RegionRequest.PrepareCorrection(target, job.id(), database, correction, onlyCounts),
+        target ->
+            new RegionRequest.PrepareCorrection(target, job.id(), database, correction, onlyCounts),
         this::count,
         () ->
             left().isEmpty()

@@ -7,11 +7,9 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
-import io.tallow.model.scan.Correction;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Undo;
-import io.tallow.wire.Codec;
 import io.tallow.wire.CorrectionOrder;
 import io.tallow.wire.RegionSpec.Mark;
 import java.time.Duration;
@@ -105,7 +103,6 @@ record EmptyTable(
                     new CorrectionRounds(context, held.counting())
                         .countRows(
                             job().block().database(),
-                            
                             more -> whileHeld(context, held, more),
                             finish)));
   }

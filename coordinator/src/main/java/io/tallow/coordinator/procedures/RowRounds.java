@@ -3,6 +3,7 @@ package io.tallow.coordinator.procedures;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.TableSchema;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Address;
 import io.tallow.wire.RegionSpec;
@@ -166,11 +167,12 @@ final class RowRounds {
     return context.catalog().table(region.tableId()).schema();
   }
 
-  /** Only a block that a node of 0.5.0 let commit can have such rows. They have expired. */
+  /** They have expired. A view misses them only if a node of 0.5.0 has let their block commit. */
   private void leaveOutBefore(long sealedBefore, Region region) {
     for (Piece piece : List.copyOf(left)) {
       if (piece.regionId() == region.id()) {
-        sealedRows += piece.rows().countBefore(sealedBefore);
+        sealedRows +=
+            piece.rows().countBefore(sealedBefore, RollupQuery.columnsReadIn(tableOf(region)));
         left.remove(piece);
         piece.rows().from(sealedBefore).ifPresent(this::deal);
       }

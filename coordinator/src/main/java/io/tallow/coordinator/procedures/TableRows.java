@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -32,10 +33,13 @@ record TableRows(long tableId, byte[] batch) {
     return RowBatchReader.weightOf(batch);
   }
 
-  long countBefore(long time) {
+  /** Counts the rows from before a time that have one of some fields. */
+  long countBefore(long time, Set<Integer> fieldIds) {
     long count = 0;
+    var row = new RowBuilder();
     for (var rows = new RowBatchReader(batch); rows.next(); ) {
-      count += rows.time() < time ? 1 : 0;
+      rows.copyTo(row);
+      count += rows.time() < time && row.fieldIds().stream().anyMatch(fieldIds::contains) ? 1 : 0;
     }
     return count;
   }

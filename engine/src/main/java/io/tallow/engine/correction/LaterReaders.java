@@ -15,19 +15,16 @@ import java.util.stream.Stream;
 /**
  * The corrections and the writes that have relied on a region's rows since a snapshot. A correction
  * of that snapshot comes before them, so it must change nothing that they have read or set (S20).
- *
- * @param hadStagedCorrection whether the snapshot may show a correction in only some regions
  */
-public record LaterReaders(List<Correction> readers, boolean hadStagedCorrection) {
-  public static final LaterReaders NONE = new LaterReaders(List.of(), false);
+public record LaterReaders(List<Correction> readers) {
+  public static final LaterReaders NONE = new LaterReaders(List.of());
 
-  public void requireUnaffectedBy(Correction correction, Editor.Survey survey) {
+  public void requireUnaffectedBy(Editor.Survey survey) {
     // Rows that have only a key are added without a mask.
     boolean addsBareKeys = survey.rows() > 0 && survey.masks().isEmpty();
-    if ((hadStagedCorrection && correction.readsOwnTable())
-        || readers.stream()
-            .anyMatch(reader ->
-                addsBareKeys || survey.masks().stream().anyMatch(mask -> affects(mask, reader)))) {
+    if (readers.stream()
+        .anyMatch(reader ->
+            addsBareKeys || survey.masks().stream().anyMatch(mask -> affects(mask, reader)))) {
       throw new TallowException(
           ErrorCode.SERIALIZATION_FAILURE,
           "could not serialize access: another statement has used a row since this one read it");
@@ -50,7 +47,7 @@ public record LaterReaders(List<Correction> readers, boolean hadStagedCorrection
                       each -> fieldIds.contains(each.columnId()) || readsAny.test(each.value()));
       case Correction.Listed listed ->
           Stream.concat(listed.compared().stream(), listed.assigned().stream()).anyMatch(readsAny)
-              || listed.edits().stream().anyMatch(edit -> edit.before() == null);
+              || listed.addsRows();
     };
   }
 

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Makes the listed edits that fall into one region, if their rows are still as they were read. */
 final class ListEditor implements Editor {
@@ -56,15 +57,17 @@ final class ListEditor implements Editor {
     var assigned = new Cover.Builder();
     RowBuilder row = new RowBuilder();
     List<Correction.Edit> expired = new ArrayList<>();
+    Predicate<Correction.Edit> showsInRollups = listed.showsInRollupsOf(table);
     for (Correction.Edit edit : listed.edits()) {
       edit.start(row, listed.tagIds());
       if (!range.contains(row.key(scan.table().firstTagId()))) {
         continue;
       }
-      requireUnsealed(edit);
-      if (leavesNoTrace(edit)) {
+      // A row that has expired since it was read counts as changed first, unless a view could tell.
+      if (hasExpired(edit) && !showsInRollups.test(edit)) {
         expired.add(edit);
       } else {
+        requireUnsealed(edit);
         edits.put(new Key(ByteBuffer.wrap(row.tagSet()), edit.time()), edit);
         (edit.after() == null ? deleted : assigned).add(row.tagSet(), edit.time(), edit.time());
       }
@@ -89,10 +92,8 @@ final class ListEditor implements Editor {
         });
   }
 
-  /** A row that has expired since it was read counts as changed first. Only a view could tell. */
-  private boolean leavesNoTrace(Correction.Edit edit) {
-    return table.allRollups().isEmpty()
-        && edit.time() < (edit.before() == null ? reach.visibleFrom() : reach.from());
+  private boolean hasExpired(Correction.Edit edit) {
+    return edit.time() < (edit.before() == null ? reach.visibleFrom() : reach.from());
   }
 
   /** A statement that runs again no longer finds a row that has expired since it was read. */

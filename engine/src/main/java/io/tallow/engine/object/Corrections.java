@@ -37,7 +37,12 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
    * @param isWrite see {@code Correction.Listed}. It is stored last, where 0.5.0 does not look.
    */
   public record Staged(
-      long id, long tableId, Set<ObjectName> read, List<Applied> masks, List<StoredObject> rows, boolean isWrite) {
+      long id,
+      long tableId,
+      Set<ObjectName> read,
+      List<Applied> masks,
+      List<StoredObject> rows,
+      boolean isWrite) {
     public Staged withRows(List<StoredObject> others) {
       return new Staged(id, tableId, read, masks, others, isWrite);
     }
@@ -98,9 +103,9 @@ public record Corrections(List<Applied> masks, @Nullable Staged staged) {
       writeNames(staged.read, sink);
       writeMasks(staged.masks, sink);
       Manifest.write(staged.rows, sink);
-if (staged.isWrite) {
-sink.putByte(1);
-}
+      if (staged.isWrite) {
+        sink.putByte(1);
+      }
     }
     return sink.toArray();
   }
@@ -120,7 +125,8 @@ sink.putByte(1);
                 source.getLong(),
                 readNames(source),
                 readMasks(source),
-                Manifest.read(source, folder, cache), source.position() < section.length));
+                Manifest.read(source, folder, cache),
+                source.position() < section.length));
   }
 
   private static void writeMasks(List<Applied> masks, ByteSink sink) {

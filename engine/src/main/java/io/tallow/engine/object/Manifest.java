@@ -239,7 +239,9 @@ public final class Manifest {
       masks.add(new Corrections.Applied(new Mask(cover, List.of()), reached, nowNanos));
     }
     return staging(
-            new Corrections.Staged(0, 0, Corrections.namesOf(objects.stream()), masks, List.of(), false)).corrected(nowNanos);
+            new Corrections.Staged(
+                0, 0, Corrections.namesOf(objects.stream()), masks, List.of(), false))
+        .corrected(nowNanos);
   }
 
   static TimeSet timesOf(List<StoredObject> objects) {

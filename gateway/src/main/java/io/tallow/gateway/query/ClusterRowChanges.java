@@ -50,6 +50,11 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   }
 
   @Override
+  public void setReadsToChange(boolean reads) {
+    statement.setReadsToChange(reads);
+  }
+
+  @Override
   public CompletableFuture<Optional<RowChanges.Snapshot>> snapshot(TableSchema table) {
     return TableSnapshot.take(router, statement, table);
   }

@@ -7,6 +7,7 @@ import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.ReadContext;
+import io.tallow.gateway.routing.ReadPoint;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
@@ -76,8 +77,8 @@ final class RunningStatement {
   private final CompletableFuture<TallowException> interruption = new CompletableFuture<>();
   private final List<SpillFile> spillFiles = new ArrayList<>(0);
   private long heldBytes;
-  private long snapshot;
-  private long tableOfSnapshot;
+  private @Nullable ReadPoints readPoints;
+  private boolean readsToChange;
   private final long ownLimitNanos;
   private long limitNanos;
   private long workedNanos;
@@ -356,14 +357,19 @@ final class RunningStatement {
         loop, stepStart + Math.min(limitNanos - workedNanos, LONGEST_STEP.toNanos()));
   }
 
-  /** Has its scans of a table read a snapshot, or with 0 the present rows again. */
-  void readSnapshot(TableSchema table, long id) {
-    tableOfSnapshot = table.id();
-    snapshot = id;
+  ReadPoints readPoints() {
+    readPoints = readPoints == null ? new ReadPoints() : readPoints;
+    return readPoints;
   }
 
-  long snapshotOf(TableSchema table) {
-    return table.id() == tableOfSnapshot ? snapshot : 0;
+  /** See {@code RowChanges}. */
+  void setReadsToChange(boolean reads) {
+    readsToChange = reads;
+    readPoints().beginAttempt();
+  }
+
+  ReadPoint pointOfScan(TableSchema table, int regions) {
+    return readsToChange ? readPoints().forScanOf(table, regions) : ReadPoint.PRESENT;
   }
 
   ReadContext context(ReadContext.Observer observer) {

@@ -1,12 +1,14 @@
 package io.tallow.gateway.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.ReadContext;
+import io.tallow.gateway.routing.ReadPoint;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
@@ -20,6 +22,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.wire.CallFailure;
+import io.tallow.wire.CorrectionCut;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
@@ -45,6 +48,8 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   private TableSchema table;
   private @Nullable Deadline retrying;
   private long values;
+  private ReadPoint point = ReadPoint.PRESENT;
+  private @Nullable CorrectionCut laterCut;
 
   StatementScan(
       Backends shared,
@@ -91,13 +96,16 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   }
 
   private CompletableFuture<Optional<List<ScanResult>>> send(List<Route> regions) {
-    return router.scan(
-        table, regions, plan, use, statement.snapshotOf(table), statement.context(this));
+    point = statement.pointOfScan(table, regions.size());
+    return router.scan(table, regions, plan, use, point, statement.context(this));
   }
 
   @Override
   void goOn(Optional<List<ScanResult>> results) {
     if (results.isPresent()) {
+      if (point.cut() != null) {
+        statement.readPoints().noteRead(table);
+      }
       statement.renewPatience();
       result.complete(results.get());
     } else {
@@ -122,7 +130,10 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     } else {
       shared.statements.poisonGuard().answered(node);
     }
-    if (reply instanceof StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded)) {
+    if (reply
+        instanceof
+        StorageRequest.Scanned(_, ScanResult part, _, FoldedPage folded, CorrectionCut later)) {
+      laterCut = later == null ? laterCut : later;
       if (folded != null) {
         charge(folded.weight());
       } else if (part != null) {
@@ -149,8 +160,17 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
     } else if (retrying.hasPassed()) {
       throw new TallowException(ErrorCode.UNAVAILABLE, "the table's regions keep changing");
     }
+    CorrectionCut later = laterCut;
+    laterCut = null;
+    if (later != null) {
+      statement.readPoints().advance(table, later);
+    }
+    CompletableFuture<?> ready =
+        later != null
+            ? completedFuture(later)
+            : router.loop().sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed());
     statement
-        .await(router.loop().sleep(PAUSE_WHEN_STALE).thenCompose(_ -> router.mirror().confirmed()))
+        .await(ready)
         .thenCompose(_ -> start())
         .whenComplete((_, failure) -> {
           if (failure != null) {

@@ -106,7 +106,7 @@ final class TableSnapshot implements RowChanges.Snapshot {
 
   @Override
   public void setRead(boolean isRead) {
-    statement.readSnapshot(table, isRead ? id : 0);
+    statement.readPoints().readSnapshot(table, isRead ? id : 0);
   }
 
   @Override

@@ -18,13 +18,20 @@ import org.jspecify.annotations.Nullable;
 final class Questions {
   private Questions() {}
 
-  record Scan(ScanPlan plan, @Nullable ColumnUse use, long snapshot, ReadContext context)
+  record Scan(ScanPlan plan, @Nullable ColumnUse use, ReadPoint point, ReadContext context)
       implements ReadDelivery.Question<Scanned, ScanResult> {
     @Override
     public StorageRequest<Scanned> about(
         List<Target> targets, boolean vouched, boolean gatewayConfirms) {
       return new StorageRequest.Scan(
-          targets, plan, context.caller(), vouched, use, gatewayConfirms, snapshot);
+          targets,
+          plan,
+          context.caller(),
+          vouched,
+          use,
+          gatewayConfirms,
+          point.snapshot(),
+          point.cut());
     }
 
     @Override

@@ -198,18 +198,18 @@ public final class Router {
    */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table, List<Route> regions, ScanPlan plan, ReadContext context) {
-    return scan(table, regions, plan, null, 0, context);
+    return scan(table, regions, plan, null, ReadPoint.PRESENT, context);
   }
 
-  /** The same, but changes that spare {@code use} do not count. A snapshot of 0 is the present. */
+  /** The same, but changes that spare {@code use} do not count. */
   public CompletableFuture<Optional<List<ScanResult>>> scan(
       TableSchema table,
       List<Route> regions,
       ScanPlan plan,
       @Nullable ColumnUse use,
-      long snapshot,
+      ReadPoint point,
       ReadContext context) {
-    return read(table, regions, new Questions.Scan(plan, use, snapshot, context), context);
+    return read(table, regions, new Questions.Scan(plan, use, point, context), context);
   }
 
   /** Flushes regions, and compacts them if asked. Gives false if the table has changed. */

@@ -14,6 +14,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.RollupQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,6 +200,22 @@ public final class NetRows {
       }
     });
     return times.getMin() < time;
+  }
+
+  /** Whether one of the table's rollups would show what it does to a row from before a time. */
+  public boolean changesRollupsBefore(long time) {
+    Correction.Listed listed = correction();
+    Set<Integer> read = RollupQuery.columnsReadIn(table);
+    int timeId = table.timeColumn().id();
+    return addsRowBefore(time)
+        || listed.edits().stream()
+            .filter(edit -> edit.time() < time)
+            .anyMatch(listed.showsInRollupsOf(table))
+        || byKey.entrySet().stream()
+            .filter(row -> requireNonNull(row.getKey().get(timeId)).asLong() < time)
+            .flatMap(row -> Stream.ofNullable(row.getValue().now))
+            .flatMap(fields -> fields.keySet().stream())
+            .anyMatch(id -> id >= firstAddedId && read.contains(id));
   }
 
   /** All that the correction leaves to be written, as a row batch. */

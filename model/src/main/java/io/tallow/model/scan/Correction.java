@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a DELETE, an UPDATE or an upsert does to the rows of one table. Columns are named by id. */
@@ -51,6 +54,11 @@ public sealed interface Correction {
   default boolean readsOwnTable() {
     Basis basis = basis();
     return basis != null && basis.readsOwnTable();
+  }
+
+  default boolean addsRows() {
+    return this instanceof Listed listed
+        && listed.edits().stream().anyMatch(edit -> edit.before() == null);
   }
 
   default boolean deletesRows() {
@@ -132,13 +140,16 @@ public sealed interface Correction {
    *     TTL. No list of live rows can name the buckets that they take from its rollups.
    * @param isWrite whether it stores a plain INSERT, which must not appear after its error (S9)
    */
- record Listed(
+  record Listed(
       List<Integer> tagIds,
       List<Expression.Column> compared,
       List<Expression.Column> assigned,
       List<Edit> edits,
       List<Where> expired,
-      @Since(value = 5, hint = true) @Nullable Basis basis, @Since(value = 5, hint = true) boolean isWrite) implements Correction { public Listed(
+      @Since(value = 5, hint = true) @Nullable Basis basis,
+      @Since(value = 5, hint = true) boolean isWrite)
+      implements Correction {
+    public Listed(
         List<Integer> tagIds,
         List<Expression.Column> compared,
         List<Expression.Column> assigned,
@@ -148,11 +159,32 @@ public sealed interface Correction {
 
     public Listed withExpired(List<Where> deletes) {
       return new Listed(tagIds, compared, assigned, edits, deletes, basis, isWrite);
-}
+    }
 
-public Listed asWrite() {
-return new Listed(tagIds, compared, assigned, edits, expired, basis, true);
-}
+    /** Tells which edits one of the table's rollups would show. Others may be lost to expiry. */
+    public Predicate<Edit> showsInRollupsOf(TableSchema table) {
+      if (table.allRollups().isEmpty()) {
+        return _ -> false;
+      }
+      Set<Integer> read = RollupQuery.columnsReadIn(table);
+      int[] shown =
+          IntStream.range(0, assigned.size())
+              .filter(i -> read.contains(assigned.get(i).id()))
+              .toArray();
+      boolean hasOldValues = compared.equals(assigned);
+      return edit -> {
+        List<Expression.Constant> before = edit.before();
+        List<Expression.Constant> after = edit.after();
+        return (before == null || after == null)
+            ? !Objects.equals(before, after)
+            : IntStream.of(shown)
+                .anyMatch(i -> !hasOldValues || !before.get(i).equals(after.get(i)));
+      };
+    }
+
+    public Listed asWrite() {
+      return new Listed(tagIds, compared, assigned, edits, expired, basis, true);
+    }
 
     @Override
     public Listed basedOn(Basis snapshot) {

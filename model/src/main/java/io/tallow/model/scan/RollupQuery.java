@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,20 @@ public record RollupQuery(
 
   public static RollupQuery of(Rollup.Contents contents) {
     return DECODED.computeIfAbsent(contents.query(), RollupQuery::decode);
+  }
+
+  /** Returns the ids of the columns that any of a table's rollups reads. */
+  public static Set<Integer> columnsReadIn(TableSchema table) {
+    return table.allRollups().stream()
+        .map(rollup -> of(rollup.contents()))
+        .flatMap(query ->
+            Stream.concat(
+                Stream.ofNullable(query.filter),
+                query.aggregates.stream()
+                    .flatMap(
+                        each -> Stream.of(each.input(), each.order()).filter(Objects::nonNull))))
+        .flatMap(value -> value.columnIds().stream())
+        .collect(Collectors.toSet());
   }
 
   public static RollupQuery decode(String encoded) {

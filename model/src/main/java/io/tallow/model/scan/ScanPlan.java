@@ -291,7 +291,8 @@ public record ScanPlan(
 
   /** Gives the number of a table's rows. */
   public static ScanPlan counting(TableSchema table) {
-    var count = new Groups(List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
+    var count =
+        new Groups(List.of(), List.of(new Aggregate(Aggregate.Function.COUNT, null, null)), 1);
     return of(table, Long.MIN_VALUE, Long.MAX_VALUE, List.of(), null, null, count);
   }
 

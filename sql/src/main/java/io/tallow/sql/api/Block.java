@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,8 +147,17 @@ public final class Block {
    * new version but changes no row, so it is no conflict.
    */
   void followReopening(TableSchema before) {
+    follow(before, now -> now.onlyReopens(before));
+  }
+
+  /** Call it once the catalog shows that the block's own client has emptied a table at once. */
+  public void followEmptying(TableSchema before) {
+    follow(before, now -> now.id() == before.id() && now.version() == before.version() + 1);
+  }
+
+  private void follow(TableSchema before, Predicate<TableSchema> isNoConflict) {
     TableSchema now = isEmpty() ? null : connection.table(database(), before.name());
-    if (now != null && now.onlyReopens(before)) {
+    if (now != null && isNoConflict.test(now)) {
       seen =
           seen.stream()
               .map(each -> each.id() == now.id() ? SeenTable.of(each.name(), now) : each)

@@ -34,6 +34,12 @@ public interface RowChanges {
     void close();
   }
 
+  /**
+   * Begins or ends an attempt's reading. Meanwhile the statement's scans see no other correction
+   * half done, and can fail with SERIALIZATION_FAILURE.
+   */
+  void setReadsToChange(boolean reads);
+
   /** Gives none if one of the table's owners cannot take part just now. */
   CompletableFuture<Optional<Snapshot>> snapshot(TableSchema table);
 

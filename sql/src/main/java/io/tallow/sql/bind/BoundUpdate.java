@@ -59,7 +59,11 @@ public record BoundUpdate(
 
   /** With {@code readsHiddenRows}, its subqueries and joins also read what a shorter TTL hides. */
   public static BoundUpdate bind(
-      Context context, Tables tables, ColumnIds ids, Modification.Update update, boolean readsHiddenRows) {
+      Context context,
+      Tables tables,
+      ColumnIds ids,
+      Modification.Update update,
+      boolean readsHiddenRows) {
     TableSchema table = tables.stored(update.table(), Backend.Access.ADMIN);
     List<Column> assigned = assignedBy(table, update.assignments(), !table.hasTime());
     Relation found = QueryBinder.bind(context, tables, ids, queryOf(update));
@@ -96,12 +100,16 @@ public record BoundUpdate(
         new EarlySubqueries(new Scope(context, tables, ids, null, Relation.oneRow(), null));
     Node rows =
         readsHiddenRows
-            ? Nodes.upwards(found.node(), node -> node instanceof Node.Table other && !other.equals(source) ? withHiddenRows(other) : node)
+            ? Nodes.upwards(
+                found.node(),
+                node ->
+                    node instanceof Node.Table other && !other.equals(source)
+                        ? withHiddenRows(other)
+                        : node)
             : found.node();
     Projection plain =
         subqueries.putInto(
-            new OrderedLimits(new Projection(rows, Expressions.concat(values, returned)))
-                .added());
+            new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added());
     List<Expression> all = plain.outputs();
     return new BoundUpdate(
         table,

@@ -2,7 +2,6 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
-import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Declaration;
 import io.tallow.model.ErrorCode;
@@ -156,20 +155,16 @@ public final class Targets {
     return later.id() == table.id() && (canCountAsOlderThan(later) || bindAlikeIn(later));
   }
 
-  /**
-   * Rows that were stored before a rename follow their column, but would not outlive TRUNCATE. A
-   * column that has given its name to another may already have been copied there.
-   */
+  /** A column that was renamed may already have been copied to another, without these rows. */
   private boolean canCountAsOlderThan(TableSchema later) {
-    Map<Integer, ColumnType> types =
-        later.columns().stream().collect(Collectors.toMap(Column::id, Column::type));
-    Map<String, Integer> ids =
-        later.columns().stream().collect(Collectors.toMap(Column::name, Column::id));
+    Map<Integer, Column> byId =
+        later.columns().stream().collect(Collectors.toMap(Column::id, column -> column));
     return later.holds(table.version(), Reliance.ROWS, null)
         && columns.stream()
-            .allMatch(column ->
-                types.get(column.id()) == column.type()
-                    && ids.getOrDefault(column.name(), column.id()) == column.id());
+            .allMatch(column -> {
+              Column now = byId.get(column.id());
+              return now != null && now.type() == column.type() && now.name().equals(column.name());
+            });
   }
 
   private boolean bindAlikeIn(TableSchema later) {

@@ -34,9 +34,11 @@ public final class Replanning<T> {
 
   private final Session session;
   private final WorkOnTables<T> work;
+  private final Supplier<TallowException> givingUp;
   private int attempts;
 
-  private Replanning(Session session, WorkOnTables<T> work) {
+  private Replanning(Session session, WorkOnTables<T> work, Supplier<TallowException> givingUp) {
+    this.givingUp = givingUp;
     this.session = session;
     this.work = work;
   }
@@ -49,7 +51,13 @@ public final class Replanning<T> {
   }
 
   public static <T> CompletableFuture<T> run(Session session, WorkOnTables<T> work) {
-    return new Replanning<>(session, work).attempt();
+    return run(session, work, Replanning::tableChanged);
+  }
+
+  /** The same, with the error for tables that have changed during every one of many attempts. */
+  public static <T> CompletableFuture<T> run(
+      Session session, WorkOnTables<T> work, Supplier<TallowException> givingUp) {
+    return new Replanning<>(session, work, givingUp).attempt();
   }
 
   /** Gives an answer that needs no rows, once a region has confirmed the table's version. */
@@ -69,7 +77,7 @@ public final class Replanning<T> {
 
   private CompletableFuture<T> attempt() {
     if (++attempts > MOST_ATTEMPTS) {
-      throw tableChanged();
+      throw givingUp.get();
     }
     return start(new Tables(session))
         .exceptionallyCompose(failure -> isStale(failure) ? attempt() : failedFuture(failure));

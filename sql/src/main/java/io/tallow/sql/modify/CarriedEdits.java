@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -52,7 +53,9 @@ public record CarriedEdits(Session session, TableSchema table) {
     Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
     listed.edits().forEach(edit -> edits.put(RowKey.of(key, keyOf(edit)::get), edit));
     return committed(edits.keySet())
-        .thenCompose(found -> leaveOutExpired(edits, found.keySet()).thenApply(_ -> found))
+        .thenCompose(found ->
+            leaveOutExpired(edits, found.keySet(), listed.showsInRollupsOf(table))
+                .thenApply(_ -> found))
         .thenCompose(found ->
             lastCheck == null
                 ? CompletableFuture.completedFuture(found)
@@ -85,17 +88,22 @@ public record CarriedEdits(Session session, TableSchema table) {
         });
   }
 
-  /** A row that has expired since it was read counts as changed first. Only a view could tell. */
+  /** A row that has expired since it was read counts as changed first, unless a view could tell. */
   private CompletableFuture<?> leaveOutExpired(
-      Map<RowKey, Correction.Edit> edits, Set<RowKey> found) {
+      Map<RowKey, Correction.Edit> edits,
+      Set<RowKey> found,
+      Predicate<Correction.Edit> showsInRollups) {
     long oldestLive = table.oldestLiveTime(session.backend().expiryNanos() + OWNERS_LEAD_NANOS);
     Set<RowKey> gone = new LinkedHashSet<>();
     edits.forEach((key, edit) -> {
-      if (key.time() < oldestLive && edit.before() != null && !found.contains(key)) {
+      if (key.time() < oldestLive
+          && edit.before() != null
+          && !found.contains(key)
+          && !showsInRollups.test(edit)) {
         gone.add(key);
       }
     });
-    if (gone.isEmpty() || !table.allRollups().isEmpty()) {
+    if (gone.isEmpty()) {
       return CompletableFuture.completedFuture(this);
     }
     return Edits.existing(session, withHiddenRows(), gone)

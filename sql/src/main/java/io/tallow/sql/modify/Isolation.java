@@ -78,11 +78,16 @@ final class Isolation {
 
   private static void require(boolean hasPassed) {
     if (!hasPassed) {
-      throw new TallowException(
-              ErrorCode.SERIALIZATION_FAILURE,
-              "rows that the statement had read changed while it ran")
-          .withoutEffect();
+      throw overtaken();
     }
+  }
+
+  /** Has the statement run again, for as long as its time limit allows. */
+  static TallowException overtaken() {
+    return new TallowException(
+            ErrorCode.SERIALIZATION_FAILURE,
+            "rows that the statement had read changed while it ran")
+        .withoutEffect();
   }
 
   void close() {

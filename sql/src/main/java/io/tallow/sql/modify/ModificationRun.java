@@ -46,10 +46,21 @@ final class ModificationRun {
 
   /** The key comes first, since a repeat might by now find other rows, or no table. */
   CompletableFuture<Result> attempt() {
-    return unlessRepeat(() -> Replanning.run(session, this::bind))
+    return unlessRepeat(
+            () -> {
+              // The owners compare all that any other upsert reads.
+              if (statement instanceof Modification.Update || judgesByOtherRows()) {
+                session.backend().rowChanges().setReadsToChange(true);
+              }
+              // Other clients' blocks give the tables of its subqueries new versions all the time.
+              return Replanning.run(
+                  session,
+                  this::bind,
+                  judgesByOtherRows() ? Isolation::overtaken : Replanning::tableChanged);
+            })
         .whenComplete((_, failure) -> {
           failedAttempts += failure == null || RowLocks.isReadTooEarly(failure) ? 0 : 1;
-          endIsolation();
+          endReading();
         });
   }
 
@@ -109,6 +120,11 @@ final class ModificationRun {
     return isolation.begin(failedAttempts);
   }
 
+  private void endReading() {
+    endIsolation();
+    session.backend().rowChanges().setReadsToChange(false);
+  }
+
   private void endIsolation() {
     if (isolation != null) {
       isolation.close();
@@ -129,7 +145,8 @@ final class ModificationRun {
               };
           return () ->
               later.table().id() == table.id() ? later.confirms(staged) : completedFuture(false);
-        });
+        },
+        Isolation::overtaken);
   }
 
   private CompletableFuture<Result> finish(Reading reading, Effect found) {
@@ -142,7 +159,7 @@ final class ModificationRun {
         .thenCompose(_ -> admission.of(session, effect))
         .thenCompose(_ -> effect.carryOut(session, key))
         .thenCompose(count -> {
-          endIsolation();
+          endReading();
           return effect.afterwards().get().thenApply(_ -> resultOf(effect, count));
         });
   }

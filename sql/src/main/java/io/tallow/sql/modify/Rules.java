@@ -1,17 +1,19 @@
 package io.tallow.sql.modify;
 
-import io.tallow.model.scan.Correction;
-import java.util.ArrayList;
-import io.tallow.sql.plan.Expressions;
-import io.tallow.model.scan.ScanPlan;
-import java.util.List;
-import java.util.stream.Stream;
-import io.tallow.model.expression.ValueType;
 import static java.util.Objects.requireNonNullElse;
+
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.plan.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Works on the conditions of corrections that their regions evaluate. */
 final class Rules {
   private Rules() {}
@@ -40,7 +42,8 @@ final class Rules {
   }
 
   /** A rule that acts as one rule before a time, and as another from then on. */
-  static Correction.ByRule joinedAt(long time, Correction.ByRule early, Correction.ByRule late, TableSchema table) {
+  static Correction.ByRule joinedAt(
+      long time, Correction.ByRule early, Correction.ByRule late, TableSchema table) {
     if (early.equals(late)) {
       return late;
     }
@@ -52,7 +55,8 @@ final class Rules {
       assignments.add(
           new Correction.Assignment(
               each.columnId(),
-              Expression.Call.of(Operation.CASE, earlyValue.type(), isEarly, earlyValue, each.value())));
+              Expression.Call.of(
+                  Operation.CASE, earlyValue.type(), isEarly, earlyValue, each.value())));
     }
     Correction.Where first = within(early.where(), Long.MIN_VALUE, time - 1);
     Correction.Where second = within(late.where(), time, Long.MAX_VALUE);
@@ -68,6 +72,10 @@ final class Rules {
 
   private static Correction.Where within(Correction.Where where, long minTime, long maxTime) {
     return new Correction.Where(
-        Math.max(minTime, where.minTime()), Math.min(maxTime, where.maxTime()), where.tagFilters(), where.seriesFilter(), where.rowFilter());
+        Math.max(minTime, where.minTime()),
+        Math.min(maxTime, where.maxTime()),
+        where.tagFilters(),
+        where.seriesFilter(),
+        where.rowFilter());
   }
 }

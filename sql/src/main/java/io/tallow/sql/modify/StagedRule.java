@@ -1,6 +1,5 @@
 package io.tallow.sql.modify;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ColumnRole;
@@ -8,15 +7,12 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.bind.BoundUpdate;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -81,6 +77,4 @@ record StagedRule(Correction.ByRule staged, Updates later) {
         ? later.bound().valueOf(later.bound().table().column(column.id()))
         : value.mapChildren(this::overRows);
   }
-
-  
 }

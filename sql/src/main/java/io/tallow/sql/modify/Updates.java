@@ -1,7 +1,5 @@
 package io.tallow.sql.modify;
 
-import io.tallow.sql.plan.Expressions;
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.Column;
@@ -11,9 +9,9 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import io.tallow.sql.api.Session;
@@ -23,6 +21,7 @@ import io.tallow.sql.bind.Context;
 import io.tallow.sql.bind.RowKey;
 import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
@@ -35,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * Works out the effect of an UPDATE or a DELETE. If its query needs only one row of the table at a
  * time, the regions get it as a rule. Otherwise the gateway runs the query, and lists the changes.
  *
- * @param ofHiddenRows the statement as it judges the rows that a shorter TTL hides, if that differs.
- *     Its subqueries must see such rows too, or they would all lack their partners.
+ * @param ofHiddenRows the statement as it judges the rows that a shorter TTL hides, if that
+ *     differs. Its subqueries must see such rows too, or they would all lack their partners.
  */
 record Updates(
     Context context,
@@ -51,7 +51,9 @@ record Updates(
     Tables tables,
     ColumnIds ids,
     Modification.Update update,
-    BoundUpdate bound, @Nullable BoundUpdate ofHiddenRows) implements Reading {
+    BoundUpdate bound,
+    @Nullable BoundUpdate ofHiddenRows)
+    implements Reading {
 
   static Updates bind(
       Context context, SqlLimits limits, Tables tables, Modification.Update update) {
@@ -59,15 +61,25 @@ record Updates(
     BoundUpdate bound = BoundUpdate.bind(context, tables, ids, update);
     Session session = context.session();
     boolean differs =
-        hidesRows(session, bound.table()) && bound.otherReads().stream().anyMatch(other -> hidesRows(session, other));
+        hidesRows(session, bound.table())
+            && bound.otherReads().stream().anyMatch(other -> hidesRows(session, other));
     return new Updates(
-        context, limits, tables, ids, update, bound, differs ? BoundUpdate.bind(context, tables, ids, update, true) : null);
+        context,
+        limits,
+        tables,
+        ids,
+        update,
+        bound,
+        differs ? BoundUpdate.bind(context, tables, ids, update, true) : null);
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
     var database = session.backend().database(table.databaseId());
     return database != null
-        && table.settledAt(session.backend().expiryNanos(), database.options().undropWindow()).ttlCut() != null;
+        && table
+                .settledAt(session.backend().expiryNanos(), database.options().undropWindow())
+                .ttlCut()
+            != null;
   }
 
   private long visibleFrom() {
@@ -195,10 +207,20 @@ record Updates(
   /** Only a leader of 0.5.0 reports this count. A later one counts again as it commits. */
   private CompletableFuture<Effect> emptying() {
     TableSchema table = bound.table();
-    
-    return Edits.rowsOf(context.session(), new Plan.Scan(table, ScanPlan.counting(table)), List.of(table))
-        .thenApply(
-            rows -> Effect.withoutReturning(table, null, rows.getFirst().getFirst().asLong()));
+
+    return Edits.rowsOf(
+            context.session(), new Plan.Scan(table, ScanPlan.counting(table)), List.of(table))
+        .thenApply(rows ->
+            Effect.withoutReturning(table, null, rows.getFirst().getFirst().asLong())
+                .followedBy(this::tellBlockOfEmptying));
+  }
+
+  /** Emptying gives the table a new version, which an open block would take for a conflict. */
+  private CompletableFuture<?> tellBlockOfEmptying() {
+    Block block = context.session().transaction().block();
+    return block.isEmpty()
+        ? completedFuture(block)
+        : context.session().backend().refreshCatalog().thenRun(() -> block.followEmptying(table()));
   }
 
   private Plan planOf(List<Expression> outputs) {
@@ -218,21 +240,23 @@ record Updates(
     return hidden == null ? null : Rules.joinedAt(visibleFrom(), hidden, visible, table());
   }
 
-  private Correction.@Nullable ByRule ruleOf(BoundUpdate bound) {
+  private Correction.@Nullable ByRule ruleOf(BoundUpdate query) {
     // A scan must give some column.
-    Expression key = bound.valueOf(bound.table().rowKey().getLast());
-    Plan plan = planOf(Stream.concat(bound.values().stream(), Stream.of(key)).toList());
+    Expression key = query.valueOf(query.table().rowKey().getLast());
+    Plan plan =
+        planOf(new Projection(query.rows(), Expressions.concat(query.values(), List.of(key))));
     List<Expression> values = new ArrayList<>();
-    bound.values().forEach(value -> values.add(new Expression.Column(values.size(), value.type())));
+    query.values().forEach(value -> values.add(new Expression.Column(values.size(), value.type())));
     while (plan instanceof Plan.Project project) {
       values.replaceAll(value -> over(project.outputs(), value));
       plan = project.input();
     }
-    if (!(plan instanceof Plan.Scan scan && scan.scan().output() instanceof ScanPlan.RawRows rows)) {
+    if (!(plan instanceof Plan.Scan scan
+        && scan.scan().output() instanceof ScanPlan.RawRows rows)) {
       return null;
     }
     List<Correction.Assignment> assignments = new ArrayList<>();
-    for (Column field : bound.assigned()) {
+    for (Column field : query.assigned()) {
       assignments.add(
           new Correction.Assignment(
               field.id(), over(rows.columns(), values.get(assignments.size()))));
@@ -253,7 +277,8 @@ record Updates(
     int firstValue = key.size() + compared.size();
     int firstReturned = firstValue + bound.values().size();
     return readRows(Expressions.concat(key, compared))
-        .thenCompose(read -> { Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
+        .thenCompose(read -> {
+          Map<RowKey, Correction.Edit> edits = new LinkedHashMap<>();
           List<List<Constant>> returned = new ArrayList<>();
           for (List<Constant> row : read.rows()) {
             RowKey found = RowKey.of(key, row::get);
@@ -292,19 +317,27 @@ record Updates(
       return judgedByVisible.thenApply(rows -> new Read(rows, visibleAtFirst));
     }
     return judgedByVisible.thenCompose(late ->
-        readRows(other, stored).thenApply(early -> {
-          // Taken last, since a row that expired meanwhile may have been missed by a subquery.
-          long from = visibleFrom();
-          Predicate<List<Constant>> isVisible = row -> RowKey.of(table().rowKey(), row::get).time() >= from;
-          return new Read(Stream.concat(early.stream().filter(isVisible.negate()), late.stream().filter(isVisible)).toList(), from);
-        }));
+        readRows(other, stored)
+            .thenApply(early -> {
+              // Taken last, since a row that expired meanwhile may have been missed by a subquery.
+              long from = visibleFrom();
+              Predicate<List<Constant>> isVisible =
+                  row -> RowKey.of(table().rowKey(), row::get).time() >= from;
+              return new Read(
+                  Stream.concat(
+                          early.stream().filter(isVisible.negate()),
+                          late.stream().filter(isVisible))
+                      .toList(),
+                  from);
+            }));
   }
 
   private CompletableFuture<List<List<Constant>>> readRows(BoundUpdate query, List<Column> stored) {
     List<Expression> outputs = new ArrayList<>(stored.stream().map(query::valueOf).toList());
     outputs.addAll(query.values());
     outputs.addAll(query.returning().values());
-    return Edits.rowsOf(context.session(), planOf(new Projection(query.restorableRows(), outputs)), tables.named());
+    return Edits.rowsOf(
+        context.session(), planOf(new Projection(query.restorableRows(), outputs)), tables.named());
   }
 
   private List<Column> fieldsNamed() {

@@ -17,8 +17,10 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.storage.region.SpreadCorrections;
 import io.tallow.storage.region.VersionCheck;
 import io.tallow.wire.Caller;
+import io.tallow.wire.CorrectionCut;
 import io.tallow.wire.Done;
 import io.tallow.wire.OpenLog;
 import io.tallow.wire.StorageRequest.Outcome;
@@ -184,8 +186,15 @@ public final class Scans {
       for (int i = 0; i < request.targets().size(); i++) {
         Region region = regions.serving(request.targets().get(i));
         // Its client may have had an error already, so no query may miss a staged write (S9).
-if (region == null || region.store().hasStagedWriteIn(region.schema(), request.plan())) { stopWork();
+        if (region == null || region.store().hasStagedWriteIn(region.schema(), request.plan())) {
+          stopWork();
           answer(refusal(Outcome.NOT_SERVING));
+          return;
+        }
+        Scanned ofCut = refusalOfCut(region);
+        if (ofCut != null) {
+          stopWork();
+          answer(ofCut);
           return;
         }
         region.scanned(request.plan(), fields);
@@ -215,6 +224,25 @@ if (region == null || region.store().hasStagedWriteIn(region.schema(), request.p
         checked = failure == null ? outcome : checked;
         turns.execute(failure == null ? this : () -> fail(failure));
       });
+    }
+
+    @Nullable Scanned refusalOfCut(Region region) {
+      CorrectionCut cut = request.cut();
+      if (cut == null) {
+        return null;
+      }
+      long snapshot = request.snapshot();
+      SpreadCorrections own =
+          snapshot == 0 ? region.spreadCorrections() : region.snapshots().correctionsIn(snapshot);
+      if (own.settled().isBeyond(cut)) {
+        return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled());
+      }
+      if (own.isBehind(cut) && snapshot != 0) {
+        throw new TallowException(
+            ErrorCode.SERIALIZATION_FAILURE,
+            "the statement's snapshot has only part of a correction");
+      }
+      return own.isBehind(cut) ? refusal(Outcome.NOT_SERVING) : null;
     }
 
     CompletableFuture<Outcome> checkVersion(Region region) {
@@ -269,7 +297,7 @@ if (region == null || region.store().hasStagedWriteIn(region.schema(), request.p
         ScanResult result = rows.resultNow();
         FoldedPage folded = services.coordinator().isVersionOn(5) ? FoldedPage.of(result) : null;
         answerIfOwner(
-            new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded));
+            new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded, null));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {
         // The next owner may have deleted objects that these snapshots list.
         answerIfOwner(refusal(Outcome.NOT_SERVING));

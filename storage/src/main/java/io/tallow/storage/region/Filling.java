@@ -11,19 +11,13 @@ public record Filling(long minTime, long maxTime, IntPredicate assigns, boolean 
 
   static Filling of(Correction correction) {
     var fieldIds = new BitSet();
-    boolean addsRows =
-        switch (correction) {
-          case Correction.ByRule rule -> {
-            rule.assignments().forEach(each -> fieldIds.set(each.columnId()));
-            yield false;
-          }
-          case Correction.Listed listed -> {
-            listed.assigned().forEach(field -> fieldIds.set(field.id()));
-            yield listed.edits().stream().anyMatch(edit -> edit.before() == null);
-          }
-        };
+    switch (correction) {
+      case Correction.ByRule rule ->
+          rule.assignments().forEach(each -> fieldIds.set(each.columnId()));
+      case Correction.Listed listed -> listed.assigned().forEach(field -> fieldIds.set(field.id()));
+    }
     Correction.Where where = correction.where();
-    return new Filling(where.minTime(), where.maxTime(), fieldIds::get, addsRows);
+    return new Filling(where.minTime(), where.maxTime(), fieldIds::get, correction.addsRows());
   }
 
   public boolean mayReach(long time, int fieldId) {

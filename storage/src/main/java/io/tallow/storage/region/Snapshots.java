@@ -18,13 +18,16 @@ public final class Snapshots {
   private final Map<Long, Kept> byId = new HashMap<>();
   private final List<CompletableFuture<?>> pauses = new ArrayList<>(0);
 
-  private record Kept(RegionStore.KeptSnapshot rows, MemoryBudget.Reservation account) {}
+  private record Kept(
+      RegionStore.KeptSnapshot rows,
+      MemoryBudget.Reservation account,
+      SpreadCorrections corrections) {}
 
   Snapshots(Region region) {
     this.region = region;
   }
 
-  /** Lets no new write into the log until the future completes. */
+  /** Lets no new write or correction take effect until the future completes. */
   public void pauseUntil(CompletableFuture<?> end) {
     pauses.removeIf(CompletableFuture::isDone);
     pauses.add(end);
@@ -40,7 +43,7 @@ public final class Snapshots {
 
   /** Returns what drops the snapshot. */
   public Runnable take(long id, MemoryBudget.Reservation account) {
-    var kept = new Kept(region.store().keep(account), account);
+    var kept = new Kept(region.store().keep(account), account, region.spreadCorrections());
     byId.put(id, kept);
     return () -> {
       byId.remove(id);
@@ -50,13 +53,21 @@ public final class Snapshots {
 
   /** Fails so that the statement runs again, if this epoch never had it or has given it up. */
   public RegionStore.KeptSnapshot require(long id) {
+    return kept(id).rows;
+  }
+
+  public SpreadCorrections correctionsIn(long id) {
+    return kept(id).corrections;
+  }
+
+  private Kept kept(long id) {
     Kept kept = byId.get(id);
     if (kept == null || kept.account.isStopped()) {
       throw new TallowException(
           ErrorCode.SERIALIZATION_FAILURE,
           "region " + region.spec().regionId() + " no longer has the statement's snapshot");
     }
-    return kept.rows;
+    return kept;
   }
 
   public boolean isEmpty() {

@@ -1,20 +1,19 @@
 package io.tallow.storage.upkeep;
 
-import java.util.OptionalLong;
-import java.util.function.LongUnaryOperator;
-import io.tallow.model.scan.ScanPlan;
-import io.tallow.model.expression.Vector;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import io.tallow.model.scan.ScanResults;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResults;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.Regions;
@@ -27,9 +26,12 @@ import io.tallow.wire.fair.Job;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +105,14 @@ public final class Corrector {
     }
     work.end();
     long now = services.clock().wallNanos();
-    return work.idle
+    CompletableFuture<?> pause = region.snapshots().pause();
+    return (pause == null ? work.idle : CompletableFuture.allOf(work.idle, pause))
+        .thenRun(() -> {
+          // No scan sees a block's correction half done, since its table is held (S19).
+          if (request.takesEffect() && work.isSpread && !region.isHeld()) {
+            region.settlesSpreadCorrection(work.id, work.movesRows);
+          }
+        })
         .thenCompose(_ ->
             rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
         .thenApply(_ -> {
@@ -135,11 +144,20 @@ public final class Corrector {
 
   /** Queries wait for a staged write, so one that a rollback has left behind must go soon. */
   private void discardIfAbandoned(Region region, long id) {
-    services.loop().schedule(LONGEST_WAIT, () -> {
-      if (region.state() == RegionState.SERVING && region.store().stagedCorrection().equals(OptionalLong.of(id))) {
-        var _ = housekeeper.rewriterOf(region).compactUnlessHeld().thenRun(() -> discardIfAbandoned(region, id));
-      }
-    });
+    services
+        .loop()
+        .schedule(
+            LONGEST_WAIT,
+            () -> {
+              if (region.state() == RegionState.SERVING
+                  && region.store().stagedCorrection().equals(OptionalLong.of(id))) {
+                var _ =
+                    housekeeper
+                        .rewriterOf(region)
+                        .compactUnlessHeld()
+                        .thenRun(() -> discardIfAbandoned(region, id));
+              }
+            });
   }
 
   private Work workOn(Region region, long id) {
@@ -214,6 +232,11 @@ public final class Corrector {
 
     boolean isEnded;
     boolean hasChangedRows;
+
+    // What an earlier owner has staged may be of any kind.
+    boolean isSpread = true;
+    boolean movesRows = true;
+
     int uncompacted;
     private @Nullable CompletableFuture<Long> prepared;
 
@@ -235,8 +258,9 @@ public final class Corrector {
         MemoryBudget memory = services.engine().scanMemory();
         var job = new Job(services.loop(), request.tenant(), 0, memory);
         housekeeper.rewriterOf(region).hurry();
-        
-        prepared = idle.thenCompose(_ -> request.onlyCounts() ? count(job) : stage(request, job))
+
+        prepared =
+            idle.thenCompose(_ -> request.onlyCounts() ? count(job) : stage(request, job))
                 .whenComplete((_, _) -> {
                   job.close();
                   region.deletions().preparationEnded(id);
@@ -262,33 +286,48 @@ public final class Corrector {
       RegionStore.Snapshot rows = region.store().pin();
       return services
           .loop()
-          .adopt(services.engine().scan(plan, List.of(rows), services.workers().of(job), job.memory()))
-          .thenApply(found -> ((Vector.Longs) ScanResults.finish(plan, List.of(found)).columns().getFirst()).values()[0])
+          .adopt(
+              services.engine().scan(plan, List.of(rows), services.workers().of(job), job.memory()))
+          .thenApply(found ->
+              ((Vector.Longs) ScanResults.finish(plan, List.of(found)).columns().getFirst())
+                  .values()[0])
           .whenComplete((_, _) -> rows.close());
     }
 
     private CompletableFuture<Long> stage(RegionRequest.PrepareCorrection request, Job job) {
       CompletableFuture<Correction> correction =
           CompletableFuture.supplyAsync(
-              () -> Codec.decode(request.correction(), Correction.class), services.workers().of(job));
+              () -> Codec.decode(request.correction(), Correction.class),
+              services.workers().of(job));
+      TableSchema table = region.schema();
+      KeyRange own = region.spec().range();
+      CompletableFuture<Boolean> reachesOthers =
+          correction.thenApplyAsync(
+              decoded ->
+                  decoded.keysIn(table, KeyRange.ALL).stream()
+                      .anyMatch(keys -> !own.contains(keys.first()) || !own.contains(keys.last())),
+              services.workers().of(job));
       // A write that failed for its client may still wait in the log, and counts as earlier (S9).
       return shedMasks(region)
+          .thenCompose(_ -> services.loop().adopt(reachesOthers))
+          .thenAccept(reaches -> isSpread = reaches)
           .thenCompose(_ -> services.loop().adopt(correction))
           .thenAccept(decoded -> {
             region.deletions().preparationBegan(id, decoded);
-            
-reader = decoded;
+
+            reader = decoded;
+            movesRows = decoded.addsRows() && decoded.deletesRows();
             readerBytes = (long) DECODED_GROWTH * request.correction().length;
           })
           .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
           .thenCompose(_ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
           .thenCompose(_ -> stageRestorable(correction.join(), job))
- .thenApply(rows -> {
-   if (correction.join() instanceof Correction.Listed listed && listed.isWrite()) {
-     discardIfAbandoned(region, id);
-   }
-   return rows;
- });
+          .thenApply(rows -> {
+            if (correction.join() instanceof Correction.Listed listed && listed.isWrite()) {
+              discardIfAbandoned(region, id);
+            }
+            return rows;
+          });
     }
 
     /**
@@ -301,20 +340,23 @@ reader = decoded;
           .exceptionallyCompose(failure -> {
             long now = services.clock().agreedNanos();
             long reached = Math.max(expiry.restorableFrom(now), region.store().oldestStoredTime());
-            return !TallowException.of(failure).code().isTemporary() && reached < expiry.surelyRestorableFrom(now)
+            return !TallowException.of(failure).code().isTemporary()
+                    && reached < expiry.surelyRestorableFrom(now)
                 ? stageFrom(expiry::surelyRestorableFrom, correction, job)
                 : failedFuture(failure);
           });
     }
 
-    private CompletableFuture<Long> stageFrom(LongUnaryOperator restorableFrom, Correction correction, Job job) {
+    private CompletableFuture<Long> stageFrom(
+        LongUnaryOperator restorableFrom, Correction correction, Job job) {
       closePreparation();
       return rewrite(region, () -> open(restorableFrom, correction, job))
           .thenCompose(_ -> stageAll(requireNonNull(preparation)));
     }
 
     /** Takes a rewrite's turn only so that no compaction is under way, and starts none. */
-    private RegionStore.@Nullable Rewrite open(LongUnaryOperator restorableFrom, Correction correction, Job job) {
+    private RegionStore.@Nullable Rewrite open(
+        LongUnaryOperator restorableFrom, Correction correction, Job job) {
       long now = services.clock().agreedNanos();
       long snapshot = correction.basis() == null ? 0 : correction.basis().snapshot();
       preparation =

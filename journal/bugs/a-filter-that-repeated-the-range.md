@@ -8,6 +8,4 @@
 
 **Fix.** A test that ends where the range does is dropped, from a value as from a join. A wider test stays in both places, as in 0.5.0, since it says how far back to look.
 
-**Cost.** A joined table is read back to the oldest sample before the range. With one series silent for a week, that test read 3.9 million rows for an hour of 24,000. A wider bound in `ON` limits that.
-
 **Test.** `HiddenTimesTest.aRepeatedRangeKeepsTheSampleBeforeIt`.

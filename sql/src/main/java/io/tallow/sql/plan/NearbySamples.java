@@ -6,15 +6,19 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.expression.Vector;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.Weighing;
+import io.tallow.sql.api.Page;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -99,20 +103,83 @@ final class NearbySamples {
         outline.types(),
         rows -> {
           Node neighbours = new Node.Values(columns, rows);
-          Node failures = rows.size() == 0 ? null : failuresAmong(neighbours, measures);
+          List<Node> ages = byAge(columns, rows, weighing);
+          Node samples =
+              ages.isEmpty()
+                  ? withRange.apply(neighbours)
+                  : overEach(Expressions.concat(ages, List.of(inRange.input())));
+          Node joined = ages.isEmpty() ? over(neighbours) : overEach(ages);
+          Node failures = rows.size() == 0 ? null : failuresAmong(neighbours, joined, measures);
           return failures == null
-              ? weighed.rows(withRange.apply(neighbours), planner::inStages)
+              ? weighed.rows(samples, planner::inStages)
               : new Plan.Staged(
                   planner.inStages(
                       new Projection(Node.Top.limit(failures, 1), List.of(Constant.TRUE))),
                   outline.types(),
                   failed ->
-                      weighed.rows(
-                          failed.size() == 0 ? withRange.apply(neighbours) : step.input(),
-                          planner::inStages),
+                      weighed.rows(failed.size() == 0 ? samples : step.input(), planner::inStages),
                   () -> outline);
         },
         () -> outline);
+  }
+
+  /**
+   * A join reads its other side within the tags and times of its rows. So old neighbours are joined
+   * apart, or one silent series would have every series' partners read back to its last row.
+   *
+   * @return no groups if the neighbours can be joined along with the range
+   */
+  private List<Node> byAge(List<Column> columns, Page rows, Weighing weighing) {
+    long[] times = ((Vector.Longs) rows.column(columns.indexOf(table().time()))).values();
+    Map<Integer, List<Integer>> groups = new TreeMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      groups.computeIfAbsent(ageOf(times[row], weighing), _ -> new ArrayList<>()).add(row);
+    }
+    return groups.keySet().stream().anyMatch(age -> Math.abs(age) > 1) && joinsByTime()
+        ? groups.values().stream().map(each -> some(columns, rows, each)).toList()
+        : List.of();
+  }
+
+  /** The input over each of some parts. Rewrites need the ids of each branch to be its own. */
+  private Node overEach(List<Node> parts) {
+    List<Column> read =
+        Expressions.concat(key(), Nodes.readBy(step)).stream()
+            .distinct()
+            .filter(Nodes.of(step.input()))
+            .toList();
+    List<Projection> branches = new ArrayList<>();
+    for (Node part : parts) {
+      branches.add(Copies.of(new Projection(over(part), List.copyOf(read)), planner.ids()));
+    }
+    return new Node.Union(read, branches);
+  }
+
+  /**
+   * One within an hour of the range, and one more for each eightfold of that. Negative after it.
+   */
+  private static int ageOf(long time, Weighing weighing) {
+    boolean isBefore = time < weighing.first();
+    double edge = (double) (isBefore ? weighing.first() : weighing.last());
+    double hours = Math.abs((double) time - edge) / (double) Timestamps.HOUR;
+    return (isBefore ? 1 : -1) * (hours < 1 ? 1 : 2 + Math.getExponent(hours) / 3);
+  }
+
+  /** Another weighing in the input cannot be copied. */
+  private boolean joinsByTime() {
+    Set<Column> read = Nodes.referenced(step.input());
+    return !Nodes.any(step.input(), Node.Weigh.class::isInstance)
+        && Nodes.any(
+            step.input(),
+            node ->
+                node instanceof Node.Table other
+                    && !other.equals(table())
+                    && read.contains(other.time()));
+  }
+
+  private static Node some(List<Column> columns, Page rows, List<Integer> positions) {
+    int[] taken = positions.stream().mapToInt(Integer::intValue).toArray();
+    List<Vector> values = rows.columns().stream().map(each -> each.take(taken)).toList();
+    return new Node.Values(columns, new Page(values, taken.length, true));
   }
 
   private Node.Table table() {
@@ -178,7 +245,7 @@ final class NearbySamples {
   }
 
   /** The neighbours behind which a sample may lie further away, or null if there can be none. */
-  private @Nullable Node failuresAmong(Node neighbours, List<Aggregate> measures) {
+  private @Nullable Node failuresAmong(Node neighbours, Node joined, List<Aggregate> measures) {
     List<Expression> tests = new ArrayList<>();
     boolean joinsVary = Nodes.referenced(over(table())).stream().anyMatch(this::variesInSeries);
     for (Aggregate measure : measures) {
@@ -201,7 +268,7 @@ final class NearbySamples {
       Expression isSound = Expressions.all(tests);
       return isSound == null
           ? null
-          : Nodes.where(over(neighbours), List.of(Expressions.test(Operation.NOT, isSound)));
+          : Nodes.where(joined, List.of(Expressions.test(Operation.NOT, isSound)));
     }
     // A neighbour that the joins drop is in only the first of these branches.
     Column isSound = planner.ids().next(ValueType.BOOLEAN);
@@ -215,7 +282,7 @@ final class NearbySamples {
                 new Projection(neighbours, Expressions.concat(key(), List.of(Constant.FALSE)))
                     .map(copies::of, copies::of),
                 new Projection(
-                    Nodes.where(over(neighbours), tests),
+                    Nodes.where(joined, tests),
                     Expressions.concat(key(), List.of(Constant.TRUE)))));
     Node each =
         new Node.Group(

@@ -89,7 +89,7 @@ public final class CredentialsCommand implements Callable<Integer> {
             .map(host -> (isAddress(host) ? "ip:" : "dns:") + host)
             .collect(Collectors.joining(","));
     prepareFolder();
-    prolong("authority", Credentials.AUTHORITY, AUTHORITY_USES);
+    prolongAuthority();
 
     // Keytool refuses to replace an alias, so each certificate gets a new one.
     String alias = "node-" + UUID.randomUUID();
@@ -106,13 +106,9 @@ public final class CredentialsCommand implements Callable<Integer> {
     write(
         Credentials.KEY,
         pem("PRIVATE KEY", keys.getKey(alias, PASSWORD.toCharArray()).getEncoded()));
+    // Hosts trust this very certificate whatever its dates, and would refuse a renewed one.
     if (!Files.exists(folder.resolve(Credentials.MONITOR))) {
       makeMonitor();
-    } else {
-      String monitor = keys.getCertificateAlias(read(Credentials.MONITOR));
-      if (monitor != null) {
-        prolong(monitor, Credentials.MONITOR, MONITOR_USES);
-      }
     }
     if (!Files.exists(folder.resolve(ROOT_TOKEN))) {
       byte[] secret = new byte[32];
@@ -169,16 +165,14 @@ public final class CredentialsCommand implements Callable<Integer> {
   }
 
   /**
-   * Signs a trusted certificate anew if it would end before a new node certificate. It keeps its
+   * Signs the authority's certificate anew if it would end before a new node certificate. It keeps its
    * name and key, so the copies that are in use work until their own end.
    */
-  private void prolong(String alias, String file, List<String> uses)
-      throws IOException, GeneralSecurityException {
-    Instant end = ((X509Certificate) keys().getCertificate(alias)).getNotAfter().toInstant();
+  private void prolongAuthority() throws IOException, GeneralSecurityException {
+    Instant end = ((X509Certificate) keys().getCertificate("authority")).getNotAfter().toInstant();
     if (end.isBefore(Instant.now().plus(NODE_LIFE))) {
-      sign(List.of("-selfcert"), alias, TRUSTED_LIFE, uses);
-      write(file, pem("CERTIFICATE", keys().getCertificate(alias).getEncoded()));
-      System.out.printf("Renewed %s too. Replace every copy of it before %s.%n", file, end);
+      sign(List.of("-selfcert"), "authority", TRUSTED_LIFE, AUTHORITY_USES);
+      System.out.printf("Renewed %s too. Replace every copy of it before %s.%n", Credentials.AUTHORITY, end);
     }
   }
 

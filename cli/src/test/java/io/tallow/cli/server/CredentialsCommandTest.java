@@ -1,5 +1,9 @@
 package io.tallow.cli.server;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import java.security.KeyStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.client.Programs;
@@ -32,7 +36,7 @@ class CredentialsCommandTest {
   void theAuthorityAndTheMonitorOutlastARenewedCertificate() throws Exception {
     assertThat(run("--hosts=db1")).isZero();
     X509Certificate first = certificate("ca.crt");
-    shortenTheAuthority();
+    expire("authority");
 
     assertThat(run("--hosts=db1")).isZero();
 
@@ -45,7 +49,38 @@ class CredentialsCommandTest {
     assertThat(node.getIssuerX500Principal()).isEqualTo(first.getSubjectX500Principal());
   }
 
-  private void shortenTheAuthority() throws Exception {
+  @Test
+  void aMonitorStaysTrustedPastItsEndAndThroughARenewal() throws Exception {
+    assertThat(run("--hosts=db1")).isZero();
+    String alias = keys().getCertificateAlias(certificate("monitor.crt"));
+    expire(alias);
+    Files.write(folder.resolve("monitor.crt"), keys().getCertificate(alias).getEncoded());
+    X509Certificate[] earlier = certificates("monitor.crt");
+    assertThat(earlier[0].getNotAfter()).isInThePast();
+
+    assertThat(run("--hosts=db1")).isZero();
+
+    X509Certificate[] later = certificates("monitor.crt");
+    assertThatCode(() -> trusting(earlier).checkClientTrusted(later, "EC")).doesNotThrowAnyException();
+    assertThatCode(() -> trusting(later).checkClientTrusted(earlier, "EC")).doesNotThrowAnyException();
+  }
+
+  private static X509TrustManager trusting(X509Certificate[] trusted) throws Exception {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    for (X509Certificate each : trusted) {
+      store.setCertificateEntry(each.getSerialNumber().toString(), each);
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(store);
+    return (X509TrustManager) factory.getTrustManagers()[0];
+  }
+
+  private KeyStore keys() throws Exception {
+    return KeyStore.getInstance(folder.resolve("authority.p12").toFile(), "tallow".toCharArray());
+  }
+
+  private void expire(String alias) throws Exception {
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String store = folder.resolve("authority.p12").toString();
     Programs.run(
@@ -53,7 +88,8 @@ class CredentialsCommandTest {
             keytool,
             "-selfcert",
             "-alias",
-            "authority",
+            alias,
+            "-startdate", "-40d",
             "-validity",
             "30",
             "-keystore",
@@ -75,8 +111,12 @@ class CredentialsCommandTest {
   }
 
   private X509Certificate certificate(String file) throws Exception {
+    return certificates(file)[0];
+  }
+
+  private X509Certificate[] certificates(String file) throws Exception {
     try (InputStream in = Files.newInputStream(folder.resolve(file))) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      return CertificateFactory.getInstance("X.509").generateCertificates(in).toArray(X509Certificate[]::new);
     }
   }
 }

@@ -54,7 +54,8 @@ final class Casts {
       boolean toNumbers =
           type.isNumber()
               || (type.isArray() && type.element().isNumber() && Label.ofNames(value) != null);
-      boolean losesLabel = toNumbers || Label.of(value) == Label.IDENTIFIERS;
+      boolean losesLabel =
+          toNumbers || Label.of(value) == Label.IDENTIFIERS || Label.of(value) == Label.JSON;
       value = binder.convert(losesLabel ? Label.strip(value) : value, type);
     }
     return withModifiers(withFields(value, target.fields()), target);

@@ -130,7 +130,7 @@ final class CatalogValues {
   /** How a value with a label is shown. An array of oids gives one of names. */
   Expression text(Label label, Expression labelled) {
     Expression value = Label.strip(labelled);
-    if (label == Label.IDENTIFIERS) {
+    if (label == Label.IDENTIFIERS || label == Label.JSON) {
       return labelled;
     }
     if (label == Label.VECTOR || label == Label.PAIR) {

@@ -24,7 +24,9 @@ enum Label {
   /** An array of identifiers. Some drivers do not read that as they read an array of texts. */
   IDENTIFIERS,
   /** An array that is a row of the fields x and n. */
-  PAIR;
+  PAIR,
+  /** A text that drivers decode. */
+  JSON;
 
   Expression on(Expression value) {
     return Expression.Call.of(
@@ -40,7 +42,7 @@ enum Label {
   /** The label by which an oid, or each in an array, is shown as a name. */
   static @Nullable Label ofNames(Expression value) {
     Label label = of(value);
-    return label == VECTOR || label == IDENTIFIERS || label == PAIR ? null : label;
+    return label == VECTOR || label == IDENTIFIERS || label == PAIR || label == JSON ? null : label;
   }
 
   /** As in PostgreSQL, the first oid decides for the others, and for whole numbers beside them. */

@@ -122,11 +122,12 @@ final class HeaderSearch {
     var candidates = new ArrayList<Candidate>();
     var timeColumns = new TreeSet<Integer>();
     var rows = new ArrayList<Line>();
+    boolean isOneColumn = top.lines().stream().allMatch(line -> line.cells().size() == 1 && line.cell(0).chars().allMatch(each -> SEPARATORS.indexOf(each) < 0));
     for (Line line : top.lines().reversed()) {
       List<Integer> times = top.times(line);
       if (options.header != null
           ? line.number() == options.header
-          : hasChosenTime(line, options) || (times.isEmpty() && couldBeNames(line))) {
+          : hasChosenTime(line, options) || (times.isEmpty() && couldBeNames(line, isOneColumn))) {
         candidates.add(
             new Candidate(
                 top,
@@ -143,7 +144,10 @@ final class HeaderSearch {
   }
 
   /** The first column may go without a name, as pandas and R write an index. */
-  private static boolean couldBeNames(Line line) {
+  private static boolean couldBeNames(Line line, boolean isOneColumn) {
+    if (isOneColumn) {
+      return TimeChoice.isTimeName(line.cell(0));
+    }
     long numbers = line.cells().stream().filter(NumberStyle::isNumber).count();
     long needed = line.cell(0).isEmpty() ? 1 : 2;
     return line.filledCells() >= needed

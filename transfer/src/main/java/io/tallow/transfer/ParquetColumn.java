@@ -1,5 +1,11 @@
 package io.tallow.transfer;
 
+import java.util.Locale;
+import java.time.temporal.ChronoField;
+import java.time.format.SignStyle;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeFormatter;
+import java.time.LocalDate;
 import static io.tallow.transfer.TransferException.quote;
 
 import dev.hardwood.metadata.LogicalType;
@@ -23,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit unit) {
   private static final int DIGITS_OF_A_DOUBLE = 15;
+  private static final DateTimeFormatter DAY_OF_ERA =
+      new DateTimeFormatterBuilder().appendValue(ChronoField.YEAR_OF_ERA, 4, 10, SignStyle.NEVER).appendPattern("-MM-dd").toFormatter(Locale.ROOT);
 
   static ParquetColumn of(ColumnSchema schema, @Nullable ChronoUnit unit) throws TransferException {
     ValueType type =
@@ -108,6 +116,9 @@ record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit u
    * @throws ArithmeticException if that would change it
    */
   String spell(Object value, ValueType target, boolean mayRound) {
+    if (value instanceof LocalDate day && target == ValueType.DATE) {
+      return DAY_OF_ERA.format(day) + (day.getYear() < 1 ? " BC" : "");
+    }
     if (!(value instanceof Number number)) {
       return value.toString();
     }

@@ -307,6 +307,23 @@ class DeclaredTablesTest {
     assertThat(load(csv("k,u\n1,7\n2,7\n"), table)).contains("imported 2 rows");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "parquet | k INTEGER PRIMARY KEY, d DATE | (1, '0044-03-15 BC'), (2, '12345-01-01'), (3, '0001-12-31 BC')",
+        "csv | time TIMESTAMPTZ PRIMARY KEY | ('2027-01-01 08:00Z'), ('2027-01-01 09:00Z')"
+      })
+  void anOddTableComesBackFromAPlainExport(String format, String columns, String rows) throws IOException {
+    String table = create(columns);
+    String copy = create(columns);
+    sql("INSERT INTO " + table + " VALUES " + rows);
+    Path file = folder.resolve(table + "." + format);
+    tallow("export", file, "--url=" + client.url(), "--table=" + table);
+    load(file, copy);
+    assertThat(dump(copy)).isEqualTo(dump(table));
+  }
+
   @Test
   void aColumnWithoutValuesErasesNothing() throws IOException {
     String table = create("k INTEGER PRIMARY KEY, rated INTEGER, hub INTEGER");

@@ -144,7 +144,7 @@ final class CatalogFunctions {
               "CASE WHEN a THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END",
               arguments.expect(1, 1).get(0, BOOLEAN));
       case "pg_size_pretty" -> inSql(PRETTY_SIZE, arguments.expect(1, 1).get(0, ValueType.NUMERIC));
-      case "json_build_object" -> jsonObject();
+      case "json_build_object" -> Label.JSON.on(jsonObject());
       case "set_config" -> setConfig();
       default -> null;
     };
@@ -228,7 +228,7 @@ final class CatalogFunctions {
     List<Expression> members = new ArrayList<>();
     for (int i = 0; i < arguments.count(); i += 2) {
       Expression value = shown(arguments.get(i + 1));
-      boolean bare = value.type().isNumber() || value.type() == BOOLEAN;
+      boolean bare = value.type().isNumber() || value.type() == BOOLEAN || Label.of(arguments.get(i + 1)) == Label.JSON;
       members.add(
           inSql(
               "a || ' : ' || coalesce(b, 'null')",

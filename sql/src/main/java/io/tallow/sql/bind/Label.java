@@ -25,7 +25,7 @@ enum Label {
   IDENTIFIERS,
   /** An array that is a row of the fields x and n. */
   PAIR,
-  /** A text that drivers decode. */
+  /** A text that goes into other JSON as it is. */
   JSON;
 
   Expression on(Expression value) {

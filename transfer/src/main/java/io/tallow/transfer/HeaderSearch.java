@@ -122,7 +122,11 @@ final class HeaderSearch {
     var candidates = new ArrayList<Candidate>();
     var timeColumns = new TreeSet<Integer>();
     var rows = new ArrayList<Line>();
-    boolean isOneColumn = top.lines().stream().allMatch(line -> line.cells().size() == 1 && line.cell(0).chars().allMatch(each -> SEPARATORS.indexOf(each) < 0));
+    boolean isOneColumn =
+        top.lines().stream()
+            .allMatch(line ->
+                line.cells().size() == 1
+                    && line.cell(0).chars().allMatch(each -> SEPARATORS.indexOf(each) < 0));
     for (Line line : top.lines().reversed()) {
       List<Integer> times = top.times(line);
       if (options.header != null

@@ -1,11 +1,5 @@
 package io.tallow.transfer;
 
-import java.util.Locale;
-import java.time.temporal.ChronoField;
-import java.time.format.SignStyle;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeFormatter;
-import java.time.LocalDate;
 import static io.tallow.transfer.TransferException.quote;
 
 import dev.hardwood.metadata.LogicalType;
@@ -17,8 +11,14 @@ import io.tallow.sql.syntax.TypeName;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 record ParquetColumn(ColumnSchema schema, ValueType type, @Nullable ChronoUnit unit) {
   private static final int DIGITS_OF_A_DOUBLE = 15;
   private static final DateTimeFormatter DAY_OF_ERA =
-      new DateTimeFormatterBuilder().appendValue(ChronoField.YEAR_OF_ERA, 4, 10, SignStyle.NEVER).appendPattern("-MM-dd").toFormatter(Locale.ROOT);
+      new DateTimeFormatterBuilder()
+          .appendValue(ChronoField.YEAR_OF_ERA, 4, 10, SignStyle.NEVER)
+          .appendPattern("-MM-dd")
+          .toFormatter(Locale.ROOT);
 
   static ParquetColumn of(ColumnSchema schema, @Nullable ChronoUnit unit) throws TransferException {
     ValueType type =

@@ -314,7 +314,8 @@ class DeclaredTablesTest {
         "parquet | k INTEGER PRIMARY KEY, d DATE | (1, '0044-03-15 BC'), (2, '12345-01-01'), (3, '0001-12-31 BC')",
         "csv | time TIMESTAMPTZ PRIMARY KEY | ('2027-01-01 08:00Z'), ('2027-01-01 09:00Z')"
       })
-  void anOddTableComesBackFromAPlainExport(String format, String columns, String rows) throws IOException {
+  void anOddTableComesBackFromAPlainExport(String format, String columns, String rows)
+      throws IOException {
     String table = create(columns);
     String copy = create(columns);
     sql("INSERT INTO " + table + " VALUES " + rows);

@@ -165,14 +165,15 @@ public final class CredentialsCommand implements Callable<Integer> {
   }
 
   /**
-   * Signs the authority's certificate anew if it would end before a new node certificate. It keeps its
-   * name and key, so the copies that are in use work until their own end.
+   * Signs the authority's certificate anew if it would end before a new node certificate. It keeps
+   * its name and key, so the copies that are in use work until their own end.
    */
   private void prolongAuthority() throws IOException, GeneralSecurityException {
     Instant end = ((X509Certificate) keys().getCertificate("authority")).getNotAfter().toInstant();
     if (end.isBefore(Instant.now().plus(NODE_LIFE))) {
       sign(List.of("-selfcert"), "authority", TRUSTED_LIFE, AUTHORITY_USES);
-      System.out.printf("Renewed %s too. Replace every copy of it before %s.%n", Credentials.AUTHORITY, end);
+      System.out.printf(
+          "Renewed %s too. Replace every copy of it before %s.%n", Credentials.AUTHORITY, end);
     }
   }
 

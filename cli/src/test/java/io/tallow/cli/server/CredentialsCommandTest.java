@@ -1,18 +1,18 @@
 package io.tallow.cli.server;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import javax.net.ssl.X509TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import java.security.KeyStore;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tallow.client.Programs;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -61,8 +61,10 @@ class CredentialsCommandTest {
     assertThat(run("--hosts=db1")).isZero();
 
     X509Certificate[] later = certificates("monitor.crt");
-    assertThatCode(() -> trusting(earlier).checkClientTrusted(later, "EC")).doesNotThrowAnyException();
-    assertThatCode(() -> trusting(later).checkClientTrusted(earlier, "EC")).doesNotThrowAnyException();
+    assertThatCode(() -> trusting(earlier).checkClientTrusted(later, "EC"))
+        .doesNotThrowAnyException();
+    assertThatCode(() -> trusting(later).checkClientTrusted(earlier, "EC"))
+        .doesNotThrowAnyException();
   }
 
   private static X509TrustManager trusting(X509Certificate[] trusted) throws Exception {
@@ -89,7 +91,8 @@ class CredentialsCommandTest {
             "-selfcert",
             "-alias",
             alias,
-            "-startdate", "-40d",
+            "-startdate",
+            "-40d",
             "-validity",
             "30",
             "-keystore",
@@ -116,7 +119,9 @@ class CredentialsCommandTest {
 
   private X509Certificate[] certificates(String file) throws Exception {
     try (InputStream in = Files.newInputStream(folder.resolve(file))) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(in).toArray(X509Certificate[]::new);
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificates(in)
+          .toArray(X509Certificate[]::new);
     }
   }
 }

@@ -228,7 +228,10 @@ final class CatalogFunctions {
     List<Expression> members = new ArrayList<>();
     for (int i = 0; i < arguments.count(); i += 2) {
       Expression value = shown(arguments.get(i + 1));
-      boolean bare = value.type().isNumber() || value.type() == BOOLEAN || Label.of(arguments.get(i + 1)) == Label.JSON;
+      boolean bare =
+          value.type().isNumber()
+              || value.type() == BOOLEAN
+              || Label.of(arguments.get(i + 1)) == Label.JSON;
       members.add(
           inSql(
               "a || ' : ' || coalesce(b, 'null')",

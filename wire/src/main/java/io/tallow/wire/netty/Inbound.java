@@ -77,6 +77,9 @@ final class Inbound extends Link {
 
   /** The caller sends nothing more until its hello is answered, so no frame is left behind. */
   private void moveTo(NettyNetwork other, Channel channel) {
+    if (!channel.isOpen()) {
+      return;
+    }
     channel.pipeline().remove(this);
     channel.config().setAllocator(other.loop().buffers);
     other

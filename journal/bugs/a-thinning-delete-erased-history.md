@@ -7,3 +7,8 @@
 **Fix.** Such a `DELETE` stops at the oldest live row, unless the subquery only names what to delete (`ExpiringSubqueries`).
 
 **Test.** `ExpiryBoundariesTest.aSubqueryOfLiveRowsRemovesOnlyTheExpiredBucketsThatItNames`.
+
+**Two more,** found by a model-run outside test of that fix.
+
+- The same question, asked with `EXCEPT` or a `LEFT JOIN`, still erased the buckets, since only filters were examined. Every step is now, and one that is not known to be harmless spares them. `RollupHistoryTest.aSubqueryThatMissesExpiredRowsErasesNoBucket`.
+- The cut also spared rows that a shorter TTL only hid, and those came back. It now lies at the oldest row that is kept. `RollupHistoryTest.aDeleteThatSparesBucketsStillReachesHiddenRows`.

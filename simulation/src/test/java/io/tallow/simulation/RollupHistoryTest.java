@@ -2,12 +2,49 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A materialized view counts every row that its table took, whatever became of the TTLs. */
 final class RollupHistoryTest extends SqlStage {
   private static final String NO_WINDOW = "ALTER DATABASE south SET (undrop_window = 'none')";
   private static final String SHORTEN = "ALTER TABLE t SET (ttl = '30 days')";
+
+  @Test
+  void aDeleteThatSparesBucketsStillReachesHiddenRows() {
+    run(tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
+    run(
+        "CREATE TABLE known (time TIMESTAMPTZ, k TEXT, PRIMARY KEY (k, time)) WITH (ttl = '9 years')");
+    run("INSERT INTO known VALUES (now(), 'other')");
+    run("DELETE FROM t WHERE k NOT IN (SELECT k FROM known)", "ALTER TABLE t SET (ttl = '1 year')");
+    assertThat(count("t")).isZero();
+    assertThat(count("v")).isZero();
+  }
+
+  @Test
+  void aSubqueryThatMissesExpiredRowsErasesNoBucket() {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
+    run("CREATE TABLE calendar AS SELECT time::date AS day FROM t", SHORTEN);
+    String good = "SELECT time::date AS day FROM t";
+    for (String lacking :
+        List.of(
+            "SELECT day FROM calendar EXCEPT " + good,
+            "SELECT c.day FROM calendar c LEFT JOIN ("
+                + good
+                + ") g ON g.day = c.day WHERE g.day IS NULL",
+            "SELECT c.day FROM ("
+                + good
+                + ") g FULL JOIN calendar c ON g.day = c.day WHERE g.day IS NULL",
+            "SELECT day FROM (SELECT day FROM calendar UNION ALL "
+                + good
+                + ") u GROUP BY 1 HAVING count(*) = 1",
+            "SELECT CASE WHEN day IN (" + good + ") THEN NULL ELSE day END FROM calendar",
+            "SELECT day FROM calendar, (SELECT min(time)::date AS first FROM t) m WHERE day < first",
+            "SELECT day FROM calendar c WHERE (SELECT count(*) FROM t WHERE time::date = c.day) = 0")) {
+      run("DELETE FROM t WHERE time::date IN (" + lacking + ")");
+      assertThat(count("v")).as(lacking).isEqualTo(100);
+    }
+  }
 
   @Test
   void undoingAReloadBringsTheBucketsBack() {

@@ -121,7 +121,8 @@ public record BoundUpdate(
         subqueries.failure(),
         ComparedTimes.in(found.node(), source),
         otherReadsIn(found.node(), source),
-        !table.allRollups().isEmpty() && new ExpiringSubqueries(found.node()).mayChooseByAbsence());
+        !table.allRollups().isEmpty()
+            && new ExpiringSubqueries(found.node(), source).mayChooseByAbsence());
   }
 
   private static Node withHiddenRows(Node.Table table) {

@@ -7,6 +7,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import java.util.List;
 
 /**
  * The subqueries of a statement that read tables whose rows expire.
@@ -14,28 +15,80 @@ import io.tallow.sql.plan.Nodes;
  * <p>What such a subquery names, as in {@code turbine IN (SELECT ...)}, holds for all times. What
  * it leaves out, as in {@code time NOT IN (SELECT ...)}, may only have expired.
  */
-record ExpiringSubqueries(Node rows) {
+record ExpiringSubqueries(Node rows, Node.Table source) {
   /** Whether a condition could choose a row just because a subquery no longer sees its like. */
   boolean mayChooseByAbsence() {
-    return Nodes.any(rows, ExpiringSubqueries::expires)
-        && Nodes.any(
-            rows,
-            node ->
-                node instanceof Node.Filter filter
-                    && !filter.conditions().stream().allMatch(this::onlyNames));
+    return Nodes.any(rows, read -> expires(read) && !read.equals(source))
+        && Nodes.any(rows, this::mayGainByExpiry);
+  }
+
+  /** Whether a step can give a value because rows have expired. Unknown steps can. */
+  private boolean mayGainByExpiry(Node step) {
+    return mayExpire(step)
+        && switch (step) {
+          case Node.Table _, Node.Shared _, Node.Union _ -> false;
+          case Node.Let let -> let.recursion() != null;
+          case Node.Filter filter -> !filter.conditions().stream().allMatch(this::onlyNames);
+          case Node.Compute compute -> usesResult(List.copyOf(compute.values().values()));
+          case Node.Join join -> mayGainByExpiry(join);
+          // Over one table they only pick among its values. Over more they can compare, as EXCEPT
+          // does.
+          case Node.Group _, Node.Top _, Node.Window _ ->
+              Nodes.any(step, ExpiringSubqueries::mixesRows);
+          default -> true;
+        };
+  }
+
+  private boolean mayGainByExpiry(Node.Join join) {
+    Expression test = join.test();
+    return !join.conditions().stream().allMatch(this::onlyNames)
+        || (test != null && !onlyNames(test))
+        || switch (join.kind()) {
+          case INNER -> summarizes(join.left()) || summarizes(join.right());
+          case SEMI, MARK -> false;
+          case SINGLE -> summarizes(join.right()) && !Nodes.any(join.left(), source::equals);
+          case LEFT, NEAREST, ANTI -> mayExpire(join.right());
+          case FULL -> true;
+        };
+  }
+
+  private static boolean mixesRows(Node node) {
+    return node instanceof Node.Union || node instanceof Node.Shared;
+  }
+
+  /** A count or a minimum changes as rows expire, and so can match more of another table. */
+  private static boolean summarizes(Node rows) {
+    return Nodes.any(
+        rows,
+        node ->
+            mayExpire(node)
+                && (node instanceof Node.Top
+                    || node instanceof Node.Window
+                    || node instanceof Node.Shared
+                    || (node instanceof Node.Group group && !group.reductions().isEmpty())));
   }
 
   private boolean onlyNames(Expression condition) {
-    if (!(condition instanceof Expression.Call call)
-        || Expressions.columns(call.arguments()).stream().noneMatch(this::isResult)) {
+    if (!(condition instanceof Expression.Call call) || !usesResult(call.arguments())) {
       return true;
     }
     return switch (call.operation()) {
       case AND, OR -> call.arguments().stream().allMatch(this::onlyNames);
-      case EQUAL, IN, ANY ->
-          call.arguments().stream().noneMatch(each -> each.type() == ValueType.BOOLEAN);
+      case EQUAL, IN, ANY -> call.arguments().stream().allMatch(this::isPlainOperand);
       default -> false;
     };
+  }
+
+  /** A result may be converted, but not tested or replaced, as by CASE or coalesce. */
+  private boolean isPlainOperand(Expression operand) {
+    return !usesResult(List.of(operand))
+        || (operand.type() != ValueType.BOOLEAN
+            && (!(operand instanceof Expression.Call call)
+                || (call.arguments().size() == 1 && isPlainOperand(call.arguments().getFirst()))));
+  }
+
+  private boolean usesResult(List<Expression> values) {
+    return Expressions.columns(values).stream().anyMatch(this::isResult);
   }
 
   private boolean isResult(Expression.Column column) {
@@ -46,7 +99,11 @@ record ExpiringSubqueries(Node rows) {
                 && (join.kind() == Node.Kind.MARK
                     ? column.equals(join.mark())
                     : join.kind() == Node.Kind.SINGLE && Nodes.of(join.right()).test(column))
-                && Nodes.any(join.right(), read -> read instanceof Node.Shared || expires(read)));
+                && mayExpire(join.right()));
+  }
+
+  private static boolean mayExpire(Node rows) {
+    return Nodes.any(rows, read -> read instanceof Node.Shared || expires(read));
   }
 
   private static boolean expires(Node node) {

@@ -182,9 +182,14 @@ record Updates(
       return rule;
     }
     TableSchema table = bound.table();
-    long oldestLive = table.oldestLiveTime(context.session().backend().expiryNanos());
+    long now = context.session().backend().expiryNanos();
+    var database = context.session().backend().database(table.databaseId());
+    // Rows that a shorter TTL only hides can come back, so they are deleted too.
+    TableSchema kept =
+        database == null ? table : table.keptAt(now, database.options().undropWindow());
     return new Correction.ByRule(
-        Correction.Where.of(rule.where().scanOf(table).notBefore(oldestLive)), List.of());
+        Correction.Where.of(rule.where().scanOf(table).notBefore(kept.oldestLiveTime(now))),
+        List.of());
   }
 
   /** Locks the rows of a statement that will not list them. */

@@ -6,4 +6,8 @@
 
 **Fix.** When a copy takes in new columns, so do the other tables of the pass.
 
-**Test.** `BackupsUnderChangeTest.aNewColumnIsInTheBackupOnlyWithTheEarlierOnes`.
+A pass cannot take in an earlier `DROP COLUMN` in that way. So a pass that takes in a column after any other change is repeated.
+
+**What remains.** From the ninth pass on, such a pass is kept (`aNewColumnIsInTheBackupOnlyWithAnEarlierDropThoughEveryPassHasBoth`). It has every row. Otherwise a backup under steady change would fail, or collectors' new fields would wait for it.
+
+**Test.** `BackupsUnderChangeTest.aNewColumnIsInTheBackupOnlyWithTheEarlierOnes` and `aNewColumnIsInTheBackupOnlyWithAnEarlierDrop`.

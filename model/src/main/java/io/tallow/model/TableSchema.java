@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param ttlCut null unless a shortening of the TTL may still be taken back
  * @param rollups null if it has none
  * @param declared null if it declares nothing beyond its columns
+ * @param owed null unless its expiry, or that of a rollup, has changed during a backup
  */
 public record TableSchema(
     long id,
@@ -51,7 +52,8 @@ public record TableSchema(
     @Since(value = 5, hint = true) @Nullable List<TableChange> changes,
     @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut,
     @Since(Rollup.SINCE) @Nullable List<Rollup> rollups,
-    @Since(5) @Nullable TableDeclaration declared) {
+    @Since(5) @Nullable TableDeclaration declared,
+    @Since(value = 5, hint = true) @Nullable List<OwedRows> owed) {
   public static final int NO_TAG = -1;
 
   public static final String STAGED_PREFIX = "tallow:staged:";
@@ -99,6 +101,7 @@ public record TableSchema(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -120,6 +123,7 @@ public record TableSchema(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -127,6 +131,7 @@ public record TableSchema(
     columns = SharedColumns.of(columns);
     rollups = rollups == null || rollups.isEmpty() ? null : List.copyOf(rollups);
     declared = TableDeclaration.NONE.equals(declared) ? null : declared;
+    owed = owed == null || owed.isEmpty() ? null : List.copyOf(owed);
   }
 
   public TableDeclaration declaration() {
@@ -153,7 +158,8 @@ public record TableSchema(
             changes,
             ttlCut,
             rollups,
-            other);
+            other,
+            owed);
   }
 
   public List<Rollup> allRollups() {
@@ -186,7 +192,36 @@ public record TableSchema(
         changes,
         ttlCut,
         others,
-        declared);
+        declared,
+        owed);
+  }
+
+  public List<OwedRows> allOwed() {
+    return owed == null ? List.of() : owed;
+  }
+
+  public TableSchema withOwed(List<OwedRows> others) {
+    return others.equals(allOwed())
+        ? this
+        : new TableSchema(
+            id,
+            databaseId,
+            name,
+            version,
+            additiveSince,
+            columns,
+            firstTagId,
+            nextColumnId,
+            ttlNanos,
+            expiredBefore,
+            view,
+            rowsSince,
+            alteredSince,
+            changes,
+            ttlCut,
+            rollups,
+            declared,
+            others);
   }
 
   /** Makes the same change to the expiry of the rows and to that of each rollup. */
@@ -234,7 +269,8 @@ public record TableSchema(
         changes,
         newCut,
         rollups,
-        declared);
+        declared,
+        owed);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -415,7 +451,8 @@ public record TableSchema(
         changes,
         ttlCut,
         rollups,
-        declared);
+        declared,
+        owed);
   }
 
   /** Returns this version with other columns, as when only some of them are sent. */
@@ -445,7 +482,8 @@ public record TableSchema(
         null,
         ttlCut,
         rollups,
-        serialColumn() == null ? declared : declaration().withSerialInDoubt());
+        serialColumn() == null ? declared : declaration().withSerialInDoubt(),
+        owed);
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */
@@ -544,7 +582,8 @@ public record TableSchema(
         newChanges,
         ttlCut,
         rollups,
-        declared);
+        declared,
+        owed);
   }
 
   /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */

@@ -96,6 +96,42 @@ final class BackupsUnderChangeTest {
   }
 
   @Test
+  void aNewColumnIsInTheBackupOnlyWithAnEarlierDrop() {
+    Scene scene = new Scene(-2);
+    scene.sql("ALTER TABLE t0 ADD COLUMN earlier TEXT");
+    scene.holdInSecondPass("east");
+
+    scene.sql("ALTER TABLE t0 DROP COLUMN earlier");
+    scene.sql("ALTER TABLE t3 ADD COLUMN later TEXT");
+    scene.finish();
+
+    scene.assertRestoresWhole();
+    assertThat(scene.sql("DESCRIBE copy.t3")).contains("later");
+    assertThat(scene.sql("DESCRIBE copy.t0")).doesNotContain("earlier");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after eight passes, a backup is completed rather than repeated",
+      withExceptions = AssertionError.class)
+  void aNewColumnIsInTheBackupOnlyWithAnEarlierDropThoughEveryPassHasBoth() {
+    Scene scene = new Scene(-2);
+    scene.sql("ALTER TABLE t0 ADD COLUMN c0 TEXT");
+    scene.holdInSecondPass("east");
+    scene.suspend(false);
+    for (int i = 0; i < 8; i++) {
+      scene.duringPass(
+          "ALTER TABLE t0 DROP COLUMN c%d, ADD COLUMN c%d TEXT".formatted(i, i + 1),
+          "ALTER TABLE t3 ADD COLUMN c%d TEXT".formatted(i));
+    }
+    scene.finish();
+
+    scene.assertRestoresWhole();
+    assertThat(scene.sql("DESCRIBE copy.t3")).contains("c7");
+    assertThat(scene.sql("DESCRIBE copy.t0")).doesNotContain("c7");
+  }
+
+  @Test
   void aNewFieldDoesNotWaitBehindAChangeThatWaitsForASlowCopy() {
     Scene scene = new Scene(-2);
     Stage stage = scene.stage;

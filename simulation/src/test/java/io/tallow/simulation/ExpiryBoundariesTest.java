@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -81,6 +80,19 @@ final class ExpiryBoundariesTest extends SqlStage {
     stage.cluster.distortStorageReplies(reply -> reply);
     stage.world.runFor(Duration.ofSeconds(10));
     assertThat(count("v")).isEqualTo(100);
+  }
+
+  @Test
+  void periodsComeBackOnlyOnceTheLeaderHasHeardEveryStorageNode() {
+    run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
+    stage.killForAWhile(stage.cluster.machines(Role.STORAGE).getFirst(), Duration.ofSeconds(90));
+    stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    awaitUpkeep();
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')");
+    assertThat(count("v")).isEqualTo(30);
+
+    awaitUpkeep();
+    assertThat(count("v")).isEqualTo(60);
   }
 
   @Test
@@ -259,27 +271,58 @@ final class ExpiryBoundariesTest extends SqlStage {
     suspendBackupOf(DATABASE, folder);
     run(SHORTEN);
     awaitUpkeep();
-    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
-    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
-
-    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    finishBackupAndRestore(folder);
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a longer TTL makes earlier expiry final for the backup too",
-      withExceptions = AssertionError.class)
   void aBackupHoldsTheRowsThatExpireBeforeALongerTtl(@TempDir Path folder) {
     run(tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
     suspendBackupOf(DATABASE, folder);
     awaitUpkeep();
     run(RESTORE);
-    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
-    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
-
-    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
+    finishBackupAndRestore(folder);
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        RESTORE,
+        "ALTER TABLE t SET (ttl = '10 days')",
+        "ALTER DATABASE south SET (undrop_window = '6 seconds')",
+        "ALTER MATERIALIZED VIEW v SET (ttl = 'none')"
+      })
+  void aBackupHoldsItsRowsAndBucketsAfterASecondChange(String change, @TempDir Path folder) {
+    run(tableWithTtl("1 year"), days(1, 120), viewWithTtl("110 days"), NO_WINDOW);
+    run("ALTER TABLE t SET (ttl = '100 days')");
+    suspendBackupOf(DATABASE, folder);
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '50 days')");
+    shortenWithWindow();
+    run(change);
+    stage.cluster.machines().forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    awaitUpkeep();
+    assertThat(count("t WHERE n > 30")).isZero();
+    assertThat(count("v")).isEqualTo(50);
+
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
+    assertThat(client.decide("copy", "SELECT n FROM v").rows().rows()).hasSize(110);
+  }
+
+  @Test
+  void aWriteToExpiredTimesWaitsForTheBackupThatHoldsTheirRows(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    run(SHORTEN, RESTORE);
+    String line = "t,k=b n=0i " + (stage.world.wallNanos() - Duration.ofDays(50).toNanos());
+    assertThat(stage.await(client.write(DATABASE, line)).status()).isEqualTo(503);
+
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
+    awaitUpkeep();
+    assertThat(stage.await(client.write(DATABASE, line)).error()).isEmpty();
+    assertThat(count("t")).isEqualTo(31);
   }
 
   @Test
@@ -339,6 +382,12 @@ final class ExpiryBoundariesTest extends SqlStage {
     long id = stage.await(stage.start(new Operation.Backup(database, folder.toString()))).id();
     stage.until("it has begun", () -> !stage.isAt("backup", "plan"));
     stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+  }
+
+  private void finishBackupAndRestore(Path folder) {
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+    stage.run(new Operation.Restore("copy", folder.toString(), Operation.Restore.Ttl.NONE));
   }
 
   private void shortenWithWindow() {

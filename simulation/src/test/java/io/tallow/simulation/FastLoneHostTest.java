@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone host that starts with its clock ahead hides rows, but no statement makes that final. */
@@ -30,13 +32,36 @@ final class FastLoneHostTest extends SqlStage {
     assertThat(count("t")).isEqualTo(30);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM t WHERE n < 0, 29",
+    "DELETE FROM t WHERE n > 20, 20",
+    "UPDATE t SET n = 0 WHERE n > 25, 25"
+  })
+  void aLongerTtlLosesNoLiveRowAfterACorrection(String correction, long left) {
+    restartAhead(YEAR);
+    run(correction, RAISE);
+    restartAhead(Duration.ZERO);
+    assertThat(count("t WHERE n > 0")).isEqualTo(left);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the DELETE has passed over the hidden rows, as it must after a year switched off",
+      value =
+          "the DELETE has spared the view's expired buckets, as it must after a year switched off",
       withExceptions = AssertionError.class)
-  void aLongerTtlLosesNoLiveRowAfterADelete() {
+  void aLongerTtlLosesNoLiveRowAfterADeleteBesideAView() {
+    run(viewWithTtl("none"));
+    aLongerTtlLosesNoLiveRowAfterACorrection("DELETE FROM t WHERE n < 0", 29);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway lists only the visible rows, so the DELETE passes over the others",
+      withExceptions = AssertionError.class)
+  void aLongerTtlLosesNoLiveRowAfterAListedDelete() {
     restartAhead(YEAR);
-    run("DELETE FROM t WHERE n < 0", RAISE);
+    run(days(0, 0), "DELETE FROM t WHERE n = 0 RETURNING n", RAISE);
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(29);
   }

@@ -318,11 +318,15 @@ public final class Liveness {
     return isOnOneHost.get() ? clocks.alone() : clocks.amongHosts();
   }
 
-  /** Whether a storage node or a coordinator has answered as a release before 0.5.1 does. */
+  /**
+   * Whether a storage node or a coordinator has answered as a release before 0.5.1 does. A storage
+   * node that has yet to answer counts as one, since it may come back and get regions.
+   */
   public boolean hasEarlierRelease() {
-    return Stream.concat(state.nodes(Role.STORAGE).stream(), state.nodes(Role.COORDINATOR).stream())
-        .map(node -> lastReply(node.name()))
-        .anyMatch(reply -> reply != null && reply.expiryNanos() == null);
+    return state.nodes(Role.STORAGE).stream().anyMatch(node -> lastReply(node.name()) == null)
+        || Stream.concat(state.nodes(Role.STORAGE).stream(), state.nodes(Role.COORDINATOR).stream())
+            .map(node -> lastReply(node.name()))
+            .anyMatch(reply -> reply != null && reply.expiryNanos() == null);
   }
 
   /** Lets the storage nodes delete the rows that had expired by this time, unless they are held. */

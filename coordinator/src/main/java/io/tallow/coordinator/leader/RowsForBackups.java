@@ -6,6 +6,7 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
+import io.tallow.model.OwedRows;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
 import io.tallow.procedure.Procedure;
@@ -123,15 +124,31 @@ final class RowsForBackups {
   private boolean mustGiveWay(Procedure<Task> backup, Probe.Hold hold, long stalledNanos) {
     if (backup.suspended() || stalledNanos > PATIENCE_ON_FULL_DISKS.toNanos()) {
       return workspace.liveness().areDisksFull()
-          && covers(hold, (table, _) -> table.ttlNanos() != 0);
+          && covers(hold, (table, _) -> table.ttlNanos() != 0 || owes(table, hold));
     }
     return stalledNanos > PATIENCE_IN_DEADLOCK.toNanos()
         && workspace.liveness().areDisksFull()
         && workspace.liveness().disksFullOrNot().stream().anyMatch(this::refusesObjects)
-        && covers(hold, (table, window) -> waitsForBackup(table.ttlCut(), window, hold));
+        && covers(hold, (table, window) -> waitsForBackup(table, window, hold));
   }
 
-  private boolean waitsForBackup(@Nullable TtlCut cut, Duration window, Probe.Hold hold) {
+  private static boolean owes(TableSchema table, Probe.Hold hold) {
+    return owedFrom(table, hold) != Long.MAX_VALUE;
+  }
+
+  private static long owedFrom(TableSchema table, Probe.Hold hold) {
+    return table.allOwed().stream()
+        .filter(owed -> owed.backup().expiryNanos() == hold.sinceNanos())
+        .mapToLong(OwedRows::from)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean waitsForBackup(TableSchema table, Duration window, Probe.Hold hold) {
+    if (owedFrom(table, hold) < table.keptAt(lastRound, window).oldestLiveTime(hold.sinceNanos())) {
+      return true;
+    }
+    TtlCut cut = table.ttlCut();
     return cut != null
         && hold.sinceNanos() - cut.atNanos() < window.toNanos()
         && lastRound - cut.atNanos() >= window.toNanos();

@@ -95,11 +95,7 @@ sealed interface AlterDatabase extends Task {
   private static List<Change> commit(Context context, Database altered) {
     List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(altered)));
     // A longer window must not reopen a TTL whose rows may have been deleted.
-    // Without a window, only a backup keeps the rows that a shorter TTL hides.
-    Duration window =
-        altered.options().undropWindow().isZero() && !context.cuts().isBeingBackedUp(altered.id())
-            ? Duration.ZERO
-            : context.catalog().database(altered.id()).options().undropWindow();
+    Duration window = context.catalog().database(altered.id()).options().undropWindow();
     for (TableSchema table : tablesOf(context, altered.id())) {
       changes.add(
           new Change.TableAltered(

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.OwedRows;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.StagedName;
@@ -248,17 +249,28 @@ public sealed interface Backup extends Task {
       return (life ^ own ^ region.id()) & Long.MAX_VALUE;
     }
 
+    OwedRows.Start start() {
+      return new OwedRows.Start(startedAtMillis, expiryTime);
+    }
+
+    private TableSchema withRowsOfItsStart(TableSchema table) {
+      return OwedRows.withEachOwing(
+              table.withEachExpiry(each ->
+                  each.withExpiry(
+                      each.ttlNanos(), each.withTtlAsOf(expiryTime).oldestLiveTime(expiryTime))),
+              start()::equals,
+              (each, from) ->
+                  each.withExpiry(each.ttlNanos(), Math.min(each.expiredBefore(), from)))
+          .withOwed(List.of());
+    }
+
     /** These tables as the backup holds them, and those of the views that read no others. */
     SequencedMap<Database, List<TableSchema>> schemas(
         List<Database> databases, Stream<Table> tables) {
       Map<Long, List<TableSchema>> held =
           tables
               .map(Table::schema)
-              .map(table ->
-                  table.withEachExpiry(each ->
-                      each.withExpiry(
-                          each.ttlNanos(),
-                          each.withTtlAsOf(expiryTime).oldestLiveTime(expiryTime))))
+              .map(this::withRowsOfItsStart)
               .collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
       for (Database database : databases) {
@@ -300,6 +312,7 @@ public sealed interface Backup extends Task {
                   0,
                   null)
               .withVersions(context);
+      context.cuts().notePlanned(this, job);
       String clusterId = context.config().clusterId();
       FolderCalls calls = context.folders();
       return calls.call(

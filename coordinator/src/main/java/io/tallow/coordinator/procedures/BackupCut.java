@@ -39,6 +39,7 @@ final class BackupCut {
   private final Set<Long> lacking = new LinkedHashSet<>();
   private final Set<Long> dropped = new HashSet<>();
   private boolean regained;
+  private boolean mixesMoments;
   private boolean givenUp;
 
   /** The number counts the job's cuts, from 1. */
@@ -64,6 +65,11 @@ final class BackupCut {
 
   int number() {
     return number;
+  }
+
+  /** Whether it has taken in a new column, but not some other change that may have come first. */
+  boolean mixesMoments() {
+    return mixesMoments;
   }
 
   void giveUp() {
@@ -134,6 +140,7 @@ final class BackupCut {
    * the backup would have a later change without an earlier one.
    */
   private void takeInNewColumns() {
+    mixesMoments |= versions != BackupContents.versions(visibleTables());
     tables.replaceAll((tableId, table) ->
         parts.containsKey(tableId) && hasOnlyGrown(tableId)
             ? context.catalog().table(tableId)

@@ -5,6 +5,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.AlterAction;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.OwedRows;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Ledger;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupCuts {
   private static final int MOST = 16;
 
+  /** A cut that mixes moments has all rows, so it is better than a backup that fails. */
+  private static final int MOST_MIXED = MOST / 2;
+
   /** A folder that is slow or away must not hold up a DROP that would free a full disk. */
   private static final Duration LONGEST_DELAY = Duration.ofSeconds(10);
 
@@ -38,17 +42,33 @@ final class BackupCuts {
   private final Context context;
   private final Ledger<Task> ledger;
   private final Map<String, BackupCut> cuts = new LinkedHashMap<>();
+  private final Map<Task, Backup.Job> planned = new LinkedHashMap<>();
 
   BackupCuts(Context context, Ledger<Task> ledger) {
     this.context = context;
     this.ledger = ledger;
   }
 
-  boolean isBeingBackedUp(long databaseId) {
-    return ledger.unfinished().stream()
-        .anyMatch(each ->
-            each.step() instanceof Backup.Writing writing
-                && (writing.job().isWholeCluster() || writing.job().databaseId() == databaseId));
+  /** A job has begun some time before the ledger has it, since it first looks at its folder. */
+  void notePlanned(Backup.Plan plan, Backup.Job job) {
+    planned.keySet().retainAll(ledger.unfinished().stream().map(each -> each.step()).toList());
+    planned.put(plan, job);
+  }
+
+  List<OwedRows.Start> startsOfBackups(long databaseId) {
+    List<OwedRows.Start> starts = new ArrayList<>();
+    for (var procedure : ledger.unfinished()) {
+      Backup.Job job =
+          switch (procedure.step()) {
+            case Backup.Writing writing -> writing.job();
+            case Backup.Plan plan -> planned.get(plan);
+            default -> null;
+          };
+      if (job != null && (job.isWholeCluster() || job.databaseId() == databaseId)) {
+        starts.add(job.start());
+      }
+    }
+    return starts;
   }
 
   /** The job's cut, if it has one that can be completed. */
@@ -75,7 +95,7 @@ final class BackupCuts {
 
   /** Gives the cut up if another would be better. A job that may make no more then fails. */
   boolean replaces(BackupCut cut) {
-    boolean replaces = cut.isOvertaken();
+    boolean replaces = cut.isOvertaken() || (cut.mixesMoments() && cut.number() <= MOST_MIXED);
     if (replaces) {
       cut.giveUp();
     }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.model.OwedRows;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
@@ -9,7 +10,7 @@ import io.tallow.wire.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * What decides which of a table's hidden rows are gone for good.
@@ -19,7 +20,7 @@ import java.util.function.BooleanSupplier;
  * @param provenNanos no row has gone by a later time: see {@link ClockDoubts}
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
  * @param canRegain false while a node of 0.5.0 runs, which never computes an expired bucket again
- * @param isBeingBackedUp a backup needs the rows that a shorter TTL hides, even without a window
+ * @param backups those that are running, and cover the table
  */
 record Expiry(
     long nowNanos,
@@ -28,7 +29,7 @@ record Expiry(
     Duration undropWindow,
     boolean isClockSettled,
     boolean canRegain,
-    BooleanSupplier isBeingBackedUp)
+    Supplier<List<OwedRows.Start>> backups)
     implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
@@ -39,9 +40,7 @@ record Expiry(
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window),
         !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease(),
-        () ->
-            context.state().version() >= TtlCut.SINCE
-                && context.cuts().isBeingBackedUp(table.databaseId()));
+        () -> context.cuts().startsOfBackups(table.databaseId()));
   }
 
   /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */
@@ -53,7 +52,7 @@ record Expiry(
         Duration.ZERO,
         true,
         !context.liveness().hasEarlierRelease(),
-        () -> false);
+        List::of);
   }
 
   /** Returns the time before which the table's rows may have been deleted. */
@@ -69,6 +68,13 @@ record Expiry(
   @Override
   public Rollup regaining(TableSchema table, Rollup view) {
     return canRegain ? new ViewExpiry(table, view).regainingFrom(completeFrom(table)) : view;
+  }
+
+  @Override
+  public TableSchema owing(TableSchema old, TableSchema next) {
+    boolean neverExpires =
+        old.ttlNanos() == 0 && next.ttlNanos() == 0 && old.rollups() == null && old.owed() == null;
+    return OwedRows.record(old, next, neverExpires || old.isStaged() ? List.of() : backups.get());
   }
 
   TableSchema withRegainedPeriods(TableSchema table) {
@@ -94,7 +100,7 @@ record Expiry(
               .map(view -> regaining(kept, view))
               .orElseGet(() -> rollup.restartedAt(completeFrom(kept))));
     }
-    return withLimitsOf(kept, table).withRollups(rollups);
+    return owing(kept, withLimitsOf(kept, table).withRollups(rollups));
   }
 
   /** For the kept rows, the TTL changes now, whatever TTLs the emptied table had meanwhile. */
@@ -113,8 +119,6 @@ record Expiry(
     return table.withExpiry(
         ttlNanos,
         goneBefore(table),
-        isCut && (!undropWindow.isZero() || isBeingBackedUp.getAsBoolean())
-            ? new TtlCut(latestNanos, keptTtl)
-            : null);
+        isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null);
   }
 }

@@ -106,6 +106,9 @@ public final class SchemaEditor {
 
     /** Returns a view with the expired periods back that its table's regions can compute again. */
     Rollup regaining(TableSchema table, Rollup view);
+
+    /** Returns {@code next} with a record of the rows of {@code old} that running backups need. */
+    TableSchema owing(TableSchema old, TableSchema next);
   }
 
   /**
@@ -136,11 +139,13 @@ public final class SchemaEditor {
     if (!edited.allRollups().equals(old.allRollups())) {
       unseen.add(TableChange.Kind.ROLLUPS);
     }
-    return expiring
-        .redefined(edited.name(), edited.columns(), edited.nextColumnId())
-        .withRollups(Rollups.committed(old, edited, rule))
-        .withDeclaration(edited.declaration())
-        .succeeding(old, unseen.toArray(TableChange.Kind[]::new));
+    TableSchema next =
+        expiring
+            .redefined(edited.name(), edited.columns(), edited.nextColumnId())
+            .withRollups(Rollups.committed(old, edited, rule))
+            .withDeclaration(edited.declaration())
+            .succeeding(old, unseen.toArray(TableChange.Kind[]::new));
+    return rule.owing(old, next);
   }
 
   /** The same columns under the same ids, for a table that is restored from a backup. */
@@ -162,7 +167,8 @@ public final class SchemaEditor {
         null,
         null,
         source.rollups(),
-        source.declared());
+        source.declared(),
+        null);
   }
 
   /** The same under another id and name. No request that was planned before suits it. */
@@ -182,7 +188,8 @@ public final class SchemaEditor {
             old.expiredBefore())
         .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut())
         .withRollups(old.allRollups())
-        .withDeclaration(old.declaration());
+        .withDeclaration(old.declaration())
+        .withOwed(old.allOwed());
   }
 
   private void define(List<ColumnDefinition> definitions, @Nullable String firstTag) {

@@ -4,6 +4,7 @@ import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
+import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
@@ -34,10 +35,16 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   /**
    * A process that has just started cannot rule out a leap before its start. With a view it must,
    * since a correction would show in the buckets of rows that have really expired.
+   *
+   * <p>Without a view, a rule also covers the rows that a lone host's doubtful clock hides. Any
+   * other correction passes over them, after which they must stay gone.
    */
-  public long restorableFrom(long nowNanos) {
-    TableSchema table = region.schema();
-    long settled = clock.settledNanos(window(), isInherited() && table.allRollups().isEmpty());
+  public long restorableFrom(Correction correction, long nowNanos) {
+    boolean hasNoView = region.schema().allRollups().isEmpty();
+    long settled = clock.settledNanos(window(), isInherited() && hasNoView);
+    if (hasNoView && correction instanceof Correction.ByRule) {
+      settled = Math.min(settled, timeInPlaceOfClock().orElse(settled));
+    }
     return restorableAt(settled).oldestLiveTime(nowNanos);
   }
 

@@ -336,10 +336,11 @@ public final class Corrector {
      */
     private CompletableFuture<Long> stageRestorable(Correction correction, Job job) {
       var expiry = new RegionExpiry(region, services.clock());
-      return stageFrom(expiry::restorableFrom, correction, job)
+      return stageFrom(now -> expiry.restorableFrom(correction, now), correction, job)
           .exceptionallyCompose(failure -> {
             long now = services.clock().agreedNanos();
-            long reached = Math.max(expiry.restorableFrom(now), region.store().oldestStoredTime());
+            long reached =
+                Math.max(expiry.restorableFrom(correction, now), region.store().oldestStoredTime());
             return !TallowException.of(failure).code().isTemporary()
                     && reached < expiry.surelyRestorableFrom(now)
                 ? stageFrom(expiry::surelyRestorableFrom, correction, job)

@@ -49,6 +49,11 @@ public record Purges(Regions regions, Housekeeper housekeeper) {
       region.store().forgetSummaries();
       return completedFuture(Outcome.DONE);
     }
+    // What is left is owed to a backup.
+    if (region.store().oldestStoredTime()
+        >= housekeeper.rewriterOf(region).keptSchema().expiredBefore()) {
+      return completedFuture(Outcome.BUSY);
+    }
     ObjectName before = region.folder().manifest();
     return housekeeper
         .rewriterOf(region)

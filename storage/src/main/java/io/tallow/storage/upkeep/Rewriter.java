@@ -5,6 +5,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.storage.backup.BackupHold;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.RegionFolder;
@@ -122,9 +123,12 @@ public final class Rewriter {
         .adopt(region.store().listsLostObjects())
         .thenCompose(isLost ->
             isLost
-                ? inTurn(() ->
-                    run(region.store().relist(expiry.keptSchema(), expiry.rewriteTime()), null))
+                ? inTurn(() -> run(region.store().relist(keptSchema(), expiry.rewriteTime()), null))
                 : CompletableFuture.completedFuture(true));
+  }
+
+  TableSchema keptSchema() {
+    return new BackupHold(services.clock()).sparingOwedRows(expiry.keptSchema());
   }
 
   private CompletableFuture<Boolean> flushNow() {
@@ -132,7 +136,7 @@ public final class Rewriter {
       return CompletableFuture.completedFuture(true);
     }
     RegionStore.Rewrite flush =
-        region.store().flush(expiry.keptSchema(), expiry.rewriteTime(), storesMinutes());
+        region.store().flush(keptSchema(), expiry.rewriteTime(), storesMinutes());
     region.recentBatches().handTo(flush, services.loop().nanoTime());
     region.tail().flushBegan(regions.logEnd().entry());
     return run(flush, regions.logEnd().entry())
@@ -171,8 +175,7 @@ public final class Rewriter {
           }
           return hadStep[0]
               ? compactFully()
-              : runInTurn(
-                  () -> region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), true));
+              : runInTurn(() -> region.store().compact(keptSchema(), expiry.rewriteTime(), true));
         });
   }
 
@@ -183,7 +186,7 @@ public final class Rewriter {
     if (now == Probe.UNKNOWN_TIME) {
       return null;
     }
-    TableSchema schema = expiry.keptSchema();
+    TableSchema schema = keptSchema();
     return region
         .store()
         .rollUp(
@@ -209,7 +212,7 @@ public final class Rewriter {
     return inTurn(
         () -> {
           RegionStore.Rewrite compaction =
-              region.store().compact(expiry.keptSchema(), expiry.rewriteTime(), false);
+              region.store().compact(keptSchema(), expiry.rewriteTime(), false);
           RegionStore.Rewrite step = rollUp(false);
           // Full disks may refuse the compaction for as long as the expired rows are not sealed.
           boolean isStep =

@@ -150,11 +150,18 @@ public sealed interface RaftRequest<R> extends Request<R> {
 
     /** Whether it says that the arbiter votes, and none of these knows that it has left since. */
     public boolean provesFourVoters(Collection<Standing> members) {
-      long fourAt = voters == null ? 0 : voters.fourAt();
-      return fourVoters
-          && members.stream()
-              .allMatch(other ->
-                  other.fourVoters || other.voters == null || other.voters.threeAt() <= fourAt);
+      return fourVoters && members.stream().noneMatch(this::isOverruledBy);
+    }
+
+    /** 0.5.0 recorded no index. But a log that lacks the leaving is behind one that has it. */
+    private boolean isOverruledBy(Standing other) {
+      long fourAt = voters == null ? Voters.UNKNOWN : voters.fourAt();
+      boolean isBehind =
+          lastTerm < other.lastTerm || (lastTerm == other.lastTerm && lastIndex < other.lastIndex);
+      return !other.fourVoters
+          && other.voters != null
+          && other.voters.threeAt() > fourAt
+          && (fourAt != Voters.UNKNOWN || isBehind);
     }
 
     /** Where a peer answers this member, if it does. */
@@ -172,6 +179,9 @@ public sealed interface RaftRequest<R> extends Request<R> {
    */
   record Voters(long fourAt, long threeAt) {
     public static final long NEVER = -1;
+
+    /** The index of a record of four voters that 0.5.0 made. */
+    public static final long UNKNOWN = 0;
 
     public boolean areFour() {
       return fourAt != NEVER && fourAt >= threeAt;

@@ -1,13 +1,18 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.RaftRequest.Voters;
 import io.tallow.wire.runtime.Loop;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,17 +65,33 @@ final class ArbiterSeat {
         self.recordVoters();
         return CompletableFuture.completedFuture(true);
       });
+    } else if (config.isArbiter()) {
+      missedLeaving()
+          .ifPresent(index ->
+              run(() -> {
+                self.recordThreeAt(index);
+                return CompletableFuture.completedFuture(true);
+              }));
     } else if (isCalm()) {
       busy = true;
       loop.adopt(self.feed().isArbiterApart()).thenAccept(this::follow);
     }
   }
 
+  /** No leader sends entries to an arbiter that was removed while it was away. */
+  private OptionalLong missedLeaving() {
+    Standing own = self.standing(false, null, 0, List.of(), null);
+    return present.values().stream()
+        .filter(peer -> own.fourVoters() && !own.provesFourVoters(List.of(peer)))
+        .flatMap(peer -> Stream.ofNullable(peer.voters()))
+        .mapToLong(Voters::threeAt)
+        .max();
+  }
+
   /** A change needs three of the four, so nobody may be away at that moment. */
   private boolean isCalm() {
     return present.size() == config.members().size()
         && !config.isAlone()
-        && !config.isArbiter()
         && self.info().isLeaderReady()
         && present.values().stream()
             .allMatch(peer -> peer.isArbiter() || (peer.admitted() && peer.pact() == null));
@@ -78,9 +99,9 @@ final class ArbiterSeat {
 
   private void follow(Optional<Boolean> isApart) {
     if (isApart.orElse(false) && !self.listsArbiter() && noneCountsOnIt()) {
-      LOG.info("making the arbiter a fourth voter");
-      run(self::addArbiter);
-    } else if (!isApart.orElse(true) && self.hasFourVoters() && allKnowOfLeaving()) {
+      Optional<String> successor = contenders.get().successor();
+      run(() -> self.feedsArbiter() ? self.handOver(successor.orElseThrow()) : addArbiter());
+    } else if (!isApart.orElse(true) && self.hasFourVoters() && allAreReadyForLeaving()) {
       LOG.warn("the arbiter could fail together with a coordinator, so it no longer votes");
       run(self::removeArbiter);
     } else {
@@ -94,8 +115,14 @@ final class ArbiterSeat {
   }
 
   /** A member of 0.5.0 would go on by the rule for four voters. */
-  private boolean allKnowOfLeaving() {
-    return present.values().stream().allMatch(peer -> peer.voters() != null);
+  private boolean allAreReadyForLeaving() {
+    return present.values().stream()
+        .allMatch(peer -> peer.voters() != null && peer.admitted() && peer.fourVoters());
+  }
+
+  private CompletableFuture<?> addArbiter() throws IOException {
+    LOG.info("making the arbiter a fourth voter");
+    return self.addArbiter();
   }
 
   /** A step that fails is still due at the next look. */

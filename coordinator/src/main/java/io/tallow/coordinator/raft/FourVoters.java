@@ -1,6 +1,7 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.wire.RaftRequest.Standing;
+import io.tallow.wire.RaftRequest.Voters;
 import java.util.Collection;
 import java.util.List;
 
@@ -23,6 +24,14 @@ final class FourVoters {
   static boolean areInForce(Standing self, Collection<Standing> peers) {
     return peers.stream()
         .anyMatch(peer -> peer.provesFourVoters(peers) && peer.provesFourVoters(List.of(self)));
+  }
+
+  static boolean claimsFourFromBefore(Standing peer, long index) {
+    Voters voters = peer.voters();
+    return peer.fourVoters()
+        && voters != null
+        && voters.fourAt() != Voters.UNKNOWN
+        && voters.fourAt() < index;
   }
 
   /**

@@ -125,7 +125,7 @@ final class LocalMember {
     long applied = feed.getLastAppliedTermIndex().getIndex();
     RaftConfiguration latest = division.getRaftConf();
     Voters known = voters();
-    return !known.areFour()
+    return (!known.areFour() || known.fourAt() == Voters.UNKNOWN)
             && endsWithArbiter(latest)
             && latest.getLogEntryIndex() >= 0
             && Math.max(latest.getLogEntryIndex(), known.threeAt()) <= applied
@@ -144,6 +144,16 @@ final class LocalMember {
     } else {
       files.recordThreeAt(voters().threeAt());
     }
+  }
+
+  void recordThreeAt(long index) throws IOException {
+    files.recordThreeAt(index);
+  }
+
+  /** A leader that was elected while the arbiter left goes on feeding it, and so cannot add it. */
+  boolean feedsArbiter() {
+    return info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .anyMatch(follower -> follower.getId().getId().equals(ARBITER.toByteString()));
   }
 
   CompletableFuture<RaftClientReply> addArbiter() throws IOException {

@@ -116,6 +116,20 @@ final class PeerWatch {
     return FourVoters.areInForce(ownStanding(), latest.values());
   }
 
+  /**
+   * Whether this member and that leader may be the only ones to know that the arbiter leaves at
+   * this index.
+   */
+  boolean isLeavingUnknownToOthers(String leader, long index) {
+    List<Standing> others =
+        latest.entrySet().stream()
+            .filter(peer -> !peer.getKey().equals(leader))
+            .map(Map.Entry::getValue)
+            .toList();
+    return (self.listsArbiter() || !others.isEmpty())
+        && others.stream().allMatch(peer -> FourVoters.claimsFourFromBefore(peer, index));
+  }
+
   Candidacy candidacy() {
     return candidacy;
   }
@@ -314,7 +328,8 @@ final class PeerWatch {
     latest.put(peer, standing);
     answeredAt.put(peer, loop.nanoTime());
     learnAddresses(standing);
-    if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
+    // Any two coordinators include one that took part in each decision, whoever could vote.
+    if (config.isArbiter() || areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
       guard.reportedAmongFour(latest.values(), ownStanding());
       guard.windUpPacts(peer, standing);
     } else if (!standing.isArbiter()) {
@@ -361,12 +376,19 @@ final class PeerWatch {
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
     // Ratis takes a snapshot only after an entry.
-    if (!newcomers.isEmpty() || self.feed().needsSnapshot()) {
+    if (!newcomers.isEmpty() || self.feed().needsSnapshot() || anyAwaitsLongerLog(everyone)) {
       admitting = true;
       loop.offload(() -> self.submit(Entries.admission(newcomers)))
           .thenCompose(loop::adopt)
           .whenComplete((_, _) -> loop.schedule(PERIOD, () -> admitting = false));
     }
+  }
+
+  /** After a removal that was lost, a member counts on the arbiter again only past its index. */
+  private boolean anyAwaitsLongerLog(List<Standing> members) {
+    long last = ownStanding().lastIndex();
+    return members.stream()
+        .anyMatch(member -> member.voters() != null && member.voters().threeAt() > last);
   }
 
   /**

@@ -54,8 +54,7 @@ final class VoterFiles {
     }
     String index = Files.readString(file);
     try {
-      // 0.5.0 wrote an empty file.
-      return index.isEmpty() ? 0 : Long.parseLong(index);
+      return index.isEmpty() ? Voters.UNKNOWN : Long.parseLong(index);
     } catch (NumberFormatException damaged) {
       throw new IOException(file + " is damaged. Start this voter on an empty folder", damaged);
     }

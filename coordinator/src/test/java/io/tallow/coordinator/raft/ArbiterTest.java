@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import io.tallow.wire.RaftRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,6 +238,92 @@ class ArbiterTest {
 
       keeper.start();
       await(() -> laggard.words.equals(words));
+    }
+  }
+
+  /** Ratis lets a leader that is elected in mid-change go by the new voters at once. */
+  @Test
+  void twoDecideNothingUntilAThirdKnowsOfTheLeaving() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      Node unaware = group.followersOf(group.settle()).getFirst();
+      for (Node node : group.nodes) {
+        group.links.lose(
+            node.address(),
+            (to, call) ->
+                (to.equals(arbiter.address()) || to.equals(unaware.address()))
+                    && call instanceof RaftRequest.Deliver delivery
+                    && delivery.kind() == RaftRequest.Kind.APPEND);
+      }
+      group.links.lose(arbiter.address(), (_, _) -> true);
+      group.arbiterIsApart = false;
+      Thread.sleep(2 * ELECTIONS_MILLIS);
+      assertThat(group.leaderNow()).isEmpty();
+
+      unaware.stop();
+      group.links.heal();
+      List<String> words = group.commit("word", 1);
+
+      unaware.start();
+      group.arbiterIsApart = true;
+      group.settle();
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+
+  @Test
+  void anArbiterThatRestartsWhileItLeavesNeedsOnlyTwoCoordinators() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      Node dying = group.followersOf(group.settle()).getFirst();
+      for (Node node : group.nodes) {
+        group.links.lose(
+            node.address(),
+            (to, call) ->
+                (to.equals(arbiter.address()) || to.equals(dying.address()))
+                    && call instanceof RaftRequest.Deliver);
+      }
+      group.arbiterIsApart = false;
+      await(() -> group.leaderNow().isEmpty());
+      dying.stop();
+      arbiter.stop();
+      group.links.heal();
+      arbiter.start();
+
+      List<String> words = group.commit("word", 1);
+
+      dying.start();
+      group.arbiterIsApart = true;
+      group.settle();
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+
+  @Test
+  void aDiskFromBeforeTheArbiterDoesNotOverruleRecordsWithoutAnIndex() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node forgetful = group.settle();
+      forgetful.stop();
+      forgetful.start();
+      group.settle();
+      forgetful.stop();
+      Path afterTwoElections = forgetful.backUp();
+      forgetful.start();
+      group.addArbiter();
+      group.settle();
+      group.stopAll();
+      for (Node node : group.nodes) {
+        Files.writeString(node.folder().resolve("four-voters"), "");
+        Files.deleteIfExists(node.folder().resolve("three-voters"));
+      }
+      forgetful.rollBackTo(afterTwoElections);
+
+      for (Node node : group.followersOf(group.followersOf(forgetful).getFirst())) {
+        node.start();
+      }
+
+      List<String> words = group.commit("word", 1);
+      await(() -> forgetful.words.equals(words));
     }
   }
 }

@@ -145,7 +145,7 @@ final class FourVotersModel {
         Standing self = standing(back, forgetful, false);
         for (List<Standing> answers : possibleAnswers(back, forgetful)) {
           OldDiskGuard guard = guardOf(forgetful);
-          if (FourVoters.areInForce(self, answers)) {
+          if (forgetful == ARBITER || FourVoters.areInForce(self, answers)) {
             guard.reportedAmongFour(answers, self);
           } else {
             answers.stream()

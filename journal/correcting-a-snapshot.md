@@ -20,3 +20,12 @@ The second reading runs while it has the table's turn. The two take turns. A sta
 We see no safe way to end it: such an owner cannot tell that a row was written again with the same values, and such a leader allows no reading after the staging.
 
 **Cost.** One or two round trips to every owner, and one to the leader. A statement that reads its own table flushes all its regions, so that others of its kind hear of it. Most statements now read once, where they read two or three times.
+
+**What we first got wrong,** as a model-run outside test found within the hour. Each has a test in `CorrectedSnapshotsTest`.
+
+| Mistake | How it showed | Fix |
+|---|---|---|
+| Only the corrected table had a snapshot | A `DELETE` saw a later write to another table but not the earlier one to its own, and removed a row that never matched | One snapshot holds all named tables |
+| A later correction conflicted only by its fields | An `UPDATE` of all rows missed one that an upsert added before it | Added rows conflict with any correction that reaches them |
+| A later rule conflicted by its times alone | Deletes that matched nothing starved an `UPDATE` of the latest rows | Its tag filters count, and so does whether it changed a row |
+| An `INSERT` that left out the mark of a NULL did not count as relying on its row | The row was deleted before it, and the NULL read as the default | Such a row conflicts with a `DELETE` of a snapshot. A race of milliseconds with any `DELETE` is still open, since the batch does not tell its owner what it relied on. |

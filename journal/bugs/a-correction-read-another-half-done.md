@@ -11,6 +11,6 @@
 **Cost.** One more round trip for a table's first scan of several regions.
 
 **What remains.** An owner forgets in a failover what it has settled, since 0.5.0 refuses a manifest with a new section. The scan is then not warned if all regions that had settled have failed over, and another still has not settled.
-A read of several pages starts again only for a correction that moves rows. It can see the values of any other in some rows and not in others.
+Without a snapshot, a read of several pages starts again only for a correction that moves rows. It can see the values of any other in some rows and not in others.
 
 **Test.** `HalfSettledTest`.

@@ -167,10 +167,11 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public KeptSnapshot keep(Reservation account) {
+  public KeptSnapshot keep(Reservation account, boolean isCorrected) {
     var laterWrites = new Memtable(resources.nanoClock().getAsLong(), new PagePool(0));
     keptSnapshots.add(
-        new RecordingSnapshot(pin(account), account, laterWrites, keptSnapshots::remove));
+        new RecordingSnapshot(
+            pin(account), account, isCorrected, laterWrites, keptSnapshots::remove));
 
     return keptSnapshots.getLast();
   }

@@ -126,7 +126,7 @@ final class Preparer implements RegionStore.Preparation {
         })
         .thenApplyAsync(
             found -> {
-              laterReaders.requireUnaffectedBy(found);
+              laterReaders.requireUnaffectedBy(request.correction(), found);
               if (!laterWrites.isEmpty()) {
                 Editor.Reader writes = reader.of(Manifest.EMPTY, laterWrites);
                 found

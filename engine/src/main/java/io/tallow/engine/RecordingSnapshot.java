@@ -19,18 +19,21 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
 
   private final ViewedSnapshot rows;
   private final MemoryBudget.Reservation account;
+  private final boolean isCorrected;
   private final Memtable laterWrites;
   private final Consumer<RecordingSnapshot> whenClosed;
-  private final List<Correction> readers = new ArrayList<>();
+  private final List<LaterReaders.Reader> readers = new ArrayList<>();
   private int users = 1;
 
   RecordingSnapshot(
       ViewedSnapshot rows,
       MemoryBudget.Reservation account,
+      boolean isCorrected,
       Memtable laterWrites,
       Consumer<RecordingSnapshot> whenClosed) {
     this.rows = rows;
     this.account = account;
+    this.isCorrected = isCorrected;
     this.laterWrites = laterWrites;
     this.whenClosed = whenClosed;
   }
@@ -57,7 +60,7 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   }
 
   void noteWrite(byte[] batch) {
-    if (charge(0)) {
+    if (isCorrected && charge(0)) {
       long before = laterWrites.heapBytes();
       laterWrites.apply(batch);
       var _ = charge(laterWrites.heapBytes() - before);
@@ -65,9 +68,9 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   }
 
   @Override
-  public void noteReader(Correction reader, long heapBytes) {
-    if (charge(heapBytes)) {
-      readers.add(reader);
+  public void noteReader(Correction reader, boolean changedRows, long heapBytes) {
+    if (isCorrected && charge(heapBytes)) {
+      readers.add(new LaterReaders.Reader(reader, changedRows));
     }
   }
 

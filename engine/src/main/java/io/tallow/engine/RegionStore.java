@@ -39,7 +39,7 @@ public interface RegionStore {
      * Notes a later correction, or a write's look-up in the form of one. What those have read can
      * no longer be changed before them.
      */
-    void noteReader(Correction reader, long heapBytes);
+    void noteReader(Correction reader, boolean changedRows, long heapBytes);
 
     @Override
     void close();
@@ -123,8 +123,10 @@ public interface RegionStore {
   /**
    * Begins a snapshot. Its account is stopped once later writes need too much memory, and the
    * snapshot must then no longer be used.
+   *
+   * @param isCorrected false if it is only read, and so need record nothing
    */
-  KeptSnapshot keep(MemoryBudget.Reservation account);
+  KeptSnapshot keep(MemoryBudget.Reservation account, boolean isCorrected);
 
   /** Starts to put a staged correction into effect, or to discard it. Null if it is not staged. */
   @Nullable Rewrite settle(long id, boolean takesEffect, long nowNanos);

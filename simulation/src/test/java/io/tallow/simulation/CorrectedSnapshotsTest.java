@@ -8,6 +8,7 @@ import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,18 @@ final class CorrectedSnapshotsTest extends SqlStage {
   }
 
   @Test
+  void aLaterNullDoesNotBecomeTheDefaultOfADeletedRow() {
+    run(
+        "ALTER TABLE t DROP mark",
+        "ALTER TABLE t ADD mark BIGINT DEFAULT 5",
+        "UPDATE t SET mark = 0");
+    overtake(
+        "DELETE FROM t WHERE kw > (SELECT max(cap) FROM farms)",
+        "INSERT INTO t VALUES (to_timestamp(0), 'f0', 1, NULL)");
+    assertThat(rows("SELECT kw, mark FROM t").toString()).isIn("[[1, 0]]", "[[1, null]]");
+  }
+
+  @Test
   void aLaterNullIsNotFilledFromAnOlderCap() {
     run("UPDATE t SET mark = NULL");
     overtake(
@@ -175,7 +188,7 @@ final class CorrectedSnapshotsTest extends SqlStage {
             .sql(
                 DATABASE,
                 "UPDATE t SET mark = (SELECT max(cap) FROM farms) - (SELECT min(cap) FROM farms)");
-    for (int cap = 1; cap <= 25 && !answer.isDone(); cap++) {
+    for (int cap = 1; cap <= 90 && !answer.isDone(); cap++) {
       stage.until("it reads", () -> !gateway.isAwake() || answer.isDone());
       var block =
           other.sql(DATABASE, "BEGIN; INSERT INTO farms VALUES ('f0', " + cap + "); COMMIT");
@@ -184,7 +197,73 @@ final class CorrectedSnapshotsTest extends SqlStage {
     }
     stage.world.links().observeWith((_, _, _, _) -> {});
     assertThat(stage.await(answer).error()).isEmpty();
-    assertThat(count("t WHERE mark = 75")).isEqualTo(40);
+    assertThat(count("t WHERE mark = 10")).isEqualTo(40);
+  }
+
+  @Test
+  void aRowIsNotJudgedByWhatFollowedItsOverwriting() {
+    run("CREATE TABLE closed (mark BIGINT PRIMARY KEY)");
+    Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
+    var other =
+        new TextClient(stage.world, stage.cluster, stage.cluster.machines(Role.GATEWAY).getLast());
+    stage.world.runFor(Duration.ofSeconds(1));
+    stage
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof StorageRequest.Scan) {
+            gateway.pause();
+          }
+        });
+    var answer =
+        new TextClient(stage.world, stage.cluster, gateway)
+            .sql(
+                DATABASE,
+                "DELETE FROM t WHERE kw > (SELECT max(cap) FROM farms) AND mark IN (SELECT mark FROM closed)");
+    stage.until("it reads", () -> !gateway.isAwake());
+    stage.world.links().observeWith((_, _, _, _) -> {});
+    for (String write :
+        List.of("t (time, farm, mark) VALUES (to_timestamp(0), 'f0', 9)", "closed VALUES (0)")) {
+      assertThat(stage.await(other.sql(DATABASE, "INSERT INTO " + write)).error()).isEmpty();
+    }
+    gateway.resume();
+    assertThat(stage.await(answer).error()).isEmpty();
+    assertThat(count("t WHERE mark = 9 AND kw = 800")).isOne();
+  }
+
+  @Test
+  void aLaterUpdateDoesNotMissARowThatAnUpsertAdds() {
+    run("ALTER TABLE t ADD approved INT");
+    stage.hold("publish", true);
+    var approval = client.sql(DATABASE, "UPDATE t SET approved = 1");
+    stage.until("it has committed", () -> stage.isAt("correct_rows", "publish"));
+    var upsert =
+        client.sql(
+            DATABASE,
+            "INSERT INTO t SELECT to_timestamp(g), name, 900, 0 FROM farms, generate_series(0, 1) g WHERE name = 'f0' ON CONFLICT (farm, time) DO UPDATE SET kw = EXCLUDED.kw WHERE t.approved IS NULL");
+    stage.world.runFor(Duration.ofMillis(300));
+    stage.hold("publish", false);
+    assertThat(stage.await(approval).error()).isEmpty();
+    assertThat(stage.await(upsert).error()).isEmpty();
+    assertThat(rows("SELECT kw, approved FROM t WHERE farm = 'f0' ORDER BY time").toString())
+        .isIn("[[900, 1], [900, 1]]", "[[800, 1], [900, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t WHERE kw < 0", "UPDATE t SET mark = 0 WHERE farm = 'f1'"})
+  void correctionsOfOtherRowsDoNotStarveAStatement(String other) {
+    String update =
+        "UPDATE t SET mark = 1 FROM " + LATEST + " AND time = latest AND t.farm <> 'f1'";
+    var answer = client.sql(DATABASE, update);
+    var others = new ArrayList<>(List.of(client.sql(DATABASE, other), client.sql(DATABASE, other)));
+    for (int turn = 1; turn <= 6000 && !answer.isDone(); turn++) {
+      others.replaceAll(each -> each.isDone() ? client.sql(DATABASE, other) : each);
+      var _ = client.write(DATABASE, "t,farm=f0 kw=1i " + turn);
+      stage.world.runFor(Duration.ofNanos(300_000));
+    }
+    assertThat(answer).isCompletedWithValueMatching(TextClient.Answer::succeeded);
+    others.forEach(each -> assertThat(stage.await(each).error()).isEmpty());
+    assertThat(count("t WHERE mark = 1")).isEqualTo(39);
   }
 
   /** Runs some writes after a statement has read its rows, and before they are staged. */

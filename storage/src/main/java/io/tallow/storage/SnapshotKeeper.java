@@ -98,7 +98,11 @@ final class SnapshotKeeper {
     boolean take(boolean needsPause) {
       List<Region> ready = ready();
       if (!resumed.isDone() && hasPaused == needsPause && ready.size() == order.regions().size()) {
-        ready.forEach(region -> drops.add(region.snapshots().take(order.id(), account)));
+        ready.forEach(region ->
+            drops.add(
+                region
+                    .snapshots()
+                    .take(order.id(), account, region.schema().id() == order.correctedTableId())));
         dropOnceStopped();
       }
       resumed.complete(Done.DONE);

@@ -7,7 +7,11 @@ import java.util.List;
 /** A gateway's order about the snapshot that one statement reads and corrects (S20). */
 @Since(5)
 public record SnapshotOrder(
-    long id, Action action, List<StorageRequest.Target> regions, String tenant) {
+    long id,
+    Action action,
+    List<StorageRequest.Target> regions,
+    long correctedTableId,
+    String tenant) {
   /** An owner ends a pause by itself after this long, and then refuses the snapshot. */
   public static final Duration LONGEST_PAUSE = Duration.ofMillis(250);
 
@@ -17,7 +21,7 @@ public record SnapshotOrder(
     PAUSE,
     /** Takes the snapshot if the pause still lasts, and ends the pause. */
     TAKE_PAUSED,
-    /** Takes the snapshot of a table that has no other owner. */
+    /** Takes the snapshot of tables that have no other owner. */
     TAKE,
     DROP
   }

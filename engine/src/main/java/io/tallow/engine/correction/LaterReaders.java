@@ -16,25 +16,36 @@ import java.util.stream.Stream;
  * The corrections and the writes that have relied on a region's rows since a snapshot. A correction
  * of that snapshot comes before them, so it must change nothing that they have read or set (S20).
  */
-public record LaterReaders(List<Correction> readers) {
+public record LaterReaders(List<Reader> readers) {
+  /** One of them, and whether it found any row to change in this region. */
+  public record Reader(Correction correction, boolean changedRows) {}
+
   public static final LaterReaders NONE = new LaterReaders(List.of());
 
-  public void requireUnaffectedBy(Editor.Survey survey) {
+  public void requireUnaffectedBy(Correction correction, Editor.Survey survey) {
+    boolean addsRows = correction.addsRows();
     // Rows that have only a key are added without a mask.
     boolean addsBareKeys = survey.rows() > 0 && survey.masks().isEmpty();
     if (readers.stream()
         .anyMatch(reader ->
-            addsBareKeys || survey.masks().stream().anyMatch(mask -> affects(mask, reader)))) {
-      throw new TallowException(
-          ErrorCode.SERIALIZATION_FAILURE,
-          "could not serialize access: another statement has used a row since this one read it");
+            addsBareKeys
+                || survey.masks().stream().anyMatch(mask -> affects(mask, addsRows, reader)))) {
+      throw conflict();
     }
   }
 
-  private static boolean affects(Mask mask, Correction reader) {
-    return reader.readsOwnTable()
-        || ((mask.hidesRows() || reader.deletesRows() || usesAny(reader, mask.columnIds()))
-            && reaches(reader, mask.cover()));
+  static TallowException conflict() {
+    return new TallowException(
+        ErrorCode.SERIALIZATION_FAILURE,
+        "could not serialize access: another statement has used a row since this one read it");
+  }
+
+  private static boolean affects(Mask mask, boolean addsRows, Reader reader) {
+    Correction later = reader.correction();
+    boolean sharesWholeRows =
+        addsRows || (reader.changedRows() && (mask.hidesRows() || later.deletesRows()));
+    return later.readsOwnTable()
+        || ((sharesWholeRows || usesAny(later, mask.columnIds())) && reaches(later, mask.cover()));
   }
 
   private static boolean usesAny(Correction reader, List<Integer> fieldIds) {
@@ -54,11 +65,8 @@ public record LaterReaders(List<Correction> readers) {
   private static boolean reaches(Correction reader, Cover cover) {
     return switch (reader) {
       case Correction.ByRule rule ->
-          cover
-              .times()
-              .anyMatch(times ->
-                  times.first() <= rule.where().maxTime()
-                      && rule.where().minTime() <= times.last());
+          cover.mayOverlap(
+              Cover.of(rule.where().tagFilters(), rule.where().minTime(), rule.where().maxTime()));
       case Correction.Listed listed -> {
         var row = new RowBuilder();
         yield listed.edits().stream()

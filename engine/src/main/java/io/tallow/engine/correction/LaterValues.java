@@ -2,7 +2,9 @@ package io.tallow.engine.correction;
 
 import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Mask;
+import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
+import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Rows;
@@ -23,6 +25,7 @@ public final class LaterValues {
   private final List<Expression.Column> fields;
   private final boolean hidesRows;
   private final SlicedRows slices;
+  private final List<FieldDefault> defaulted;
 
   /** Takes a reader of the later writes alone. */
   public LaterValues(Editor.Reader writes, TableSchema table, Mask mask) {
@@ -40,6 +43,10 @@ public final class LaterValues {
                     : mask.columnIds().contains(column.id()))
             .map(column -> new Expression.Column(column.id(), ValueType.of(column.type())))
             .toList();
+    defaulted =
+        hidesRows
+            ? FieldDefault.of(table).stream().filter(each -> each.unwritten() != null).toList()
+            : List.of();
     slices = new SlicedRows(writes, new PagedRows(writes, scan, fields), fields.size());
   }
 
@@ -59,6 +66,7 @@ public final class LaterValues {
         stretches = cover.stretchesOf(tagSet, 0, tagSet.length);
       }
       if (Cover.stretchAt(stretches, times[row]) >= 0) {
+        requireNoNewDefault(page, row);
         for (int i = 0; i < fields.size(); i++) {
           NewRows.addField(series.row, fields.get(i).id(), values.get(i), row);
         }
@@ -68,5 +76,17 @@ public final class LaterValues {
       }
     }
     return page.size();
+  }
+
+  /** An INSERT marks a NULL only in a new row. If it found the row stored, it relied on that. */
+  private void requireNoNewDefault(Rows page, int row) {
+    for (FieldDefault each : defaulted) {
+      Column marks = each.defaults();
+      if (marks != null
+          && page.column(each.field().id()).isNull(row)
+          && page.column(marks.id()).isNull(row)) {
+        throw LaterReaders.conflict();
+      }
+    }
   }
 }

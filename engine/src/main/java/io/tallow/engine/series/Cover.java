@@ -35,6 +35,11 @@ public final class Cover {
       return new Filter(source.getCount(), PackedEntries.readFrom(source, _ -> {}));
     }
 
+    boolean excludes(Filter other) {
+      return columnId == other.columnId
+          && values.keys().allMatch(value -> other.values.find(value, 0, value.length) == null);
+    }
+
     boolean passes(byte[] tagSet, int offset, int length) {
       var tags = new ByteSource(tagSet, offset);
       int valueLength = SeriesKey.findTag(tags, length, columnId);
@@ -192,6 +197,19 @@ public final class Cover {
       return found & ~1;
     }
     return ~found % 2 == 1 ? ~found - 1 : -1;
+  }
+
+  /** Takes a cover whose filters choose its series. */
+  public boolean mayOverlap(Cover filtered) {
+    if (times()
+        .noneMatch(each -> each.first() <= filtered.maxTime && filtered.minTime <= each.last())) {
+      return false;
+    }
+    return listed.isEmpty()
+        ? filters.stream().noneMatch(own -> filtered.filters.stream().anyMatch(own::excludes))
+        : listed
+            .keys()
+            .anyMatch(tagSet -> filtered.stretchesOf(tagSet, 0, tagSet.length).length > 0);
   }
 
   public boolean overlapsInTime(Extent extent) {

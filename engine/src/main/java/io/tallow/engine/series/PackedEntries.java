@@ -76,6 +76,15 @@ final class PackedEntries {
     return null;
   }
 
+  Stream<byte[]> keys() {
+    return Arrays.stream(starts)
+        .mapToObj(start -> {
+          var key = new ByteSource(bytes, start);
+          int length = key.getCount();
+          return Arrays.copyOfRange(bytes, key.position(), key.position() + length);
+        });
+  }
+
   Stream<ByteSource> values() {
     return Arrays.stream(starts).mapToObj(this::valueOf);
   }

@@ -10,6 +10,7 @@ import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.StaleSchemaException;
 import io.tallow.wire.Author;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +56,9 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   }
 
   @Override
-  public CompletableFuture<Optional<RowChanges.Snapshot>> snapshot(TableSchema table) {
-    return TableSnapshot.take(router, statement, table);
+  public CompletableFuture<Optional<RowChanges.Snapshot>> snapshot(
+      TableSchema corrected, List<TableSchema> read) {
+    return TableSnapshot.take(router, statement, corrected, read);
   }
 
   @Override

@@ -20,9 +20,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A table's rows at one moment, which its owners keep for one statement (S20).
+ * Some tables' rows at one moment, which their owners keep for one statement (S20).
  *
- * <p>With several owners, all first pause the table's writes. Otherwise the snapshot could hold a
+ * <p>With several owners, all first pause the tables' writes. Otherwise the snapshot could hold a
  * write, but lack one that was acknowledged before that write was sent.
  */
 final class TableSnapshot implements RowChanges.Snapshot {
@@ -30,21 +30,24 @@ final class TableSnapshot implements RowChanges.Snapshot {
 
   private final Router router;
   private final RunningStatement statement;
-  private final TableSchema table;
+  private final long correctedId;
+  private final List<TableSchema> tables;
   private final long id;
   private final Map<NodeIdentity, List<StorageRequest.Target>> owners;
 
-  private TableSnapshot(Router router, RunningStatement statement, TableSchema table) {
+  private TableSnapshot(
+      Router router, RunningStatement statement, TableSchema corrected, List<TableSchema> tables) {
     this.router = router;
     this.statement = statement;
-    this.table = table;
+    this.tables = tables;
+    correctedId = corrected.id();
     id = router.loop().random().nextLong() | 1;
     owners = presentOwners();
   }
 
   static CompletableFuture<Optional<RowChanges.Snapshot>> take(
-      Router router, RunningStatement statement, TableSchema table) {
-    var snapshot = new TableSnapshot(router, statement, table);
+      Router router, RunningStatement statement, TableSchema corrected, List<TableSchema> tables) {
+    var snapshot = new TableSnapshot(router, statement, corrected, tables);
     return statement
         .resume(snapshot.begin())
         .thenApply(isTaken ->
@@ -60,18 +63,20 @@ final class TableSnapshot implements RowChanges.Snapshot {
 
   /** Empty while one of the regions has no owner. */
   private Map<NodeIdentity, List<StorageRequest.Target>> presentOwners() {
-    TableView view = router.mirror().table(table.id());
     Map<NodeIdentity, List<StorageRequest.Target>> found = new LinkedHashMap<>();
-    for (Route route : view == null ? List.<Route>of() : view.routes()) {
-      NodeIdentity owner = route.owner();
-      if (owner == null) {
-        return Map.of();
+    for (TableSchema table : tables) {
+      TableView view = router.mirror().table(table.id());
+      for (Route route : view == null ? List.<Route>of() : view.routes()) {
+        NodeIdentity owner = route.owner();
+        if (owner == null) {
+          return Map.of();
+        }
+        found
+            .computeIfAbsent(owner, _ -> new ArrayList<>())
+            .add(
+                new StorageRequest.Target(
+                    route.regionId(), route.epoch(), table.id(), table.version()));
       }
-      found
-          .computeIfAbsent(owner, _ -> new ArrayList<>())
-          .add(
-              new StorageRequest.Target(
-                  route.regionId(), route.epoch(), table.id(), table.version()));
     }
     return found;
   }
@@ -89,7 +94,8 @@ final class TableSnapshot implements RowChanges.Snapshot {
   private CompletableFuture<Boolean> order(SnapshotOrder.Action action, Duration limit) {
     CompletableFuture<Boolean> all = completedFuture(true);
     for (var owner : owners.entrySet()) {
-      var order = new SnapshotOrder(id, action, owner.getValue(), statement.job().tenant());
+      var order =
+          new SnapshotOrder(id, action, owner.getValue(), correctedId, statement.job().tenant());
       all =
           router
               .call(owner.getKey().address(), new RegionRequest.ReportLoad(false, order), limit)
@@ -106,7 +112,7 @@ final class TableSnapshot implements RowChanges.Snapshot {
 
   @Override
   public void setRead(boolean isRead) {
-    statement.readPoints().readSnapshot(table, isRead ? id : 0);
+    tables.forEach(table -> statement.readPoints().readSnapshot(table, isRead ? id : 0));
   }
 
   @Override

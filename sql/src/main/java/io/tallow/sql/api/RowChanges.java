@@ -2,6 +2,7 @@ package io.tallow.sql.api;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +21,11 @@ public interface RowChanges {
    */
   record Count(long rows, boolean isRepeat) {}
 
-  /** A table's rows at one moment. See {@link Correction.Basis}. */
+  /** Some tables' rows at one moment. See {@link Correction.Basis}. */
   interface Snapshot extends AutoCloseable {
     long id();
 
-    /** Says whether the statement's scans of the table read these rows, or the present ones. */
+    /** Says whether the statement's scans of those tables read these rows, or the present ones. */
     void setRead(boolean isRead);
 
     /** A region's next owner may be of 0.5.0, which takes a snapshot for the present rows. */
@@ -40,8 +41,10 @@ public interface RowChanges {
    */
   void setReadsToChange(boolean reads);
 
-  /** Gives none if one of the table's owners cannot take part just now. */
-  CompletableFuture<Optional<Snapshot>> snapshot(TableSchema table);
+  /**
+   * The tables that are read include the corrected one. Gives none if an owner cannot take part.
+   */
+  CompletableFuture<Optional<Snapshot>> snapshot(TableSchema corrected, List<TableSchema> read);
 
   /** Gives the rows that a try under this key has changed, if one took effect. */
   CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey);

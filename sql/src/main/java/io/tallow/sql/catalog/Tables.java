@@ -23,9 +23,11 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TableName;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -74,7 +76,8 @@ public final class Tables {
   private final Map<Integer, Supplier<Page>> outcomes = new HashMap<>();
   private final Map<Long, TableSchema> readForValues = new LinkedHashMap<>();
   private boolean refreshed;
-  private boolean hasRunFirstStep;
+  private final Set<Long> tablesOfFirstStep = new HashSet<>();
+  private @Nullable Function<List<TableSchema>, CompletableFuture<?>> firstStep;
   private boolean hasRestatedViews;
   private int viewUses;
   private long valuesRead;
@@ -291,6 +294,7 @@ public final class Tables {
    * @param id names the rows each time that the statement is bound
    */
   public Page awaitRows(int id, Supplier<CompletableFuture<Page>> read) {
+    awaitFirstStep();
     Supplier<Page> outcome = outcomes.get(id);
     if (outcome != null) {
       return outcome.get();
@@ -300,14 +304,17 @@ public final class Tables {
         read.get().handle(this::outcomeOf).thenAccept(each -> outcomes.put(id, each)));
   }
 
-  /**
-   * Runs a step before anything is read. Binding then begins again, as after {@link #awaitRows}.
-   */
-  public void awaitFirst(Supplier<CompletableFuture<?>> step) {
-    if (!hasRunFirstStep) {
-      hasRunFirstStep = true;
+  /** Sets a step that must have run for all the named tables together before any is read. */
+  public void setFirstStep(Function<List<TableSchema>, CompletableFuture<?>> step) {
+    firstStep = step;
+  }
+
+  /** If more tables have been named since that step, it runs again, and so does every read. */
+  public void awaitFirstStep() {
+    if (firstStep != null && tablesOfFirstStep.addAll(named.keySet())) {
+      outcomes.clear();
       readForValues.putAll(named);
-      throw new Pending(step.get());
+      throw new Pending(firstStep.apply(named()));
     }
   }
 

@@ -8,6 +8,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps one attempt at a statement from changing a row because of what a subquery or a join read
  * before that row was written (S20).
  *
- * <p>The attempt takes a snapshot of its table before it reads anything. It then reads and changes
- * the rows of that snapshot, and every later write counts as coming after it. So no plain write can
- * make it start again. The price is that the owners keep those writes in memory meanwhile.
+ * <p>The attempt takes one snapshot of all its tables before it reads anything. It then reads and
+ * changes the rows of that snapshot, and every later write counts as coming after it. So no plain
+ * write can make it start again. The price is that the owners keep those writes in memory
+ * meanwhile.
  *
  * <p>A snapshot fails if another correction uses the same values meanwhile, or if an owner cannot
  * keep it. An attempt without one relies on a {@link SecondReading}, which other corrections cannot
@@ -39,10 +41,10 @@ final class Isolation {
   }
 
   /** The two ways take turns, since each ends beside some clients that would starve the other. */
-  CompletableFuture<?> begin(int failedAttempts) {
+  CompletableFuture<?> begin(List<TableSchema> read, int failedAttempts) {
     CompletableFuture<Optional<RowChanges.Snapshot>> taken =
         failedAttempts % 2 == 0
-            ? session.backend().rowChanges().snapshot(table)
+            ? session.backend().rowChanges().snapshot(table, read)
             : completedFuture(Optional.empty());
     return taken.thenCompose(found -> {
       snapshot = found.orElse(null);

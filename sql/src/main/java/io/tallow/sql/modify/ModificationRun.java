@@ -18,6 +18,7 @@ import io.tallow.sql.catalog.Tables;
 import io.tallow.sql.syntax.From;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.NamesUsed;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,7 @@ final class ModificationRun {
   private Supplier<CompletableFuture<Result>> bind(Tables tables) {
     if (judgesByOtherRows()) {
       TableSchema table = tables.stored(statement.table(), access());
-      tables.awaitFirst(() -> beginIsolation(table));
+      tables.setFirstStep(read -> beginIsolation(table, read));
     }
     Supplier<CompletableFuture<Result>> work =
         switch (statement) {
@@ -97,6 +98,7 @@ final class ModificationRun {
                 session, tables, () -> bound.run(key, effect -> finish(bound, effect)));
           }
         };
+    tables.awaitFirstStep();
     if (!(statement instanceof Modification.Update update && update.assignments().isEmpty())) {
       session.transaction().block().noteCopyOf(tables.named());
     }
@@ -110,14 +112,14 @@ final class ModificationRun {
     return !keepsStoredValues && NamesUsed.has(statement, From.Table.class::isInstance);
   }
 
-  private CompletableFuture<?> beginIsolation(TableSchema table) {
+  private CompletableFuture<?> beginIsolation(TableSchema table, List<TableSchema> read) {
     endIsolation();
     // No other client can write to a table that the block has made or emptied.
     if (session.defers(table) && !session.carries(table)) {
       return completedFuture(table);
     }
     isolation = new Isolation(session, table);
-    return isolation.begin(failedAttempts);
+    return isolation.begin(read, failedAttempts);
   }
 
   private void endReading() {

@@ -42,8 +42,9 @@ public final class Snapshots {
   }
 
   /** Returns what drops the snapshot. */
-  public Runnable take(long id, MemoryBudget.Reservation account) {
-    var kept = new Kept(region.store().keep(account), account, region.spreadCorrections());
+  public Runnable take(long id, MemoryBudget.Reservation account, boolean isCorrected) {
+    var kept =
+        new Kept(region.store().keep(account, isCorrected), account, region.spreadCorrections());
     byId.put(id, kept);
     return () -> {
       byId.remove(id);
@@ -75,7 +76,7 @@ public final class Snapshots {
   }
 
   /** See {@link RegionStore.KeptSnapshot#noteReader}. */
-  public void noteReader(Correction reader, long heapBytes) {
-    byId.values().forEach(kept -> kept.rows.noteReader(reader, heapBytes));
+  public void noteReader(Correction reader, boolean changedRows, long heapBytes) {
+    byId.values().forEach(kept -> kept.rows.noteReader(reader, changedRows, heapBytes));
   }
 }

@@ -108,6 +108,7 @@ public final class Corrector {
     CompletableFuture<?> pause = region.snapshots().pause();
     return (pause == null ? work.idle : CompletableFuture.allOf(work.idle, pause))
         .thenRun(() -> {
+          work.wasStaged |= region.store().stagedCorrection().isPresent();
           // No scan sees a block's correction half done, since its table is held (S19).
           if (request.takesEffect() && work.isSpread && !region.isHeld()) {
             region.settlesSpreadCorrection(work.id, work.movesRows);
@@ -232,6 +233,7 @@ public final class Corrector {
 
     boolean isEnded;
     boolean hasChangedRows;
+    boolean wasStaged;
 
     // What an earlier owner has staged may be of any kind.
     boolean isSpread = true;
@@ -392,7 +394,7 @@ public final class Corrector {
 
     void settled(boolean tookEffect) {
       if (tookEffect && reader != null) {
-        region.snapshots().noteReader(reader, readerBytes);
+        region.snapshots().noteReader(reader, wasStaged, readerBytes);
       }
       reader = null;
     }

@@ -128,6 +128,7 @@ final class RowConditions {
         .snapshots()
         .noteReader(
             new Correction.Listed(tagIds, fields, List.of(), read),
+            true,
             (long) HEAP_BYTES_PER_ROW * rows.size());
   }
 

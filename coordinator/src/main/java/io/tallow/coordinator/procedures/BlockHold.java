@@ -100,7 +100,8 @@ record BlockHold(Context context, Job job) {
     List<Long> counts = table.writeCounts();
     if (counts != null && !reports.areUnwrittenSince(counts, regions)) {
       throw SeenTable.conflict(
-          "another client may have written to a table since this transaction checked its rows");
+          "another client may have written to a table since its rows were "
+              + (table.isTruncated() || table.isDropped() ? "removed" : "checked against the new constraint"));
     }
     long sealedBefore = reports.sealedBefore(table.schema(), regions);
     if (getsRows(table)

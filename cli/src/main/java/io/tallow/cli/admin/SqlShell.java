@@ -23,6 +23,7 @@ final class SqlShell {
       "End statements with ';'. \\c NAME picks a database, \\d lists tables, \\d NAME describes one, \\q quits.";
 
   private static final Pattern BEGIN = Pattern.compile("(?i)(begin|start)\\b");
+  private static final Pattern NO_AUTOCOMMIT = Pattern.compile("(?i)\\\\(un)?set\\s+autocommit\\b(?!\\s+'?on\\b)");
   private static final Pattern END =
       Pattern.compile("(?is)(commit|end|rollback|abort)\\b(?!.*\\b(to|and\\s+chain)\\b)");
 
@@ -74,7 +75,7 @@ final class SqlShell {
           return;
         }
         if (unfinished.isEmpty() && line.startsWith("\\")) {
-          shortcut(line.strip().split("\\s+", 2));
+          shortcut(line.strip());
         } else {
           Script typed = Script.split(unfinished + line + "\n");
           typed.complete().forEach(this::execute);
@@ -88,11 +89,19 @@ final class SqlShell {
     }
   }
 
-  private void shortcut(String[] words) {
+  void shortcut(String line) {
+    String[] words = line.split("\\s+", 2);
     switch (words[0]) {
       case "\\c" -> database = words.length > 1 ? words[1] : null;
       case "\\d" -> execute(words.length > 1 ? "DESCRIBE " + words[1] : "SHOW TABLES");
-      default -> output.remark(HELP);
+      default -> {
+        if (NO_AUTOCOMMIT.matcher(line).lookingAt()) {
+          inRefusedTransaction = true;
+          output.out().println("error: the shell has no transactions, so nothing runs until ROLLBACK or COMMIT; use psql");
+        } else {
+          output.remark(HELP);
+        }
+      }
     }
   }
 

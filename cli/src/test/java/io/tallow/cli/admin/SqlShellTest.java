@@ -39,6 +39,9 @@ class SqlShellTest {
       Script.split("/* try */ begin; TRUNCATE a; ROLLBACK TO s; TRUNCATE b; rollback; SELECT 1")
           .all()
           .forEach(new SqlShell(client, "d", command.output)::execute);
+      var shell = new SqlShell(client, "d", command.output);
+      shell.shortcut("\\set AUTOCOMMIT off");
+      shell.execute("TRUNCATE c");
     } finally {
       gateway.stop(0);
     }

@@ -14,7 +14,7 @@ them. For a report it meant that an owner counted as heard a moment ago. The con
 - That is an estimate, and after a blackout there is none. `silence_known` says so, and the console adds "maybe longer".
 - The console leaves an answer that came late grey.
 
-**Test.** `OutageReportTest` in the simulator, and `ConsolePartialViewsTest`: `anOutageThatNoLeaderWatchedIsNotCalledShort` and `anAnswerThatWasHeldUpIsNotShownAsFresh`.
+**Test.** `OutageReportTest` in the simulator, and `ConsolePartialViewsTest`: `anOutageThatNoLeaderWatchedGetsNoLength` and `anAnswerThatWasHeldUpIsNotShownAsFresh`.
 
 **Cost.** One more component in a failover's record, a hint that 0.3.0 ignores. `silent_ms` can be too long by the time for which the node outlived the coordinators' stall.
 Writes, queries and verdicts are untouched.

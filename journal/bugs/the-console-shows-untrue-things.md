@@ -9,6 +9,8 @@
 | A link to one database showed another's result | A tab was reused by its text alone | Its database must match too |
 | Refresh repeated `pg_cancel_backend` | `/sql/query` took it for a query | It does not |
 | A materialized view had no TTL, and its time was called a field | The listing knew only plain views | It shows the TTL, and no roles for any view |
+| So had one under a limit within a join, or a filter on `row_number` | The search went on to the join's other side, and through the window | Any cut of rows that have a time ends it |
+| A failover of 4 s was "48.2 s, maybe longer" | A new leader's estimate was shown as a lower bound | Such a length is "unknown", beside the known recovery |
 | A saved CSV had unexplained apostrophes | Only the manual told of them | The page does too |
 
-**Tests.** `ConsoleChartTest` and `ConsoleEditorTest`, for all but the last.
+**Tests.** `ConsoleChartTest`, `ConsolePartialViewsTest` and `ConsoleEditorTest`, for all but the last.

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A chart hides no outage and shows no false one, and can be refreshed, shared and saved. */
 class ConsoleChartTest extends ConsoleOnCluster {
@@ -163,10 +165,15 @@ class ConsoleChartTest extends ConsoleOnCluster {
     page.awaitText("#chart-remark", "ends at its last row");
   }
 
-  @Test
-  void rowsThatALimitCutsOffAreNoOutage() {
-    page.run(
-        "SELECT time, v FROM stopped WHERE time > now() - INTERVAL '1 hour' ORDER BY time LIMIT 5");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT time, v FROM stopped WHERE %1$s ORDER BY time LIMIT 5",
+        "SELECT time, b.v FROM (SELECT time FROM stopped WHERE %1$s ORDER BY time LIMIT 5) a JOIN (SELECT * FROM stopped WHERE %1$s) b USING (time)",
+        "SELECT time, v FROM (SELECT *, row_number() OVER (ORDER BY time) AS n FROM stopped WHERE %1$s) a WHERE n <= 5"
+      })
+  void rowsThatALimitCutsOffAreNoOutage(String query) {
+    page.run(query.formatted("time > now() - INTERVAL '1 hour'"));
     page.awaitText("#chart-remark", "ends at its last row");
     assertThat(page.text("#chart-remark")).doesNotContain("No data");
   }

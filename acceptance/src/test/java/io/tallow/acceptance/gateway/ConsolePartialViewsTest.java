@@ -117,13 +117,13 @@ window.fetch = (path, options) => real(path, {...options, body: options.body?.re
   }
 
   @Test
-  void anOutageThatNoLeaderWatchedIsNotCalledShort() throws IOException {
+  void anOutageThatNoLeaderWatchedGetsNoLength() throws IOException {
     cluster.nodes().kill("coordinator-1");
     cluster.nodes().kill("storage-1");
     cluster.nodes().restart("coordinator-1");
     cluster.nodes().restart("storage-1");
 
-    page.awaitText("#latest-failovers tbody tr", "maybe longer");
+    page.awaitText("#latest-failovers tbody tr", "unknown");
   }
 
   @Test

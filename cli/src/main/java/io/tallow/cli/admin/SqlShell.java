@@ -23,7 +23,8 @@ final class SqlShell {
       "End statements with ';'. \\c NAME picks a database, \\d lists tables, \\d NAME describes one, \\q quits.";
 
   private static final Pattern BEGIN = Pattern.compile("(?i)(begin|start)\\b");
-  private static final Pattern NO_AUTOCOMMIT = Pattern.compile("(?i)\\\\(un)?set\\s+autocommit\\b(?!\\s+'?on\\b)");
+  private static final Pattern NO_AUTOCOMMIT =
+      Pattern.compile("(?i)\\\\(un)?set\\s+autocommit\\b(?!\\s+'?on\\b)");
   private static final Pattern END =
       Pattern.compile("(?is)(commit|end|rollback|abort)\\b(?!.*\\b(to|and\\s+chain)\\b)");
 
@@ -97,7 +98,10 @@ final class SqlShell {
       default -> {
         if (NO_AUTOCOMMIT.matcher(line).lookingAt()) {
           inRefusedTransaction = true;
-          output.out().println("error: the shell has no transactions, so nothing runs until ROLLBACK or COMMIT; use psql");
+          output
+              .out()
+              .println(
+                  "error: the shell has no transactions, so nothing runs until ROLLBACK or COMMIT; use psql");
         } else {
           output.remark(HELP);
         }

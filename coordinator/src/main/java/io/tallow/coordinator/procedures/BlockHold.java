@@ -101,7 +101,9 @@ record BlockHold(Context context, Job job) {
     if (counts != null && !reports.areUnwrittenSince(counts, regions)) {
       throw SeenTable.conflict(
           "another client may have written to a table since its rows were "
-              + (table.isTruncated() || table.isDropped() ? "removed" : "checked against the new constraint"));
+              + (table.isTruncated() || table.isDropped()
+                  ? "removed"
+                  : "checked against the new constraint"));
     }
     long sealedBefore = reports.sealedBefore(table.schema(), regions);
     if (getsRows(table)

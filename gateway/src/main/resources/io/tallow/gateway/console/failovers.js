@@ -22,8 +22,8 @@ const COLUMNS = [
     : element("strong", {}, withSilence(failover, failover.recovery_ms)))),
 ];
 
-const withSilence = ({ silent_ms, silence_known }, millis) =>
-  duration(silent_ms + millis) + (silence_known ? "" : ", maybe longer");
+// A leader that never heard the node has only an estimate, which can be far too short or too long.
+const withSilence = ({ silent_ms, silence_known }, millis) => (silence_known ? duration(silent_ms + millis) : "unknown");
 
 const draw = (failovers) => table(COLUMNS, failovers, (failover) => failover.lease);
 

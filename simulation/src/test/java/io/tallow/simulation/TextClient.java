@@ -177,21 +177,25 @@ final class TextClient {
         });
   }
 
-  /** Runs a statement as one step, in which time limits count, and gives no rows. */
+  /** Runs a statement as one step, in which time limits count. */
   CompletableFuture<Answer> timed(String database, String statement) {
     return timed(database, statement, null);
   }
 
   CompletableFuture<Answer> timed(String database, String statement, String key) {
+    return timed(database, statement, key, Duration.ZERO);
+  }
+
+  CompletableFuture<Answer> timed(String database, String statement, String key, Duration timeout) {
     return send(router ->
         frontOf(router)
             .backends()
             .open(token)
             .thenCompose(backend -> {
-              backend.begin(database, statement, Duration.ZERO);
+              backend.begin(database, statement, timeout);
               return backend
                   .step(() -> engine.execute(session(backend, database), statement, key))
-                  .thenApply(_ -> withoutRows(200, ""))
+                  .thenCompose(result -> read(result, result.first(), new ArrayList<>()))
                   .whenComplete((_, _) -> backend.close());
             }));
   }

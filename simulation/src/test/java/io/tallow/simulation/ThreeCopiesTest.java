@@ -13,6 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cluster of four or more hosts looks healthy only once everything has three copies (S14). It
@@ -60,8 +63,10 @@ final class ThreeCopiesTest {
     CopyCount.checkOnceHealthy(stage);
   }
 
-  @Test
-  void aDiskThatCannotCheckItsMissIsNotUpWhilePeersAreDown() {
+  /** A peer that is back cannot vouch for its disk while the other is down. */
+  @ParameterizedTest(name = "one is back: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDiskThatCannotCheckItsMissIsNotUpWhilePeersAreDown(boolean oneIsBack) {
     Stage stage = new Stage(1, Duration.ofSeconds(1), ThreeCopiesTest::compareSeldom);
     // With these, no log is left with too few replicas.
     stage.cluster.addDisk("disk-5", "host-5");
@@ -70,6 +75,10 @@ final class ThreeCopiesTest {
     CopyCount.checkOnceHealthy(stage);
     List<String> disks = stage.region().contents().disks();
     disks.stream().skip(1).map(stage.world::machine).forEach(Machine::kill);
+    if (oneIsBack) {
+      stage.cluster.bootIfDown(stage.world.machine(disks.getLast()));
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
 
     stage.await(stage.ask(new NoteMissedCopies(List.of(disks.getFirst()), false)));
     stage.world.runFor(Duration.ofSeconds(10));
@@ -93,9 +102,17 @@ final class ThreeCopiesTest {
     CopyCount.checkOnceHealthy(stage);
   }
 
-  @Test
-  void aDiskThatMissedOnlyObjectsLooksForThem() {
-    Stage stage = new Stage(1, Duration.ofMinutes(3), ThreeCopiesTest::compareSeldom);
+  @ParameterizedTest
+  @EnumSource(names = {"THREE_OF_FOUR", "THREE_OF_THREE"})
+  void aDiskThatMissedOnlyObjectsLooksForThem(LogQuorum quorum) {
+    Stage stage =
+        new Stage(
+            1,
+            Duration.ofMinutes(3),
+            cluster -> {
+              cluster.logQuorum = quorum;
+              compareSeldom(cluster);
+            });
     stage.cluster.addDisk("disk-5", "host-5");
     stage.stopLoad();
     CopyCount.checkOnceHealthy(stage);

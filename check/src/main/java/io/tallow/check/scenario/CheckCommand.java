@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       StalledAmongMany.class,
       LostReplies.class,
       Truncations.class,
+      Overlaps.class,
       ControlRoom.class,
       PendingLimits.class,
       LostRegion.class,

@@ -57,6 +57,8 @@ final class FullDisks extends Scenario {
    * the failovers afterwards must not replay them (S11).
    */
   private static Assessment withdraw(Run run) throws IOException {
+    run.gateways().execute(null, "CREATE DATABASE blocks");
+    run.gateways().execute("blocks", "CREATE TABLE assets (id BIGINT PRIMARY KEY, n BIGINT)");
     for (int round = 0; round < ROUNDS; round++) {
       List<Node> two = new ArrayList<>(run.testbed().nodes(Role.DISK));
       two.remove(round);
@@ -71,6 +73,7 @@ final class FullDisks extends Scenario {
             Duration.ofSeconds(30),
             () -> run.gateways().once(run.gateways().next(), query).call().succeeded());
       }
+      requireABlockToBeRefused(run);
       noReserve.end();
       run.say(full.end().describe());
       run.awaitHealth();
@@ -84,6 +87,23 @@ final class FullDisks extends Scenario {
     run.expect(withdrawals > 0, "no write was withdrawn");
     String figure = withdrawals + " withdrawals";
     return (_, _) -> figure;
+  }
+
+  /** A block that committed without room for its rows would keep its table held (S19). */
+  private static void requireABlockToBeRefused(Run run) throws IOException {
+    String block = "BEGIN; INSERT INTO assets VALUES (1, 1); COMMIT";
+    Gateways gateways = run.gateways();
+    run.expect(
+        !gateways.once(0, client -> client.sql("blocks", block)).call().succeeded(),
+        "a block was acknowledged on full disks");
+    Pause.until(
+        "an answer from the table of a block that found the disks full",
+        Duration.ofSeconds(30),
+        () ->
+            gateways
+                .once(0, client -> client.sql("blocks", "SELECT n FROM assets"))
+                .call()
+                .succeeded());
   }
 
   /**

@@ -8,6 +8,9 @@ import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import java.io.IOException;
 import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -53,8 +56,12 @@ public final class Gateways {
     return clients.size();
   }
 
-  URI url(int gateway) {
-    return clients.get(gateway).url();
+  /** Opens a PostgreSQL connection, which needs a cluster without tokens. */
+  public Connection connect(int gateway, String database) throws SQLException {
+    URI http = clients.get(gateway).url();
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s:%d/%s?user=check&socketTimeout=40"
+            .formatted(http.getHost(), http.getPort() + 1, database));
   }
 
   public int next() {

@@ -5,9 +5,7 @@ import io.tallow.check.promises.history.Recorder;
 import io.tallow.client.Pause;
 import io.tallow.client.Rows;
 import java.io.IOException;
-import java.net.URI;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -66,11 +64,7 @@ final class Locks {
   }
 
   private void takeTurn(int gateway) throws IOException, SQLException {
-    URI http = gateways.url(gateway);
-    String url =
-        "jdbc:postgresql://%s:%d/%s?user=check&socketTimeout=40"
-            .formatted(http.getHost(), http.getPort() + 1, database);
-    try (Connection connection = DriverManager.getConnection(url);
+    try (Connection connection = gateways.connect(gateway, database);
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false);
       statement.execute("SELECT pg_advisory_xact_lock(1)");

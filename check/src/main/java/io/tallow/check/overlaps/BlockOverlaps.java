@@ -1,0 +1,79 @@
+package io.tallow.check.overlaps;
+
+import io.tallow.check.overlaps.Rig.Answer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A block takes effect at one instant or not at all, and no write passes it (S6, S19). */
+final class BlockOverlaps {
+  private static final String ASSETS = "CREATE TABLE assets (id BIGINT PRIMARY KEY, n BIGINT)";
+  private static final String FIRST_ASSET = "INSERT INTO assets VALUES (1, 1)";
+  private static final String NUMBERS = "SELECT n FROM assets ORDER BY id";
+  private static final String READINGS = "CREATE TABLE t (time TIMESTAMPTZ PRIMARY KEY, n BIGINT)";
+  private static final String REQUIRE = "ALTER TABLE assets ALTER n SET NOT NULL";
+  private static final String LACKING = "INSERT INTO assets (id) VALUES (2)";
+
+  private static final Overtaking READ_ROW =
+      new Overtaking(
+          "S19: a write to a row that a block has read",
+          List.of(ASSETS, FIRST_ASSET),
+          "BEGIN; UPDATE assets SET n = n + 1; COMMIT",
+          List.of("INSERT INTO assets VALUES (1, 500)"),
+          NUMBERS,
+          List.of("40001 ok [[500]]", "ok ok [[500]]", "ok ok [[501]]"));
+
+  private static final Overtaking UNCHECKED_ROW =
+      new Overtaking(
+          "S19: a row that a new constraint has not checked",
+          List.of(ASSETS, FIRST_ASSET),
+          REQUIRE,
+          List.of(LACKING),
+          NUMBERS,
+          List.of("40001 ok [[1], [null]]", "23502 ok [[1], [null]]", "ok 23502 [[1]]"));
+
+  private BlockOverlaps() {}
+
+  static List<Overlap> all() {
+    return List.of(
+        new Overlap("S6: a rename behind a write in the log", BlockOverlaps::renameBehindAWrite),
+        READ_ROW.at("plan"),
+        READ_ROW.at("commit"),
+        UNCHECKED_ROW.at("plan"),
+        UNCHECKED_ROW.at("commit"),
+        new Overlap("S19: a write after a failed COMMIT", BlockOverlaps::writeAfterAFailedCommit));
+  }
+
+  private static void renameBehindAWrite(Script script) throws IOException {
+    script.run(READINGS);
+    CompletableFuture<Answer> write;
+    CompletableFuture<Answer> rename;
+    boolean isAnsweredFirst;
+    try (Closeable _ = script.rig.stallDisks()) {
+      write = script.rig.start(0, "INSERT INTO t VALUES ('2027-01-01', 1)");
+      script.rig.sleep(Duration.ofMillis(150));
+      rename = script.rig.start(1, "ALTER TABLE t RENAME TO old");
+      isAnsweredFirst = script.waitUpTo(Duration.ofMillis(500), rename::isDone) && !write.isDone();
+    }
+    script.expect(Script.decided(script.await(rename)).state(), Answer.OK);
+    boolean isStored = Script.decided(script.await(write)).succeeded();
+    script.expect(script.rows("SELECT n FROM old"), isStored ? "[[1]]" : "[]");
+    if (isStored && isAnsweredFirst) {
+      script.violations.add("a row reached the table after its rename had been answered");
+    }
+  }
+
+  private static void writeAfterAFailedCommit(Script script) throws IOException {
+    script.run(ASSETS);
+    try (Closeable _ = script.rig.hold("plan")) {
+      var commit = script.rig.start(0, "BEGIN; " + FIRST_ASSET + "; COMMIT", Duration.ofSeconds(2));
+      script.await(script.awaitStep("plan", commit));
+      script.run("INSERT INTO assets VALUES (1, 500)");
+    }
+    // This change waits for the block to end.
+    script.run("ALTER TABLE assets ADD note TEXT");
+    script.expect(script.rows(NUMBERS), "[[500]]");
+  }
+}

@@ -1,0 +1,65 @@
+package io.tallow.check.overlaps;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A NULL clears its field, whatever else is about to fill it (S23). */
+final class NullOverlaps {
+  private static final String ORDERS =
+      "CREATE TABLE orders (id BIGINT PRIMARY KEY, kw BIGINT, cause TEXT)";
+  private static final String CLEARING = "INSERT INTO orders VALUES (1, 1500, NULL)";
+  private static final String FILLING = "INSERT INTO orders VALUES (1, NULL, 'grid')";
+  private static final String ROW = "SELECT kw, cause FROM orders";
+  private static final String CLEARED = "ok ok [[1500, null]]";
+
+  private static final Overtaking WRITE =
+      new Overtaking(
+          "S23: a NULL beside another write",
+          List.of(ORDERS),
+          FILLING,
+          List.of(CLEARING),
+          ROW,
+          List.of(CLEARED, "ok ok [[null, grid]]"));
+
+  private static final Overtaking UPDATE =
+      new Overtaking(
+          "S23: a NULL beside an UPDATE",
+          List.of(ORDERS, "INSERT INTO orders VALUES (1, 0, NULL)"),
+          "UPDATE orders SET cause = 'grid' WHERE kw = 0",
+          List.of(CLEARING),
+          ROW,
+          List.of(CLEARED));
+
+  private static final Overtaking UPSERT =
+      new Overtaking(
+          "S23: a NULL beside an upsert",
+          List.of(ORDERS),
+          FILLING + " ON CONFLICT DO NOTHING",
+          List.of(CLEARING),
+          ROW,
+          List.of(CLEARED));
+
+  private NullOverlaps() {}
+
+  static List<Overlap> all() {
+    return List.of(
+        new Overlap("S23: NULLs that race other writes", NullOverlaps::race),
+        WRITE.inTheLog(),
+        UPDATE.at("plan"),
+        UPDATE.at("commit"),
+        UPSERT.at("plan"),
+        UPSERT.at("commit"));
+  }
+
+  private static void race(Script script) throws IOException {
+    script.run(ORDERS);
+    String insert = "INSERT INTO orders VALUES (%d, %s)";
+    for (int id = 0; id < 30; id++) {
+      var filling = script.rig.start(1, insert.formatted(id, "NULL, 'grid'"));
+      script.run(insert.formatted(id, "1500, NULL"));
+      script.expect(Script.decided(script.await(filling)).state(), Rig.Answer.OK);
+    }
+    script.expect(
+        script.rows("SELECT count(*) FROM orders WHERE (kw IS NULL) <> (cause IS NULL)"), "[[30]]");
+  }
+}

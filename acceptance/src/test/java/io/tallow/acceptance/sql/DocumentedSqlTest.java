@@ -11,7 +11,6 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,9 +75,7 @@ class DocumentedSqlTest {
 
   private static List<String> statementsOf(String page) throws IOException {
     return Manual.examples(page, "sql").stream()
-        .flatMap(example -> Stream.of(withoutMacros(example).split(";", -1)))
-        .map(String::strip)
-        .filter(statement -> !statement.isEmpty())
+        .flatMap(example -> Manual.statementsOf(withoutMacros(example)).stream())
         .toList();
   }
 

@@ -1,9 +1,6 @@
 package io.tallow.acceptance.sql;
 
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Runs the first recipe of the page on migrations as it is written. */
@@ -17,44 +14,35 @@ class SwapRecipeTest extends InDatabase {
         "INSERT INTO fleet SELECT now() - INTERVAL '1 day' + g * INTERVAL '20 milliseconds', 't', 'expiring', g FROM generate_series(1, 30000) g");
     run(
         "INSERT INTO fleet SELECT now() - g * INTERVAL '1 second', 't', 'kept', g FROM generate_series(1, 20000) g");
+    run(
+        "INSERT INTO fleet SELECT now() - g * INTERVAL '1 day', 't', 'history', 1 FROM generate_series(2, 101) g");
+    run("ALTER DATABASE " + database + " SET (undrop_window = 'none')");
     run("ALTER TABLE fleet SET (ttl = '1 day'); ALTER TABLE fleet_clean SET (ttl = '1 day')");
     long start = System.currentTimeMillis() * 1_000_000;
     cluster.http().store(database, "fleet,farm=split,turbine=t power=1 " + start);
     cluster.http().store(database, "fleet,farm=corrected,turbine=t power=1 " + start);
 
-    var isOver = new AtomicBoolean();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<Integer> collected = threads.submit(() -> collect(start, isOver));
-      try {
-        run(recipe.get(1));
-        cluster.http().store(database, "fleet,farm=split,turbine=t wind=2 " + start);
-        cluster.http().store(database, "fleet,farm=corrected,turbine=t power=3 " + start);
-        run(recipe.get(2));
-        run(recipe.get(3));
-      } finally {
-        isOver.set(true);
+    try (var collector = new Collector(cluster.http(), database, "fleet,farm=live")) {
+      collector.awaitWrite();
+      run(recipe.get(1));
+      cluster.http().store(database, "fleet,farm=split,turbine=t wind=2 " + start);
+      cluster.http().store(database, "fleet,farm=corrected,turbine=t power=3 " + start);
+      for (String statement : Manual.statementsOf(String.join("", recipe.subList(2, 5)))) {
+        collector.awaitWrite();
+        run(statement);
       }
-      expect(
-          "SELECT count(power) FROM fleet WHERE farm LIKE 'live%'", "[[" + collected.get() + "]]");
+      String collected = "[[" + collector.finish() + "]]";
+      expect("SELECT count(power) FROM fleet WHERE farm = 'live'", collected);
+      expect("SELECT sum(power)::bigint FROM hourly WHERE farm = 'live'", collected);
     }
+    refuse("SELECT * FROM fleet_old", "42P01", "fleet_old");
+    expect("SELECT sum(power)::bigint FROM hourly WHERE farm = 'kept'", "[[200010000]]");
+    expect(
+        "SELECT sum(power)::bigint FROM hourly_before WHERE farm IN ('expiring', 'history') GROUP BY farm ORDER BY farm",
+        "[[450015000], [100]]");
     expect("SELECT count(power) FROM fleet WHERE farm = 'kept'", "[[20000]]");
     expect(
         "SELECT power, wind FROM fleet WHERE farm IN ('corrected', 'split') ORDER BY farm",
         "[[3.0, null], [1.0, 2.0]]");
-  }
-
-  /** Returns how many rows were acknowledged. */
-  private int collect(long start, AtomicBoolean isOver) throws Exception {
-    int rows = 0;
-    while (!isOver.get()) {
-      var lines = new StringBuilder();
-      for (int turbine = 0; turbine < 20; turbine++) {
-        lines.append(
-            "fleet,farm=live%1$d,turbine=t%1$d power=1 %2$d\n"
-                .formatted(turbine, start + 1000L * rows++));
-      }
-      cluster.http().store(database, lines.toString());
-    }
-    return rows;
   }
 }

@@ -91,6 +91,13 @@ class HiddenHangUpTest {
     assertThat(new String(readUntil(session, "SCE"), UTF_8)).contains("COPY 800000");
   }
 
+  @Test
+  void aRequestThatHasEndedHoldsNoRowsOfItsCheckOfUnique() throws IOException {
+    client.execute("d", "CREATE TABLE assets (id INT PRIMARY KEY, code TEXT UNIQUE)");
+    client.execute("d", "INSERT INTO assets SELECT i, 'c' || i FROM generate_series(1, 2000) i");
+    Pause.until("the memory to be freed", Duration.ofSeconds(10), () -> heldBytes() < 100_000);
+  }
+
   private double heldBytes() throws IOException {
     return new TallowClient(URI.create("http://127.0.0.1:" + (client.url().getPort() + 2)))
         .get("/metrics")

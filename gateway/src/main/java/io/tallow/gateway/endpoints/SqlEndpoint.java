@@ -74,9 +74,9 @@ public final class SqlEndpoint {
     String key = keys.of(call, body);
     Backend backend = backends.of(call.principal());
     backend.begin(call.database(), statement, Duration.ZERO);
-    call.atEnd(backend::close);
-    call.chargeReplyUntil(backend.interruption());
     Session session = Session.ofOneRequest(backend, call.database());
+    call.atEnd(() -> session.backend().close());
+    call.chargeReplyUntil(backend.interruption());
     session.setKeysLiterals(!"unkeyed".equals(call.header("Tallow-Literals")));
     // In a file, an error's text could pass for a row.
     boolean inlinesError =

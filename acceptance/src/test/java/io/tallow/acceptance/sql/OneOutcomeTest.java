@@ -147,7 +147,13 @@ class OneOutcomeTest extends InDatabase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO t VALUES (1, 7)", "DELETE FROM t WHERE id = 1"})
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1, 7)",
+        "DELETE FROM t WHERE id = 1",
+        "TRUNCATE t; INSERT INTO t VALUES (1, 7)",
+        "DROP TABLE t; CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (1, 7)"
+      })
   void aCommitThatTimedOutUndoesNoLaterWrite(String change) throws Exception {
     makeTable();
     run("BEGIN; " + change + "; SET LOCAL statement_timeout = '2s'");

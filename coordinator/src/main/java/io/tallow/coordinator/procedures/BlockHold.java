@@ -171,7 +171,8 @@ record BlockHold(Context context, Job job) {
   private static List<DraftTable> tablesOf(BlockPlan plan) {
     List<Long> altered = plan.alteredTables();
     return plan.draft().touched().stream()
-        .filter(table -> getsRows(table) || table.writeCounts() != null)
+        .filter(
+            table -> getsRows(table) || table.writeCounts() != null || plan.removesForClient(table))
         .filter(table -> altered.contains(table.schema().id()) || plan.ended().contains(table))
         .toList();
   }

@@ -58,10 +58,12 @@ final class BlockPlan {
 
   private final Committed committed;
   private final CatalogDraft draft;
+  private final boolean needsClient;
   private final Map<Long, Revision> revisions = new LinkedHashMap<>();
   private final List<TableSchema> nextVersions = new ArrayList<>();
 
   BlockPlan(Context context, SchemaChange.Block block) {
+    needsClient = block.sender() != null;
     committed = new Committed(context.catalog(), context.catalog().database(block.database()).id());
     draft =
         context
@@ -151,6 +153,11 @@ final class BlockPlan {
         .filter(table -> table.origin() != null && !table.schema().isView())
         .filter(table -> table.isDropped() || table.staged() != null)
         .toList();
+  }
+
+  /** Whether the table's rows may be removed only while the block's client waits. */
+  boolean removesForClient(DraftTable table) {
+    return needsClient && (table.isTruncated() || table.isDropped());
   }
 
   List<TableSchema> nextVersions() {

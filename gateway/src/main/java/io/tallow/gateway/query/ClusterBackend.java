@@ -297,7 +297,9 @@ final class ClusterBackend implements Backend {
     // Under a key, a block goes on between its client's tries.
     return idempotencyKey == null
             && change instanceof SchemaChange.Block block
-            && block.changes().stream().anyMatch(SchemaChange.PutRows.class::isInstance)
+            && block.changes().stream()
+                .anyMatch(each ->
+                    each instanceof SchemaChange.PutRows || each instanceof SchemaChange.AttachRows)
         ? router.corrections().whileAwaited(job, block, send)
         : send.apply(change);
   }

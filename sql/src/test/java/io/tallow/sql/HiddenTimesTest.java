@@ -44,6 +44,11 @@ class HiddenTimesTest {
           power @ (SELECT time, sum(power) AS power FROM fleet WHERE date_trunc('hour', time) < TEN GROUP BY 1) r
           r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time < TEN
           r.power @ fleet r ASOF JOIN EARLY p ON p.time >= r.time
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time <= TEN
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time = TEN
+          p.power @ fleet r ASOF JOIN EARLY p ON p.time <= r.time JOIN (SELECT 1) one ON r.time - p.time < INTERVAL '1 minute'
+          p.power @ fleet r ASOF JOIN EARLY p ON p.time <= r.time JOIN (SELECT 1) one ON p.time > r.time - INTERVAL '1 minute'
+          p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON (r.time - p.time > INTERVAL '1 minute' OR r.time < TEN)
           r.power @ fleet r ASOF JOIN EARLY p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
           power @ (SELECT * FROM fleet f WHERE (SELECT max(time) FROM fleet WHERE time <= f.time) < TEN) r
           CASE WHEN p.time < TEN THEN r.power END @ fleet r ASOF JOIN fleet p ON p.time <= r.time
@@ -96,6 +101,12 @@ class HiddenTimesTest {
           power * 3600 / nullif(extract(epoch FROM time - before), 0) @ (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) r
           r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= EIGHT AND p.time < TEN
           p.power @ fleet r ASOF JOIN (SELECT * FROM fleet WHERE time < EIGHT) p ON p.time <= r.time
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time <= now()
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time > '2024-01-01'
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND TEN
+          p.power @ fleet r JOIN (SELECT * FROM fleet WHERE time <= now()) p ON p.time = time_bucket('1 hour', r.time)
+          p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON r.time - p.time < INTERVAL '2 hours'
+          p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time > r.time - INTERVAL '2 hours'
           p.power @ fleet r ASOF LEFT JOIN EARLY p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
           p.power @ fleet r JOIN fleet p ON p.time = (SELECT max(time) FROM fleet WHERE time <= r.time)
           p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND '2024-07-01 09:00Z'
@@ -136,6 +147,32 @@ class HiddenTimesTest {
     String sql = query(value, source, "r.time >= HALF AND r.time < TEN");
     assertThat(client.run(sql.replace("HALF", "TIMESTAMPTZ '2024-07-01 08:30Z'")))
         .containsExactly(expected);
+  }
+
+  @Test
+  void aRepeatedSubqueryKeepsTheSampleBeforeTheRange() {
+    String start = "(SELECT min(time) + INTERVAL '150 minutes' FROM fleet)";
+    String range = "r.time >= " + start + " AND r.time < TEN";
+    String join = "fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= " + start;
+    assertThat(client.run(query("p.power", join, range))).containsExactly("150");
+    assertThat(client.run(query("p.power", join.replace("150", "140"), range)))
+        .containsExactly("100");
+    String filtered = "CASE WHEN time >= " + start + " THEN power END";
+    assertThat(client.run(query(filtered, "fleet r", range))).containsExactly("150");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INNER, 08:30, 150", "LEFT, 08:30, 150", "INNER, 08:20, 100", "LEFT, 08:20, 100"})
+  void joinedGroupsMayRepeatTheRange(String kind, String start, String expected) {
+    String source =
+        """
+        fleet r %s JOIN (SELECT date_trunc('minute', time) AS m, avg(power) AS power FROM fleet
+          WHERE time >= '2024-07-01 %sZ' AND time < TEN GROUP BY 1) p
+        ON m = date_trunc('minute', r.time)\
+        """
+            .formatted(kind, start);
+    String range = "r.time >= '2024-07-01 08:30Z' AND r.time < TEN";
+    assertThat(client.run(query("p.power", source, range))).containsExactly(expected);
   }
 
   @Test

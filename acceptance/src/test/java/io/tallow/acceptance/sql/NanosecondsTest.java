@@ -148,6 +148,27 @@ class NanosecondsTest {
   }
 
   @Test
+  void exceptAndIntersectMatchASentTimeWithItsRows() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
+    assertFinds("time IN (SELECT time FROM t EXCEPT SELECT @)", 1L, 3L, 4L);
+    assertFinds("time IN (SELECT time FROM t EXCEPT ALL SELECT @)", 1L, 3L, 4L);
+    assertFinds("time IN (SELECT time FROM t INTERSECT VALUES (@::timestamptz), (NULL))", 2L);
+    assertFinds("time IN (SELECT @::timestamptz INTERSECT ALL SELECT time FROM t)", 2L);
+    assertFinds("EXISTS (SELECT unnest(ARRAY[@::timestamptz]) EXCEPT SELECT time FROM t)");
+    assertFinds("(k, time) IN (SELECT k, time FROM t INTERSECT SELECT 'a', @)", 2L);
+    assertFinds("(k, time) IN (SELECT k, time FROM t INTERSECT SELECT 'b', @)");
+    assertFinds("time IN (SELECT time FROM t INTERSECT SELECT '2026-01-05 10:00:00.123456388Z')");
+    assertFinds(
+        "time IN (SELECT time FROM t EXCEPT (SELECT time FROM t WHERE v = 3 UNION SELECT @))",
+        1L,
+        4L);
+    assertFinds("EXISTS (SELECT t.time INTERSECT SELECT @)", 2L);
+    run("DELETE FROM t WHERE v = 4");
+    run("DELETE FROM t WHERE time IN (SELECT time FROM t EXCEPT SELECT " + READ + ")");
+    assertFinds("true", 2L);
+  }
+
+  @Test
   void aChangeThatMissesACopiedTimeIsRefused() throws SQLException {
     run("CREATE TABLE kept (time timestamptz, k text, ok boolean, PRIMARY KEY (k, time))");
     run("CREATE TABLE jobs (name text PRIMARY KEY, done timestamptz)");

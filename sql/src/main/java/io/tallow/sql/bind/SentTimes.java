@@ -13,12 +13,14 @@ import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Projection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,28 @@ final class SentTimes {
         : IntStream.range(0, found.size())
             .<Expression>mapToObj(row -> Constant.at(value.type(), found.column(0), row))
             .toList();
+  }
+
+  /** The values by which EXCEPT and INTERSECT match the rows in a union of their two sides. */
+  List<Expression> matchKeys(List<Expression.Column> union, Projection first, Projection second) {
+    return IntStream.range(0, union.size())
+        .mapToObj(i -> matchKey(union.get(i), first.outputs().get(i), second.outputs().get(i)))
+        .toList();
+  }
+
+  private Expression matchKey(Expression time, Expression first, Expression second) {
+    if (!time.type().isTimestamp() || !(mayBeFiner(first) || mayBeFiner(second)) || !applies()) {
+      return time;
+    }
+    List<Expression> isSent =
+        Stream.of(first, second)
+            .map(side -> isSentIn(side, cut(time)))
+            .filter(test -> !test.equals(Constant.FALSE))
+            .toList();
+    return isSent.isEmpty()
+        ? time
+        : Calls.call(
+            Operation.CASE, time.type(), Calls.join(Operation.OR, isSent), cut(time), time);
   }
 
   /** Widens a comparison with ANY element of an array that is not known yet. */

@@ -9,6 +9,8 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Aggregate;
+import io.tallow.model.scan.Frame;
+import io.tallow.model.scan.WindowFunction.Kind;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -18,6 +20,7 @@ import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
 import io.tallow.sql.plan.Series;
+import io.tallow.sql.plan.WindowCall;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
@@ -54,6 +57,7 @@ record SetOperations(Scope scope) {
     List<Column> columns = scope.ids().like(first.outputs());
     List<Expression> shown = labelled(columns, sides);
     if (operation.operator() != Body.SetOperator.UNION) {
+      Stream.of(left, right).forEach(new SentTimes(scope)::noted);
       return Relation.of(counted(operation, first, second, columns), left.names(), shown);
     }
     if (operation.all()) {
@@ -93,6 +97,15 @@ record SetOperations(Scope scope) {
     Map<Column, Reduction> largest = new LinkedHashMap<>();
     parts.forEach(part ->
         largest.put(totals.get(largest.size()), Reductions.of(Aggregate.Function.MAX, part)));
+    List<Expression> keys = new SentTimes(scope).matchKeys(columns, first, second);
+    if (!keys.equals(columns)) {
+      // Unlike a group by these keys, a window leaves each stored time its nanoseconds.
+      Column matched = ids.next(ValueType.BIGINT);
+      Reduction most = Reductions.of(Aggregate.Function.MAX, parts.get(1));
+      var call = new WindowCall(Kind.AGGREGATE, List.of(), false, most, Frame.ALL);
+      both = new Node.Window(both, keys, List.of(), Map.of(matched, call));
+      largest.put(totals.get(1), Reductions.of(Aggregate.Function.MAX, matched));
+    }
     Node rows = new Node.Group(both, Node.Group.distinct(both, columns).keys(), largest);
 
     boolean except = operation.operator() == Body.SetOperator.EXCEPT;

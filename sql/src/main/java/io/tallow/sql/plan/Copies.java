@@ -35,8 +35,11 @@ public final class Copies {
     Projection rows = let.definition();
     return let.recursion() == null
         && rows.outputs().stream().noneMatch(Copies::draws)
-        && !Nodes.any(
-            rows.input(), step -> Nodes.expressions(step).stream().anyMatch(Copies::draws));
+        && !draws(rows.input());
+  }
+
+  static boolean draws(Node rows) {
+    return Nodes.any(rows, step -> Nodes.expressions(step).stream().anyMatch(Copies::draws));
   }
 
   private static boolean draws(Expression value) {

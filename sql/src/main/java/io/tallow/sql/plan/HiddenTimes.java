@@ -2,7 +2,9 @@ package io.tallow.sql.plan;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
+import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TimeGrain;
 import io.tallow.sql.plan.WeighedRange.Depth;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -100,6 +102,14 @@ final class HiddenTimes {
     matches.add(match);
     partnerTimes.addAll(match.times());
     mayRunOut |= effect != Effect.NONE && effect != Effect.EXCLUDES && match.mayRunOut();
+    if (effect != Effect.EXCLUDES && lookup.depth == Depth.OPEN) {
+      for (Expression condition : lookup.join.conditions()) {
+        Comparison pair = Comparison.across(condition, Nodes.of(lookup.join.left()));
+        if (pair != null && pair.isEquality()) {
+          checkGroups(lookup.join.right(), pair.right(), pair.left());
+        }
+      }
+    }
     for (Expression limit : match.limits(testsOf(match.times()))) {
       if (!Expressions.reads(limit, partnerTimes::contains) && !own.dependsOnTime(limit)) {
         continue;
@@ -117,6 +127,33 @@ final class HiddenTimes {
     }
   }
 
+  /**
+   * Finds a repeated range below joined groups, whose key equals a value of the samples. Only a
+   * bound between two groups may go, since any other would change a group's values.
+   */
+  void checkGroups(Node side, Expression key, Expression ofSamples) {
+    if (side instanceof Node.Filter || side instanceof Node.Compute) {
+      checkGroups(Nodes.inputs(side).getFirst(), key, ofSamples);
+    }
+    Expression bucket = side instanceof Node.Group group ? group.keys().get(key) : null;
+    if (bucket == null) {
+      return;
+    }
+    Node step = Nodes.inputs(side).getFirst();
+    while (step instanceof Node.Filter || step instanceof Node.Compute) {
+      for (Expression limit : Nodes.conditionsOf(step)) {
+        if (Comparison.of(limit) instanceof Comparison(Column time, var operation, Constant edge)
+            && (operation == Operation.LESS || operation == Operation.GREATER_OR_EQUAL)
+            && TimeGrain.isStartOfBucket(bucket, time)
+            && Expressions.replace(bucket, Map.of(time, edge)).equals(edge)
+            && range.isRepeatedBy(Expressions.test(operation, ofSamples, edge))) {
+          repeated.add(limit);
+        }
+      }
+      step = Nodes.inputs(step).getFirst();
+    }
+  }
+
   /** Takes the conditions on the way to the time's table that give no bound. */
   void checkConditions(Map<Expression, Depth> conditions) {
     TimeTests ofPartners = testsOf(partnerTimes);
@@ -125,6 +162,19 @@ final class HiddenTimes {
         check(spellingsOf(condition, true), depth, Effect.NEEDS_PARTNER);
       }
     });
+  }
+
+  /** Takes a bound of a joined column that equals a bucket of the samples' time. */
+  void checkBucketBound(Expression bound, Map<Column, Expression> buckets, Depth depth) {
+    if (!range.alwaysHolds(Expressions.replace(bound, buckets))) {
+      throw WeighedRange.unclearRange();
+    }
+    Map<Column, Expression> times =
+        Nodes.mapValues(buckets, bucket -> WeighedRange.timesIn(bucket).iterator().next());
+    if (depth.compareTo(Depth.LIMITED) < 0
+        && range.isRepeatedBy(Expressions.replace(bound, times))) {
+      repeated.add(bound);
+    }
   }
 
   /** An input of an aggregate, without tests that would blank the samples next to the range. */

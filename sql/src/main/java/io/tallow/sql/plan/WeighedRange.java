@@ -77,6 +77,9 @@ final class WeighedRange {
   private final List<WeighedRange> ofBranches = new ArrayList<>();
   private final List<Node.Top> limits = new ArrayList<>();
 
+  /** The sides of the inner joins that no limit, window or group parts from the aggregate. */
+  private final List<Node> innerSides = new ArrayList<>();
+
   /** Columns that go with the time but give no bounds, such as those inside a union. */
   private final Set<Column> otherTimes = new HashSet<>();
 
@@ -92,6 +95,9 @@ final class WeighedRange {
 
   /** The conditions that look up partners by a function of the time. */
   private final List<Expression> keys = new ArrayList<>();
+
+  /** The bounds of a joined bucket that give no edge of the time, such as {@code hour <= now()}. */
+  private final Map<Expression, Depth> ofBuckets = new LinkedHashMap<>();
 
   private final Map<Expression, Expression> checked = new HashMap<>();
   private Set<Expression> repeated = Set.of();
@@ -272,6 +278,7 @@ final class WeighedRange {
       partners.clear();
       bounds.clear();
       lookups.clear();
+      innerSides.clear();
       ofBranches.clear();
       walk(rows, depth);
     } while (links.size() > known);
@@ -294,13 +301,24 @@ final class WeighedRange {
 
   /** This comes last, since a branch of a union may rely on the bounds around it. */
   private HiddenTimes hiddenTimes(List<Bound> around) {
-    List<Bound> all = Expressions.concat(around, bounds);
+    List<Bound> all = new ArrayList<>(Expressions.concat(around, bounds));
+    Set<Column> above = Expressions.columns(Expressions.concat(values, conditions.keySet()));
+    for (Bound bound : bounds) {
+      for (Column column : Expressions.columns(List.of(bound.edge.value()))) {
+        for (Column same : SameSubqueries.of(column, rows, above)) {
+          Edge edge = bound.edge.map(value -> Expressions.replace(value, Map.of(column, same)));
+          all.add(new Bound(edge, bound.condition, bound.depth));
+        }
+      }
+    }
     HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all);
     ofBranches.forEach(branch -> hidden.include(branch.hiddenTimes(all)));
     for (Lookup lookup : lookups.reversed()) {
       hidden.checkLookup(lookup, effects.getOrDefault(lookup, Effect.NONE), keys);
     }
     hidden.checkConditions(others);
+    aliases.forEach((key, own) -> innerSides.forEach(side -> hidden.checkGroups(side, key, own)));
+    ofBuckets.forEach((test, depth) -> hidden.checkBucketBound(test, bucketsIn(test), depth));
     return hidden;
   }
 
@@ -392,6 +410,9 @@ final class WeighedRange {
                 isFull ? join.conditions() : List.of());
         lookups.add(new Lookup(turned, inner));
       }
+      if (kind == Node.Kind.INNER && depth == Depth.OPEN) {
+        innerSides.addAll(Nodes.inputs(join));
+      }
       walk(join.left(), inner);
       walk(join.right(), inner);
       return;
@@ -402,8 +423,12 @@ final class WeighedRange {
   }
 
   private TimeTests timeTests() {
+    return timeTests(this::isOfSample);
+  }
+
+  private TimeTests timeTests(Predicate<Column> isOfSample) {
     return new TimeTests(
-        rows, Set.copyOf(Expressions.concat(times, otherTimes)), this::isOfSample, KnownRange.ALL);
+        rows, Set.copyOf(Expressions.concat(times, otherTimes)), isOfSample, KnownRange.ALL);
   }
 
   /** An outer join or a subquery hides no row until a condition asks what it has found. */
@@ -544,6 +569,15 @@ final class WeighedRange {
         && looksUp(turned.right())) {
       hidesRows = true;
       keys.add(test);
+    } else if (depth != Depth.GROUPED
+        && turned != null
+        && turned.right() instanceof Constant
+        && turned.left() instanceof Column
+        && !bucketsIn(test).isEmpty()) {
+      ofBuckets.put(test, depth);
+    } else if (tests.dependsOnTime(test) && isTolerance(test)) {
+      hidesRows = true;
+      keys.add(test);
     } else if (tests.dependsOnTime(test)) {
       refuseUnlessGrouped(depth);
       if (Expressions.reads(test, this::isOfJoinedRow)) {
@@ -555,6 +589,34 @@ final class WeighedRange {
       others.put(test, depth);
       hidesRows |= tests.mayEndSeries(test, each -> isOfSample(each) || isLookedUpByTime(each));
     }
+  }
+
+  /** The columns of a test that a join makes equal to a bucket of the time, with those buckets. */
+  private Map<Column, Expression> bucketsIn(Expression test) {
+    Map<Column, Expression> buckets = new HashMap<>();
+    for (Column column : timesIn(test)) {
+      Expression alias = aliases.get(column);
+      Column time = alias == null ? null : TimeShapes.risesWith(alias);
+      if (alias != null
+          && time != null
+          && time.type() == column.type()
+          && TimeGrain.isStartOfBucket(alias, time)) {
+        buckets.put(column, alias);
+      }
+    }
+    return buckets;
+  }
+
+  /** Whether a test reads the time only as a distance to that of an as-of join's partner. */
+  private boolean isTolerance(Expression test) {
+    Set<Column> nearest = new HashSet<>();
+    for (Lookup lookup : lookups) {
+      if (lookup.join().conditions().stream().anyMatch(this::readsTime)) {
+        nearest.addAll(Expressions.columns(Expressions.keys(lookup.join().order())));
+      }
+    }
+    nearest.removeIf(column -> !TimeTests.isMoment(column));
+    return !timeTests(nearest::contains).dependsOnTime(test);
   }
 
   private boolean isOfJoinedRow(Column column) {

@@ -12,3 +12,5 @@
 
 - The same question, asked with `EXCEPT` or a `LEFT JOIN`, still erased the buckets, since only filters were examined. Every step is now, and one that is not known to be harmless spares them. `RollupHistoryTest.aSubqueryThatMissesExpiredRowsErasesNoBucket`.
 - The cut also spared rows that a shorter TTL only hid, and those came back. It now lies at the oldest row that is kept. `RollupHistoryTest.aDeleteThatSparesBucketsStillReachesHiddenRows`.
+
+A test of those fixes found that `< ANY` passed for naming, and that a plain scalar subquery or a `UNION` no longer did. `oneThatNamesASeriesErasesItsBuckets` guards the second.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A materialized view counts every row that its table took, whatever became of the TTLs. */
 final class RollupHistoryTest extends SqlStage {
@@ -44,6 +46,21 @@ final class RollupHistoryTest extends SqlStage {
       run("DELETE FROM t WHERE time::date IN (" + lacking + ")");
       assertThat(count("v")).as(lacking).isEqualTo(100);
     }
+    run("DELETE FROM t WHERE time < ANY (SELECT min(time) FROM t)");
+    assertThat(count("v")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "= (SELECT k FROM t WHERE n = 1)",
+        "= (SELECT k FROM t ORDER BY n LIMIT 1)",
+        "IN (SELECT k FROM t UNION SELECT 'other')"
+      })
+  void oneThatNamesASeriesErasesItsBuckets(String named) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"), SHORTEN);
+    run("DELETE FROM t WHERE k " + named);
+    assertThat(count("v")).isZero();
   }
 
   @Test

@@ -51,6 +51,7 @@ SELECT (SELECT count(*) FROM pg_trigger WHERE tgrelid = 'assets'::regclass AND N
        (SELECT count(*) FROM pg_roles WHERE rolname = current_user), (SELECT setting FROM pg_settings WHERE name = 'standard_conforming_strings'),
        pg_size_pretty(20000::bigint), current_schemas(true), json_build_object('a"', 1, 'b', NULL::text)::text;
 SELECT json_build_object('a', json_build_object('b', 1), 'c', json_build_object('d', 'e')::text)::text;
+SELECT count(pg_sequence_last_value(seqrelid)) FROM pg_sequence WHERE seqstart < 0;
 
 -- As Metabase: tables with estimates and rights, then columns, keys and the first column of each index.
 SELECT s.nspname, r.relname, CASE r.relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' END AS kind, counts.relname IS NULL

@@ -54,7 +54,7 @@ final class CatalogFunctions {
 
   /** Counts that the catalog does not know. */
   private static final Set<String> UNKNOWN_COUNTS =
-      Set.of("pg_indexes_size", "pg_stat_get_numscans");
+      Set.of("pg_indexes_size", "pg_stat_get_numscans", "pg_sequence_last_value");
 
   /** More than any key has columns. */
   private static final int KEY_POSITIONS = 8192;

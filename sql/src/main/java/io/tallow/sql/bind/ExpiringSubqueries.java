@@ -2,12 +2,14 @@ package io.tallow.sql.bind;
 
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subqueries of a statement that read tables whose rows expire.
@@ -31,6 +33,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
           case Node.Filter filter -> !filter.conditions().stream().allMatch(this::onlyNames);
           case Node.Compute compute -> usesResult(List.copyOf(compute.values().values()));
           case Node.Join join -> mayGainByExpiry(join);
+          case Node.Group distinct when distinct.reductions().isEmpty() -> false;
           // Over one table they only pick among its values. Over more they can compare, as EXCEPT
           // does.
           case Node.Group _, Node.Top _, Node.Window _ ->
@@ -45,7 +48,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
         || (test != null && !onlyNames(test))
         || switch (join.kind()) {
           case INNER -> summarizes(join.left()) || summarizes(join.right());
-          case SEMI, MARK -> false;
+          case SEMI, MARK -> mayExpire(join.right()) && !isEquality(test);
           case SINGLE -> summarizes(join.right()) && !Nodes.any(join.left(), source::equals);
           case LEFT, NEAREST, ANTI -> mayExpire(join.right());
           case FULL -> true;
@@ -98,8 +101,22 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
             node instanceof Node.Join join
                 && (join.kind() == Node.Kind.MARK
                     ? column.equals(join.mark())
-                    : join.kind() == Node.Kind.SINGLE && Nodes.of(join.right()).test(column))
+                    : join.kind() == Node.Kind.SINGLE && givesAsValue(join.right(), column))
                 && mayExpire(join.right()));
+  }
+
+  private static boolean givesAsValue(Node subquery, Expression.Column column) {
+    return subquery instanceof Node.Compute last
+        ? last.values().containsKey(column)
+        : Nodes.of(subquery).test(column);
+  }
+
+  private static boolean isEquality(@Nullable Expression test) {
+    return test == null
+        || (test instanceof Expression.Call call
+            && (call.operation() == Operation.EQUAL
+                || (call.operation() == Operation.AND
+                    && call.arguments().stream().allMatch(ExpiringSubqueries::isEquality))));
   }
 
   private static boolean mayExpire(Node rows) {

@@ -12,4 +12,4 @@ An outside test then truncated a marked table, reloaded it and brought the old r
 
 **What stays.** A value beyond that gap can be used again if its row is gone. No rule can avoid that: a client may have given any value and deleted its row, and a compaction leaves no trace of it. A gateway of 0.5.0 ignores the mark.
 
-**Test.** `AcceptedLossTest.aSerialColumnRepeatsNoValueOfASurvivingOrDeletedRow`.
+**Test.** `AcceptedLossTest.aSerialColumnRepeatsNoValueOfASurvivingOrDeletedRow`. `SalvageTest.aDeletedRowsSerialValueBeyondTheGapIsNotUsedAgain` is expected to fail.

@@ -4,11 +4,15 @@
 
 **Cause.** Only the coordinator knew how much of the log a manifest held. `Salvage` took the newest manifest and the older folder's place in the log. Corrections are not logged, so the replay wrote over them.
 
-**Fix.** Since 0.5.0, a manifest names the epoch of its last flush, that flush's latest batches, and the latest deadline among the earlier ones (S9). That shows which log records it holds.
-After an accepted loss, the leader marks the logs that each region replays, and the owner skips such records. Ordinary replays skip nothing.
+**Fix.** A manifest records that place in a `FlushMark`: an epoch, and an entry of its owner's log. An owner that rewrites before its first flush keeps the mark that it found, and a split's children start with their parent's.
+After an accepted loss, the leader flags the logs that each region replays, and the owner starts after the mark. Ordinary replays skip nothing.
 
-**What failed.** Our first fix added the place in the log to each new manifest. That missed the manifests of 0.5.0, and those of an owner that compacted before its first flush, so it was taken out again.
+**What failed.** The first mark was read by the coordinator, and was lost when an owner compacted before its first flush.
+The second fix went by the ids of batches, which manifests hold since 0.5.0. A model-run outside test showed that a block's rows and records from before cluster version 5 have none.
+Those were replayed while later records were skipped, which also undid plain writes. Skipping all up to the last known id would still miss a table that only blocks write to, since its manifests name no record at all.
 
-**Limits.** The coordinator that accepts the loss, and the storage nodes, must run 0.5.1. A region that had over 32,768 batches under way at its last flush can skip a few later ones.
+**Cost.** 24 bytes a manifest.
 
-**Tests.** `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection` and the test after it; `LostPromiseTest`.
+**What stays.** A manifest of an earlier release has no mark. Its region replays the whole log in order, as on 0.5.0, which can undo a correction. The coordinator that accepts the loss, and the storage nodes, must run 0.5.1.
+
+**Tests.** `LostFlushTest`, `LostPromiseTest`, `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection`. `accept_loss_undoes_delete_of_earlier_release.py` shows what stays.

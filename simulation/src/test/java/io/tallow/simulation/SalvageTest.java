@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone coordinator goes on from an older folder, while the other nodes keep running. */
 final class SalvageTest {
@@ -94,6 +95,21 @@ final class SalvageTest {
     sql("INSERT INTO young (name) VALUES ('c')");
 
     assertThat(sql("SELECT name FROM young ORDER BY id")).isEqualTo("[[a], [b], [c]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost catalog knew the value",
+      withExceptions = AssertionError.class)
+  void aDeletedRowsSerialValueBeyondTheGapIsNotUsedAgain() throws IOException {
+    sql("INSERT INTO young (id, name) VALUES (268435455, 'last in the gap')");
+    String given = sql("INSERT INTO young (name) VALUES ('gone') RETURNING id");
+    sql("DELETE FROM young WHERE id > 0");
+    stage.world.runFor(Duration.ofSeconds(5));
+    acceptTheLoss();
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("INSERT INTO young (name) VALUES ('new') RETURNING id")).isNotEqualTo(given);
   }
 
   private void acceptTheLoss() throws IOException {

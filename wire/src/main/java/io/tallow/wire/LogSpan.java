@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.FlushMark;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,14 @@ public record LogSpan(
 
   public LogSpan between(long first, long end) {
     return new LogSpan(epoch, first, end, segments, ancestor, mayBeFlushed);
+  }
+
+  /** Returns the part that a manifest with this mark lacks, or null if there is none. */
+  public @Nullable LogSpan after(FlushMark mark) {
+    if (!mayBeFlushed || epoch > mark.epoch()) {
+      return this;
+    }
+    return epoch < mark.epoch() ? null : from(Math.clamp(mark.beforeEntry(), firstEntry, endEntry));
   }
 
   /** Returns what is left from an entry on, or null at the end. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.coordinator.procedures.SplitNote;
 import io.tallow.disk.client.HedgedReads;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.wire.Address;
@@ -36,6 +37,7 @@ final class HeldFolder {
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
   private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
+  private boolean isMarked;
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -56,6 +58,11 @@ final class HeldFolder {
   /** The newest that was found, or else the known one. */
   @Nullable ObjectName manifest() {
     return manifest;
+  }
+
+  /** Whether a split child's manifest has a {@link FlushMark}. */
+  boolean isMarked() {
+    return isMarked;
   }
 
   @Nullable SplitNote note() {
@@ -106,8 +113,20 @@ final class HeldFolder {
           note = Codec.decode(bytes, SplitNote.class);
           return findManifestAfter(note.manifest());
         })
+        .thenCompose(_ -> findMark())
         .exceptionally(_ -> {
           isUnread = true;
+          return Done.DONE;
+        });
+  }
+
+  private CompletableFuture<Done> findMark() {
+    if (manifest == null || copiesOf(manifest) == 0) {
+      return completedFuture(Done.DONE);
+    }
+    return read(manifest)
+        .thenApply(bytes -> {
+          isMarked = FlushMark.sectionIn(bytes).length > 0;
           return Done.DONE;
         });
   }

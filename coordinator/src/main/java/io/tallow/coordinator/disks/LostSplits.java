@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +141,9 @@ final class LostSplits {
       // If it had the parent's owner, that one's log is then replayed for it.
       ObjectName manifest = child.folder.manifest();
       long epoch = child.lastSignOfLife().epoch();
-      changes.add(new Change.RegionFilled(id, manifest, parent.lease(), epoch, unflushed(parent)));
+      changes.add(
+          new Change.RegionFilled(
+              id, manifest, parent.lease(), epoch, unflushed(parent, child.folder)));
       if (!parent.hidden()) {
         changes.add(new Change.RegionShown(id));
       }
@@ -150,8 +153,12 @@ final class LostSplits {
   }
 
   /** Where a split names successors, the parent takes writes after its last flush (S8). */
-  private @Nullable List<Span> unflushed(Region parent) {
+  private @Nullable List<Span> unflushed(Region parent, HeldFolder child) {
     if (state.version() < RegionSpec.Successor.SINCE || parent.lease() == Tenure.NO_OWNER) {
+      return null;
+    }
+    // Nothing then tells which records the child has, and they could overwrite its later values.
+    if (!child.isMarked() && !Objects.equals(child.manifest(), parent.contents().manifest())) {
       return null;
     }
     return parent.logsForLostChild(state.leases().get(parent.lease())).stream()

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Contents;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.state.Span;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.ObjectName;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to fit an older state to what the disks hold now. Changes that it has lost have
@@ -96,6 +98,9 @@ public final class Salvage {
       ObjectName manifest = folder.manifest();
       if (!split.isEmpty()) {
         changes.addAll(split);
+      } else if (isReplayTrimmed(region, firstEntries)
+          && awaitsItsFirstFlush(region, folder, splits)) {
+        changes.add(reopen(region, manifest, firstEntries));
       } else if (manifest != null && HeldFolder.BY_AGE.compare(manifest, contents.manifest()) > 0) {
         // Earlier owners' logs are kept until a flush, which then needs none of them.
         boolean flushed = isReplayTrimmed(region, firstEntries);
@@ -119,6 +124,29 @@ public final class Salvage {
     }
     changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
     return changes;
+  }
+
+  /** A failover can end before the salvage does, and hand on entries that are gone. */
+  private static Change reopen(
+      Region region, @Nullable ObjectName manifest, Map<Long, Long> firstEntries) {
+    List<Span> left =
+        region.contents().replay().stream()
+            .filter(span ->
+                manifest == null
+                    || manifest.equals(region.contents().manifest())
+                    || span.epoch() >= manifest.epoch())
+            .map(span -> span.trimmedBefore(firstEntries.getOrDefault(span.lease(), 0L)))
+            .toList();
+    return new Change.RegionFilled(region.id(), manifest, region.lease(), region.epoch(), left);
+  }
+
+  /** Whether its rows are still in its own folder, where only earlier owners have stored any. */
+  private static boolean awaitsItsFirstFlush(Region region, HeldFolder folder, LostSplits splits) {
+    ObjectName manifest = folder.manifest();
+    return !region.tenure().isPromised()
+        && (manifest == null
+            ? region.contents().manifest() == null && !splits.mayHaveTaken(region)
+            : manifest.epoch() < region.epoch() && folder.copiesOf(manifest) > 0);
   }
 
   /** Whether the disks still hold the start of each log that a region has written to. */

@@ -9,6 +9,7 @@ import io.tallow.engine.series.Cover;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Mask;
 import io.tallow.engine.series.TimeSet;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.ByteSource;
@@ -345,6 +346,7 @@ public final class Manifest {
     Sections all =
         sections
             .with(Section.EXPIRY_TIME, new byte[0])
+            .with(Section.FLUSH_MARK, new byte[0])
             .with(Section.CORRECTIONS, corrections.encode())
             .with(Section.ROLLUPS, StoredRollup.encode(rollups));
     int version =
@@ -366,6 +368,8 @@ public final class Manifest {
     if (version >= VERSION_WITH_SECTIONS) {
       all.writeTo(sink);
     }
+    byte[] mark = sections.get(Section.FLUSH_MARK);
+    sink.put(mark, 0, mark.length);
     return Frames.close(sink);
   }
 
@@ -384,6 +388,12 @@ public final class Manifest {
   }
 
   public static Manifest decode(
+      ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
+    return decodeUpToMark(name, bytes, folder, cache)
+        .withSection(Section.FLUSH_MARK, FlushMark.sectionIn(bytes));
+  }
+
+  private static Manifest decodeUpToMark(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
     ByteSource source =
         new ByteSource(Frames.checked(bytes, name, VERSION_WITH_SECTIONS), Frames.CONTENTS);

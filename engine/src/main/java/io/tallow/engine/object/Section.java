@@ -1,6 +1,7 @@
 package io.tallow.engine.object;
 
 import io.tallow.model.ErrorCode;
+import io.tallow.model.FlushMark;
 import io.tallow.model.ObjectName;
 import io.tallow.model.TallowException;
 
@@ -22,7 +23,10 @@ public enum Section {
    * Eight bytes: the latest clock time by which the region has treated rows as expired. They lie in
    * a field that 0.5.0 skips, and not under this tag, which it would refuse.
    */
-  EXPIRY_TIME(4);
+  EXPIRY_TIME(4),
+
+  /** A {@link FlushMark}. It has no tag either, so a manifest of any version may have one. */
+  FLUSH_MARK(5);
 
   final int tag;
 

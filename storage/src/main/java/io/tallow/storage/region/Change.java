@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * What one log record does to a region. Disks and heirs carry it as an opaque payload. A live owner
  * and a replay both apply it through {@link #applyTo}.
  *
- * @param id null only for rows from before cluster version 5, whose payload is the bare row batch
+ * @param id null for a block's rows and before cluster version 5. The payload is then the bare row
+ *     batch.
  * @param notAfter when its sender stops trying, on the monotonic clock of the owner that logs it
  */
 public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] body) {

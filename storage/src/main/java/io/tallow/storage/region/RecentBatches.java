@@ -11,9 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,37 +39,6 @@ public final class RecentBatches {
 
   private record Entry(ChangeId id, TryMark mark) {}
 
-  /** What a manifest's section says of the flush that wrote it. */
-  static final class Flushed {
-    private long epoch;
-    private TryMark forgotten = NOTHING;
-    private final Set<Entry> entries = new LinkedHashSet<>();
-
-    static Flushed of(byte[] section) {
-      var flushed = new Flushed();
-      ByteBuffer bytes = ByteBuffer.wrap(section);
-      if (bytes.hasRemaining()) {
-        flushed.epoch = bytes.getLong();
-        flushed.forgotten = readMark(bytes);
-      }
-      while (bytes.hasRemaining()) {
-        flushed.entries.add(
-            new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
-      }
-      return flushed;
-    }
-
-    /**
-     * A batch that was logged after the flush has a later deadline than all that were forgotten by
-     * then. Only a region with over {@link #MOST_STORED} batches under way forgets sooner.
-     */
-    boolean covers(Change change, long loggedUnder) {
-      Entry entry = entryOf(change, loggedUnder);
-      return loggedUnder < epoch
-          || (entry != null && (entries.contains(entry) || !entry.mark.isAfter(forgotten)));
-    }
-  }
-
   private final long epoch;
   private final Deque<Entry> stored = new ArrayDeque<>(0);
   private final Deque<Entry> beingLogged = new ArrayDeque<>(0);
@@ -96,10 +63,12 @@ public final class RecentBatches {
     stored.clear();
     forgotten = NOTHING;
     forgottenOfEarlierEpochs = NOTHING;
-    Flushed flushed = Flushed.of(section);
-    if (flushed.epoch < epoch) {
-      noteForgotten(flushed.forgotten);
-      flushed.entries.forEach(entry -> add(stored, entry));
+    ByteBuffer bytes = ByteBuffer.wrap(section);
+    if (bytes.hasRemaining() && bytes.getLong() < epoch) {
+      noteForgotten(readMark(bytes));
+      while (bytes.hasRemaining()) {
+        add(stored, new Entry(new ChangeId(bytes.getLong(), bytes.getLong()), readMark(bytes)));
+      }
     }
   }
 

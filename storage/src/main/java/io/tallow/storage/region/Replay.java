@@ -4,15 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
+import io.tallow.model.FlushMark;
 import io.tallow.storage.region.LogPages.Logged;
 import io.tallow.wire.Done;
+import io.tallow.wire.LogSpan;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Applies earlier owners' logs to a region's store, a page at a time. */
 final class Replay {
@@ -27,12 +29,12 @@ final class Replay {
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
-  private RecentBatches.@Nullable Flushed lastFlush;
 
   private Replay(
       Services services,
       CompletableFuture<RegionStore> store,
       RegionSpec spec,
+      List<LogSpan> spans,
       RecentBatches recent) {
     this.recent = recent;
     this.services = services;
@@ -40,8 +42,7 @@ final class Replay {
     this.spec = spec;
     pages =
         new LogPages(
-            spec.replay(),
-            (span, bytes) -> services.inheritances().read(spec.regionId(), span, bytes));
+            spans, (span, bytes) -> services.inheritances().read(spec.regionId(), span, bytes));
     memory = services.replays().open();
   }
 
@@ -56,10 +57,28 @@ final class Replay {
               recent.load(opened.section(Section.RECENT_BATCHES));
               return opened;
             });
-    if (spec.replay().isEmpty()) {
+    if (spec.replay().stream().noneMatch(LogSpan::mayBeFlushed)) {
+      return onto(services, flushed, spec, spec.replay(), recent);
+    }
+    // Corrections are not logged, so a record that the manifest holds would undo them.
+    return flushed.thenCompose(opened -> {
+      FlushMark mark = FlushMark.of(opened.section(Section.FLUSH_MARK));
+      List<LogSpan> unflushed =
+          spec.replay().stream().flatMap(span -> Stream.ofNullable(span.after(mark))).toList();
+      return onto(services, flushed, spec, unflushed, recent);
+    });
+  }
+
+  private static CompletableFuture<RegionStore> onto(
+      Services services,
+      CompletableFuture<RegionStore> flushed,
+      RegionSpec spec,
+      List<LogSpan> spans,
+      RecentBatches recent) {
+    if (spans.isEmpty()) {
       return flushed;
     }
-    Replay replay = new Replay(services, flushed, spec, recent);
+    Replay replay = new Replay(services, flushed, spec, spans, recent);
     replay.takePage();
     return replay.replayed;
   }
@@ -113,20 +132,9 @@ final class Replay {
     return services.loop().offload(() -> applyAll(opened, changes));
   }
 
-  private RecentBatches.Flushed lastFlush(RegionStore opened) {
-    if (lastFlush == null) {
-      lastFlush = RecentBatches.Flushed.of(opened.section(Section.RECENT_BATCHES));
-    }
-    return lastFlush;
-  }
-
   private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
     for (Logged logged : changes) {
       Change change = Change.fromPayload(logged.payload());
-      // Corrections are not logged, so a flushed record would undo them.
-      if (logged.span().mayBeFlushed() && lastFlush(opened).covers(change, logged.span().epoch())) {
-        continue;
-      }
       (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
       recent.replayed(change, logged.span().epoch());
     }

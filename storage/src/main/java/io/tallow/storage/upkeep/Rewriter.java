@@ -1,7 +1,9 @@
 package io.tallow.storage.upkeep;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.FlushMark;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -300,6 +302,11 @@ public final class Rewriter {
     RegionSpec spec = region.spec();
     if (services.coordinator().isVersionOn(Rollup.SINCE)) {
       expiry.recordIn(rewrite);
+    }
+    // Until earlier owners' logs are flushed, the mark of the last manifest stays true.
+    if (flushedBefore != null || !region.tail().isInherited()) {
+      long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
+      rewrite.put(Section.FLUSH_MARK, new FlushMark(spec.epoch(), entry).toSection());
     }
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom());
     return services

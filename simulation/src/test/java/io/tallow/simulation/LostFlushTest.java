@@ -1,0 +1,125 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallow.coordinator.state.Region;
+import io.tallow.model.version.VersionRange;
+import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After an accepted loss, a region replays just the records that its newest manifest lacks. */
+final class LostFlushTest {
+  private static final String DATABASE = "south";
+
+  /** What else the lost history did to the region. */
+  enum Also {
+    NOTHING,
+    SPLIT_BEFORE_THE_CORRECTIONS,
+    SPLIT_AFTER_THEM
+  }
+
+  private Stage stage;
+  private TextClient client;
+
+  /** A block logs its rows without a batch's id, as all writes did before cluster version 5. */
+  @ParameterizedTest
+  @EnumSource
+  void rowsWithoutAnIdUndoNoCorrection(Also also) throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT UNIQUE, mw BIGINT)");
+    sql("INSERT INTO farms VALUES (1, 'north', 10), (2, 'south', 10)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    if (also == Also.SPLIT_BEFORE_THE_CORRECTIONS) {
+      split();
+    }
+    sql("DELETE FROM farms WHERE id = 1");
+    sql("UPDATE farms SET mw = 20 WHERE id = 2");
+    sql("INSERT INTO farms VALUES (3, 'north', 30)");
+    if (also == Also.SPLIT_AFTER_THEM) {
+      split();
+    }
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("SELECT * FROM farms ORDER BY id"))
+        .isEqualTo("[[2, south, 20], [3, north, 30]]");
+  }
+
+  @Test
+  void aTrimmedLogIsReplayedThoughItsFailoverEndsBeforeTheSalvage() throws IOException {
+    start(Duration.ofMinutes(1), 5);
+    sql("CREATE TABLE farms (id INTEGER PRIMARY KEY)");
+    sql("INSERT INTO farms VALUES (1), (2)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    sql("DELETE FROM farms WHERE id = 1");
+    stage.world.runFor(Duration.ofMinutes(2));
+    sql("INSERT INTO farms VALUES (3)");
+
+    acceptLossWithoutTheOwner(loseLaterEntries);
+
+    assertThat(sql("SELECT * FROM farms ORDER BY id")).isEqualTo("[[2], [3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void soIsThatOfARegionThatHasNotFlushed(int version) throws IOException {
+    start(Duration.ofMinutes(1), version);
+    sql("CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, mw BIGINT, PRIMARY KEY (k, time))");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    stage.world.runFor(Duration.ofMinutes(2));
+    assertThat(stage.state().leases().get(region().lease()).flushedBefore()).isPositive();
+    sql("INSERT INTO farms VALUES (now(), 'north', 3)");
+
+    acceptLossWithoutTheOwner(loseLaterEntries);
+
+    assertThat(sql("SELECT mw FROM farms")).isEqualTo("[[3]]");
+  }
+
+  /** The salvage waits for a dead disk node, and the failover does not. */
+  private void acceptLossWithoutTheOwner(Runnable loseLaterEntries) throws IOException {
+    stage.world.machine(stage.state().leases().get(region().lease()).node().name()).kill();
+    stage.world.machine("disk-4").kill();
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(50));
+  }
+
+  private void start(Duration flushAge, int version) {
+    stage =
+        new Stage(
+            1,
+            flushAge,
+            cluster -> {
+              cluster.keepOneCoordinator();
+              cluster.install(
+                  cluster.machines(Role.COORDINATOR).getFirst(), new VersionRange(2, version));
+            });
+    assertThat(stage.state().version()).isEqualTo(version);
+    client = new TextClient(stage.world, stage.cluster);
+    stage.stopLoad();
+    client.decide(null, "CREATE DATABASE south WITH (regions = 1)");
+  }
+
+  private void split() {
+    assertThat(stage.run(new Operation.SplitRegion(region().id())).failure()).isNull();
+  }
+
+  private Region region() {
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "farms").id();
+    return stage.state().regions().ofTable(table).getFirst();
+  }
+
+  private String sql(String statement) {
+    var answer = client.decide(DATABASE, statement);
+    assertThat(answer.error()).isEmpty();
+    return answer.rows().rows().toString();
+  }
+}

@@ -16,3 +16,16 @@ bin/tallow bench fleet --seed 72 --connections 64 --stored 180 --warm-up 45 --du
 
 Every answer was right. The median of busy cores rose by 7%, though the ranges overlap. The cause was not sought.
 These runs have three minutes stored, and no faults or corrections.
+
+The same was repeated with e2970abf, on a machine whose host was at times busy:
+
+| | 0.5.0 | e2970abf |
+|---|---|---|
+| p99 of a write, ms | 186, 28.5, 54.5 | 30.2, 56.3, 50.9 |
+| p99 of a farm's query, ms | 102, 10.4, 13.2 | 11.6, 14.4, 14.4 |
+| p99 of a turbine's query, ms | 93.7, 9.47, 12.4 | 11.0, 12.5, 14.2 |
+| Busy cores | 9.27, 6.84, 8.14 | 7.05, 9.92, 7.31 |
+| Queries given up | 2,804, 8, 182 | 12, 2, 350 |
+| Time that cores waited for the host, s | 1,651, 1, 107 | 4, 36, 211 |
+
+Every answer was right again. The noise is larger than any difference. In the one quiet run of each, the fixes took 3% more cores.

@@ -324,6 +324,7 @@ class TenantMemoryTest extends GatewayOnPorts {
   void silentCopiesOfManyTenantsLeaveRoomForWrites() throws Exception {
     start("root", 10L * HEAP);
     List<WireSession> sessions = new ArrayList<>();
+    List<WireSession> copies = new ArrayList<>();
     try {
       for (int tenant = 0; tenant < 4; tenant++) {
         String name = "silent" + tenant;
@@ -333,10 +334,15 @@ class TenantMemoryTest extends GatewayOnPorts {
           sessions.add(new WireSession(postgresPort, name, name));
           sessions.getLast().send("Q", "COPY m FROM STDIN\0");
           sessions.getLast().readThrough('G');
+          copies.add(sessions.getLast());
         }
       }
-      for (WireSession session : sessions) {
+      // A tenant's share depends on what the others hold, so the order of arrival matters.
+      for (WireSession session : copies) {
+        long before = held("bodies");
         session.send("d", "2");
+        boolean isPastShare = copies.indexOf(session) == 19;
+        await(() -> isPastShare || held("bodies") != before);
       }
       long most = 10L * HEAP / 3 * 3 / 4;
       await(() -> held("bodies") > most);

@@ -6,6 +6,6 @@
 
 **Fix.** Periods come back only once every storage node has answered as 0.5.1 does.
 
-**Cost.** If a storage node has been down since the leader changed, they wait until it returns or is removed.
+**Cost.** If a storage node has been down since before the upgrade, they wait until it returns or is removed.
 
-**Test.** `ExpiryBoundariesTest.periodsComeBackOnlyOnceTheLeaderHasHeardEveryStorageNode`.
+**Test.** `ExpiryBoundariesTest.periodsWaitForADeadStorageNodeOnlyIfItRanAnEarlierRelease`.

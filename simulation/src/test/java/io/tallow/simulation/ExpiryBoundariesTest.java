@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
@@ -55,22 +56,7 @@ final class ExpiryBoundariesTest extends SqlStage {
 
   @Test
   void periodsComeBackOnlyOnceEveryStorageNodeCanComputeThem() {
-    stage.cluster.distortStorageReplies(reply ->
-        reply instanceof Probe.Reply r
-            ? new Probe.Reply(
-                r.bootId(),
-                r.lease(),
-                r.healthy(),
-                r.complaints(),
-                r.disk(),
-                r.syncMillis(),
-                r.busy(),
-                r.wallNanos(),
-                r.cores(),
-                r.node(),
-                r.silentPeers(),
-                null)
-            : reply);
+    answerAsAnEarlierRelease();
     run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
     awaitUpkeep();
     run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')", days(61, 100));
@@ -82,14 +68,19 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(count("v")).isEqualTo(100);
   }
 
-  @Test
-  void periodsComeBackOnlyOnceTheLeaderHasHeardEveryStorageNode() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void periodsWaitForADeadStorageNodeOnlyIfItRanAnEarlierRelease(boolean wasEarlier) {
+    if (wasEarlier) {
+      answerAsAnEarlierRelease();
+    }
     run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
     stage.killForAWhile(stage.cluster.machines(Role.STORAGE).getFirst(), Duration.ofSeconds(90));
     stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
+    stage.cluster.distortStorageReplies(reply -> reply);
     awaitUpkeep();
     run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')");
-    assertThat(count("v")).isEqualTo(30);
+    assertThat(count("v")).isEqualTo(wasEarlier ? 30 : 60);
 
     awaitUpkeep();
     assertThat(count("v")).isEqualTo(60);
@@ -275,6 +266,33 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "none, TABLE t, 30 days, true",
+    "5 seconds, TABLE t, 30 days, true",
+    "none, MATERIALIZED VIEW v, 30 days, true",
+    "1 hour, TABLE t, 30 days, false",
+    "none, TABLE t, 2 years, false"
+  })
+  void aBackupFailsIfAnEarlierReleaseMayHaveDeletedItsRowsByAShorterTtl(
+      String window, String altered, String ttl, boolean fails, @TempDir Path folder) {
+    answerAsAnEarlierRelease();
+    run("ALTER DATABASE south SET (undrop_window = '" + window + "')");
+    run(tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
+    suspendBackupOf(DATABASE, folder);
+    run("ALTER %s SET (ttl = '%s')".formatted(altered, ttl));
+    awaitUpkeep();
+    run(days(1, 1));
+    awaitUpkeep();
+
+    if (fails) {
+      assertThat(stage.results("backup")).singleElement().asString().contains("earlier release");
+    } else {
+      finishBackupAndRestore(folder);
+      assertThat(client.decide("copy", "SELECT DISTINCT n FROM t").rows().rows()).hasSize(100);
+    }
+  }
+
   @Test
   void aBackupHoldsTheRowsThatExpireBeforeALongerTtl(@TempDir Path folder) {
     run(tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
@@ -376,6 +394,26 @@ final class ExpiryBoundariesTest extends SqlStage {
     run(SHORTEN);
     awaitUpkeep();
     assertThat(storedBytes()).isPositive().isLessThan(before);
+  }
+
+  private void answerAsAnEarlierRelease() {
+    stage.cluster.distortStorageReplies(reply ->
+        reply instanceof Probe.Reply r
+            ? new Probe.Reply(
+                r.bootId(),
+                r.lease(),
+                r.healthy(),
+                r.complaints(),
+                r.disk(),
+                r.syncMillis(),
+                r.busy(),
+                r.wallNanos(),
+                r.cores(),
+                r.node(),
+                r.silentPeers(),
+                null)
+            : reply);
+    stage.world.runFor(Duration.ofSeconds(2));
   }
 
   private void suspendBackupOf(String database, Path folder) {

@@ -2,6 +2,7 @@ package io.tallow.coordinator.health;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.state.Build;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -319,14 +320,24 @@ public final class Liveness {
   }
 
   /**
-   * Whether a storage node or a coordinator has answered as a release before 0.5.1 does. A storage
-   * node that has yet to answer counts as one, since it may come back and get regions.
+   * Whether a storage node or a coordinator runs a release before 0.5.1. A storage node counts even
+   * while it is down, since it may come back and get regions.
    */
   public boolean hasEarlierRelease() {
-    return state.nodes(Role.STORAGE).stream().anyMatch(node -> lastReply(node.name()) == null)
-        || Stream.concat(state.nodes(Role.STORAGE).stream(), state.nodes(Role.COORDINATOR).stream())
-            .map(node -> lastReply(node.name()))
-            .anyMatch(reply -> reply != null && reply.expiryNanos() == null);
+    return Stream.concat(
+            state.nodes(Role.STORAGE).stream(),
+            state.nodes(Role.COORDINATOR).stream().filter(node -> lastReply(node.name()) != null))
+        .anyMatch(node -> runsEarlierRelease(node.name()));
+  }
+
+  /** Whether the node's last answer, to any leader, was that of a release before 0.5.1. */
+  public boolean runsEarlierRelease(String node) {
+    Probe.Reply reply = lastReply(node);
+    if (reply != null) {
+      return reply.expiryNanos() == null;
+    }
+    Build build = state.findBuild(node);
+    return build == null || !build.isUpgraded();
   }
 
   /** Lets the storage nodes delete the rows that had expired by this time, unless they are held. */

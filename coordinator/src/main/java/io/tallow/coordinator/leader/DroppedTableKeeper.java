@@ -53,6 +53,7 @@ final class DroppedTableKeeper {
             PERIOD,
             () -> {
               alongside.run();
+              workspace.version().recordUpgrades();
               periods.advance();
               sweep();
             });

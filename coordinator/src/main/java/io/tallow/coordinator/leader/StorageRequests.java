@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Withdrawals;
+import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -98,6 +99,7 @@ final class StorageRequests {
     // Neither a manifest nor a placement ever comes back.
     boolean neverAccepted = follows && contents.placementVersion() > request.placementVersion();
     if (valid && !repeated) {
+      Backup.spoiledByRewriteOf(workspace.context(), region).forEach(this::cancelBackup);
       fatal.committed(new FatalRewrites.Work(region.id(), request.flushedBefore() != null));
       change(
           new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()),
@@ -107,6 +109,15 @@ final class StorageRequests {
     return answer(
         new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted),
         request.unhurried());
+  }
+
+  private void cancelBackup(long id) {
+    workspace
+        .executor()
+        .cancel(
+            id,
+            "a TTL was shortened during this backup, and a storage node of an earlier release may"
+                + " have deleted rows that it needs; run it again");
   }
 
   private void change(Change change, boolean unhurried) {

@@ -55,8 +55,9 @@ final class BackupCuts {
     planned.put(plan, job);
   }
 
-  List<OwedRows.Start> startsOfBackups(long databaseId) {
-    List<OwedRows.Start> starts = new ArrayList<>();
+  /** Returns the starts of the backups that cover a database, by their procedures' ids. */
+  Map<Long, OwedRows.Start> startsOfBackups(long databaseId) {
+    Map<Long, OwedRows.Start> starts = new LinkedHashMap<>();
     for (var procedure : ledger.unfinished()) {
       Backup.Job job =
           switch (procedure.step()) {
@@ -65,7 +66,7 @@ final class BackupCuts {
             default -> null;
           };
       if (job != null && (job.isWholeCluster() || job.databaseId() == databaseId)) {
-        starts.add(job.start());
+        starts.put(procedure.id(), job.start());
       }
     }
     return starts;

@@ -40,7 +40,7 @@ record Expiry(
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window),
         !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease(),
-        () -> context.cuts().startsOfBackups(table.databaseId()));
+        () -> List.copyOf(context.cuts().startsOfBackups(table.databaseId()).values()));
   }
 
   /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */

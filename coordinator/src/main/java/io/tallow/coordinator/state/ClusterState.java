@@ -191,6 +191,11 @@ public final class ClusterState {
     return founding;
   }
 
+  /** Returns that of the latest life that has said. */
+  public @Nullable Build findBuild(String node) {
+    return builds.get(node);
+  }
+
   /** Returns null until this life of the node has said. */
   public @Nullable VersionRange versionsOf(NodeIdentity node) {
     Build build = builds.get(node.name());

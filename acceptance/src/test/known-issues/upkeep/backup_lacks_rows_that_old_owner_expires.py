@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Without an undrop window, a TTL is shortened during a backup. An owner of 0.5.0 deletes rows that the backup needs.
+"""A row expires during a backup. An owner of 0.5.0 deletes it, and the backup succeeds without it.
 
 --control has an owner of the new release."""
 
@@ -26,10 +26,9 @@ def scenario():
     now = int(time.time()) - 1800
     for table in "a", "b", "c", "d", "e", "fleet":
         gateway.write("\n".join(f"{table},turbine=t{day} power=1 {now - day * 86400}" for day in range(100)))
+    gateway.sql("ALTER TABLE fleet SET (ttl = '%d seconds')" % (time.time() - now + 99 * 86400 + 10))
     backup = json.loads(gateway.send("/admin/backup?db=d&wait=0&folder=s3://bucket/b")[1])["id"]
-    time.sleep(2)
-    gateway.sql("ALTER TABLE fleet SET (ttl = '30 days')")
-    time.sleep(5)
+    time.sleep(15)
     gateway.must("/admin/compact?db=d&table=fleet")
     resumed.set()
     while gateway.sql(f"SELECT 1 FROM system.procedures WHERE id = {backup} AND finished_at IS NULL"):

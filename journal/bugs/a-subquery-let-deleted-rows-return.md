@@ -6,6 +6,6 @@
 
 **Cause.** [An earlier fix](a-subquery-judges-rows-that-it-cannot-see.md) had such a statement spare all hidden rows.
 
-**Fix.** It is bound twice. Visible rows are judged by visible ones, and hidden rows as if no TTL had been shortened. Two rules are joined into one, so the statement needs no list.
+**Fix.** It is bound twice. Visible rows are judged by visible ones, and hidden rows as if no TTL had been shortened. Two rules are joined into one, so the statement needs no list. That chose too many rows, and was [narrowed later](a-hidden-row-made-a-delete-choose-others.md).
 
 **Test.** `HiddenRowsTest.aCorrectionReachesThem` and `visibleRowsAreJudgedByVisibleOnes`.

@@ -29,10 +29,12 @@ final class HiddenRowsTest extends SqlStage {
           DELETE FROM t WHERE k = 'a'                                      | false | 0
           DELETE FROM t WHERE n > 10                                       | true  | 10
           DELETE FROM t WHERE k IN (SELECT k FROM t WHERE n = 1)           | true  | 0
-          DELETE FROM t WHERE n IN (SELECT n FROM t WHERE n > 10)          | true  | 10
-          DELETE FROM t WHERE time IN (SELECT time FROM t WHERE n > 10)    | true  | 10
-          DELETE FROM t USING t u WHERE u.time = t.time AND u.n > 10       | false | 10
-          WITH w AS (SELECT n FROM t) UPDATE t SET n = n - (SELECT max(n) FROM w) WHERE n IN (SELECT n FROM w) | false | 100
+          DELETE FROM t WHERE n NOT IN (SELECT n FROM t WHERE n <= 10)     | true  | 10
+          DELETE FROM t WHERE time < (SELECT time FROM t WHERE n = 10)     | true  | 10
+          DELETE FROM t WHERE k = (SELECT k FROM t WHERE n IN (3, 40))     | true  | 0
+          DELETE FROM t USING t u WHERE u.k = t.k AND u.n = 10 AND t.n > u.n | false | 10
+          DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.time = t.time AND u.n <= 10) | false | 10
+          WITH w AS (SELECT * FROM t) UPDATE t SET n = n - (SELECT max(n) FROM w) WHERE k IN (SELECT k FROM w) | false | 100
           DELETE FROM t WHERE n > 10 RETURNING n                           | false | 10
           UPDATE t SET n = 0                                               | false | 100
           UPDATE t SET n = 0 WHERE n > 10                                  | true  | 100
@@ -66,6 +68,48 @@ final class HiddenRowsTest extends SqlStage {
     run(SHORTEN, "UPDATE t SET n = (SELECT count(*) FROM t)" + returning, RESTORE);
     assertThat(rows("SELECT n, count(*) FROM t GROUP BY 1 ORDER BY 1"))
         .hasToString("[[30, 30], [100, 70]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE k IN (SELECT k FROM t WHERE n < 0)",
+        "DELETE FROM t WHERE k IN (SELECT k FROM t WHERE n < 0) RETURNING n",
+        "DELETE FROM t WHERE k >= (SELECT min(k) FROM t WHERE n < 0)",
+        "DELETE FROM t USING t u WHERE u.k = t.k AND u.n < 0",
+        "UPDATE t SET n = (SELECT min(n) FROM t) WHERE k IN (SELECT k FROM t WHERE n < 0)"
+      })
+  void aHiddenRowMakesNoSubqueryChooseOthers(String statement) {
+    run(
+        "UPDATE t SET n = -1 WHERE n = 40",
+        "INSERT INTO t VALUES (now(), 'b', -1)",
+        viewWithTtl("none"));
+    run(SHORTEN, statement, RESTORE);
+    assertThat(count("v WHERE n > 0")).isEqualTo(99);
+    assertThat(count("t WHERE n > 0")).isEqualTo(99);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM t WHERE time = (SELECT time FROM t WHERE n IN (3, 40))             | 99
+          DELETE FROM t WHERE time > (SELECT time FROM t WHERE n IN (3, 40))             | 98
+          DELETE FROM t WHERE time > (SELECT time FROM t WHERE n IN (3, 40)) RETURNING n | 98
+          DELETE FROM t WHERE n = (SELECT n FROM t u WHERE u.k = t.k AND n IN (3, 40))   | 99
+          DELETE FROM t WHERE n < (SELECT max(30 / (40 - n)) FROM t)                     | 98
+          """)
+  void aHiddenRowFailsNoSubquery(String statement, long left) {
+    run(SHORTEN, statement, RESTORE);
+    assertThat(count("t")).isEqualTo(left);
+  }
+
+  @Test
+  void aHiddenRowGetsItsValueFromAHiddenPartner() {
+    run("ALTER TABLE t ALTER n SET NOT NULL", SHORTEN);
+    run("UPDATE t SET n = (SELECT -n FROM t u WHERE u.time = t.time)", RESTORE);
+    assertThat(count("t WHERE n < 0")).isEqualTo(100);
   }
 
   @Test

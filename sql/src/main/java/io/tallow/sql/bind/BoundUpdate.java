@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparedTimes the columns of other tables that it compares with the table's time
  * @param otherReads the tables that its subqueries and joins read
  * @param choosesByAbsence see {@link ExpiringSubqueries}
+ * @param mayMissPartners whether what it does to a row can depend on rows that have expired
  */
 public record BoundUpdate(
     TableSchema table,
@@ -50,7 +51,8 @@ public record BoundUpdate(
     @Nullable TallowException unreadSubquery,
     List<Projection> comparedTimes,
     List<TableSchema> otherReads,
-    boolean choosesByAbsence) {
+    boolean choosesByAbsence,
+    boolean mayMissPartners) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -111,6 +113,8 @@ public record BoundUpdate(
         subqueries.putInto(
             new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added());
     List<Expression> all = plain.outputs();
+    var expiring = new ExpiringSubqueries(found.node(), source);
+    boolean byAbsence = expiring.mayChooseByAbsence();
     return new BoundUpdate(
         table,
         plain.input(),
@@ -121,8 +125,8 @@ public record BoundUpdate(
         subqueries.failure(),
         ComparedTimes.in(found.node(), source),
         otherReadsIn(found.node(), source),
-        !table.allRollups().isEmpty()
-            && new ExpiringSubqueries(found.node(), source).mayChooseByAbsence());
+        !table.allRollups().isEmpty() && byAbsence,
+        byAbsence || expiring.usesResult(values) || !otherReadsIn(plain.input(), source).isEmpty());
   }
 
   private static Node withHiddenRows(Node.Table table) {

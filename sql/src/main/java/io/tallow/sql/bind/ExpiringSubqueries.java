@@ -90,7 +90,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
                 || (call.arguments().size() == 1 && isPlainOperand(call.arguments().getFirst()))));
   }
 
-  private boolean usesResult(List<Expression> values) {
+  boolean usesResult(List<Expression> values) {
     return Expressions.columns(values).stream().anyMatch(this::isResult);
   }
 

@@ -41,7 +41,22 @@ final class Rules {
     return requireNonNullElse(Expressions.all(all), Constant.TRUE);
   }
 
-  /** A rule that acts as one rule before a time, and as another from then on. */
+  static Correction.ByRule from(long time, Correction.ByRule rule) {
+    Correction.Where where = rule.where();
+    return new Correction.ByRule(
+        new Correction.Where(
+            Math.max(time, where.minTime()),
+            where.maxTime(),
+            where.tagFilters(),
+            where.seriesFilter(),
+            where.rowFilter()),
+        rule.assignments());
+  }
+
+  /**
+   * The late rule, except that a row before the time must also meet the early one, and gets its
+   * values.
+   */
   static Correction.ByRule joinedAt(
       long time, Correction.ByRule early, Correction.ByRule late, TableSchema table) {
     if (early.equals(late)) {
@@ -58,24 +73,23 @@ final class Rules {
               Expression.Call.of(
                   Operation.CASE, earlyValue.type(), isEarly, earlyValue, each.value())));
     }
-    Correction.Where first = within(early.where(), Long.MIN_VALUE, time - 1);
-    Correction.Where second = within(late.where(), time, Long.MAX_VALUE);
+    Correction.Where where = late.where();
+    if (early.where().equals(where)) {
+      return new Correction.ByRule(where, assignments);
+    }
+    Expression passes =
+        Expressions.test(
+            Operation.OR,
+            Expressions.test(Operation.NOT, isEarly),
+            conditionOf(early.where(), table));
     return new Correction.ByRule(
         new Correction.Where(
-            Math.min(first.minTime(), second.minTime()),
-            Math.max(first.maxTime(), second.maxTime()),
-            List.of(),
-            null,
-            Expressions.test(Operation.OR, conditionOf(first, table), conditionOf(second, table))),
+            where.minTime(),
+            where.maxTime(),
+            where.tagFilters(),
+            where.seriesFilter(),
+            Expressions.all(
+                Stream.concat(Stream.ofNullable(where.rowFilter()), Stream.of(passes)).toList())),
         assignments);
-  }
-
-  private static Correction.Where within(Correction.Where where, long minTime, long maxTime) {
-    return new Correction.Where(
-        Math.max(minTime, where.minTime()),
-        Math.min(maxTime, where.maxTime()),
-        where.tagFilters(),
-        where.seriesFilter(),
-        where.rowFilter());
   }
 }

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,11 @@ import org.jspecify.annotations.Nullable;
  * Works out the effect of an UPDATE or a DELETE. If its query needs only one row of the table at a
  * time, the regions get it as a rule. Otherwise the gateway runs the query, and lists the changes.
  *
- * @param ofHiddenRows the statement as it judges the rows that a shorter TTL hides, if that
- *     differs. Its subqueries must see such rows too, or they would all lack their partners.
+ * <p>It also changes the rows that a shorter TTL hides, though its subqueries do not see those.
+ * Such a row could be chosen just because its partners are hidden too. So the statement is then
+ * bound a second time, and a hidden row is changed only if both bindings choose it.
+ *
+ * @param ofHiddenRows that second binding, whose subqueries see hidden rows, or null
  */
 record Updates(
     Context context,
@@ -61,7 +65,8 @@ record Updates(
     BoundUpdate bound = BoundUpdate.bind(context, tables, ids, update);
     Session session = context.session();
     boolean differs =
-        hidesRows(session, bound.table())
+        bound.mayMissPartners()
+            && hidesRows(session, bound.table())
             && bound.otherReads().stream().anyMatch(other -> hidesRows(session, other));
     return new Updates(
         context,
@@ -241,8 +246,18 @@ record Updates(
     if (visible == null || ofHiddenRows == null) {
       return visible;
     }
+    TallowException unread = ofHiddenRows.unreadSubquery();
+    if (unread != null && isAboutValues(unread)) {
+      return Rules.from(visibleFrom(), visible);
+    }
     Correction.ByRule hidden = ruleOf(ofHiddenRows);
     return hidden == null ? null : Rules.joinedAt(visibleFrom(), hidden, visible, table());
+  }
+
+  /** Rows that the client cannot see must not fail its statement, so such an error spares them. */
+  private static boolean isAboutValues(Throwable failure) {
+    return Stream.of("21", "22", "23")
+        .anyMatch(TallowException.of(failure).code().sqlState()::startsWith);
   }
 
   private Correction.@Nullable ByRule ruleOf(BoundUpdate query) {
@@ -315,34 +330,56 @@ record Updates(
 
   /** Each row has some stored columns, then its new values, and then those of RETURNING. */
   private CompletableFuture<Read> readRows(List<Column> stored) {
-    long visibleAtFirst = visibleFrom();
-    CompletableFuture<List<List<Constant>>> judgedByVisible = readRows(bound, stored);
     BoundUpdate other = ofHiddenRows;
     if (other == null) {
-      return judgedByVisible.thenApply(rows -> new Read(rows, visibleAtFirst));
+      long from = visibleFrom();
+      return rowsOf(bound.restorableRows(), outputsOf(bound, stored))
+          .thenApply(rows -> new Read(rows, from));
     }
-    return judgedByVisible.thenCompose(late ->
-        readRows(other, stored)
-            .thenApply(early -> {
-              // Taken last, since a row that expired meanwhile may have been missed by a subquery.
-              long from = visibleFrom();
-              Predicate<List<Constant>> isVisible =
-                  row -> RowKey.of(table().rowKey(), row::get).time() >= from;
-              return new Read(
-                  Stream.concat(
-                          early.stream().filter(isVisible.negate()),
-                          late.stream().filter(isVisible))
-                      .toList(),
-                  from);
-            }));
+    return rowsOf(bound.rows(), outputsOf(bound, stored))
+        .thenCompose(late ->
+            chosenByBoth(other, stored)
+                .thenApply(early -> {
+                  // Taken last, since a row that expired meanwhile may have been missed by a
+                  // subquery.
+                  long from = visibleFrom();
+                  Predicate<List<Constant>> isVisible = row -> keyOf(row).time() >= from;
+                  return new Read(
+                      Stream.concat(
+                              early.stream().filter(isVisible.negate()),
+                              late.stream().filter(isVisible))
+                          .toList(),
+                      from);
+                }));
   }
 
-  private CompletableFuture<List<List<Constant>>> readRows(BoundUpdate query, List<Column> stored) {
+  private CompletableFuture<List<List<Constant>>> chosenByBoth(
+      BoundUpdate other, List<Column> stored) {
+    return rowsOf(bound.restorableRows(), table().rowKey().stream().map(bound::valueOf).toList())
+        .thenApply(rows -> rows.stream().map(this::keyOf).collect(Collectors.toSet()))
+        .thenCompose(chosen ->
+            rowsOf(other.restorableRows(), outputsOf(other, stored))
+                .thenApply(
+                    rows -> rows.stream().filter(row -> chosen.contains(keyOf(row))).toList()))
+        .exceptionallyCompose(failure ->
+            isAboutValues(failure)
+                ? completedFuture(List.of())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private RowKey keyOf(List<Constant> row) {
+    return RowKey.of(table().rowKey(), row::get);
+  }
+
+  private static List<Expression> outputsOf(BoundUpdate query, List<Column> stored) {
     List<Expression> outputs = new ArrayList<>(stored.stream().map(query::valueOf).toList());
     outputs.addAll(query.values());
     outputs.addAll(query.returning().values());
-    return Edits.rowsOf(
-        context.session(), planOf(new Projection(query.restorableRows(), outputs)), tables.named());
+    return outputs;
+  }
+
+  private CompletableFuture<List<List<Constant>>> rowsOf(Node rows, List<Expression> outputs) {
+    return Edits.rowsOf(context.session(), planOf(new Projection(rows, outputs)), tables.named());
   }
 
   private List<Column> fieldsNamed() {

@@ -6,7 +6,8 @@
 
 **Fix.** `Heads` gives such heads a share of their own, and closes the longest unused once they hold an eighth of the memory for connections.
 
-**Left.** A closed connection's memory returns in the loop's next turn, so a flood within one turn can still close a newcomer. So can tenants that fill the rest of that memory.
-Giving the memory back sooner would undo the bound, since the closed connections still hold it. `headsThatArriveInOneTurnLeaveRoomForANewcomer` is expected to fail. A head under 6 KB is never refused.
+A closed connection's memory returned only in the loop's next turn, so a flood within one turn could still close a newcomer. A connection now drops its unfinished head as it closes, and gives that memory back at once.
 
-**Test.** `TenantMemoryTest.headsThatNeverEndLeaveRoomForOneWithAToken`.
+**Left.** Tenants that fill the rest of that memory can close a newcomer. A head under 6 KB is never refused.
+
+**Test.** `TenantMemoryTest.headsThatNeverEndLeaveRoomForOneWithAToken` and `headsThatArriveInOneTurnLeaveRoomForANewcomer`.

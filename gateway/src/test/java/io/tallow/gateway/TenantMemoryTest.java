@@ -2,6 +2,7 @@ package io.tallow.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,8 @@ import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.Token;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -33,6 +36,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Whatever a client makes a gateway keep is charged, so that it cannot fill the heap. */
 class TenantMemoryTest extends GatewayOnPorts {
   private static final int HEAP = 12 * MEBIBYTE;
+
+  /** What a COPY reserves for a page, at its first byte. */
+  private static final long LEAST_BYTES_OF_COPY = MEBIBYTE;
 
   /** A connection that takes no reply, as if its socket were full. Use it on the loop. */
   private final class Deaf extends ChannelOutboundHandlerAdapter {
@@ -320,34 +326,37 @@ class TenantMemoryTest extends GatewayOnPorts {
     }
   }
 
+  /** A tenant's only COPY is within its share, so all are admitted in whatever order they come. */
   @Test
   void silentCopiesOfManyTenantsLeaveRoomForWrites() throws Exception {
     start("root", 10L * HEAP);
+    long forBodies = 10L * HEAP / 3;
+    long mostKept = forBodies * 3 / 4;
+    long tenants = forBodies * 9 / 10 / LEAST_BYTES_OF_COPY;
     List<WireSession> sessions = new ArrayList<>();
-    List<WireSession> copies = new ArrayList<>();
     try {
-      for (int tenant = 0; tenant < 4; tenant++) {
+      for (int tenant = 0; tenant < tenants; tenant++) {
         String name = "silent" + tenant;
         sessions.add(sessionOfNewTenant(name));
         assertThat(post("/write?p=root&db=" + name, text("m,k=a v=1")).statusCode()).isEqualTo(204);
-        for (int copy = 0; copy < 20 >> tenant; copy++) {
-          sessions.add(new WireSession(postgresPort, name, name));
-          sessions.getLast().send("Q", "COPY m FROM STDIN\0");
-          sessions.getLast().readThrough('G');
-          copies.add(sessions.getLast());
+        sessions.getLast().send("Q", "COPY m FROM STDIN\0");
+        sessions.getLast().readThrough('G');
+      }
+      for (WireSession session : sessions) {
+        session.send("d", "2");
+      }
+
+      long tooMany = tenants - mostKept / LEAST_BYTES_OF_COPY;
+      await(() -> sessions.stream().filter(WireSession::hasUnread).count() >= tooMany);
+      await(() -> held("bodies") <= mostKept && held("bodies") > mostKept - 2 * LEAST_BYTES_OF_COPY);
+
+      for (WireSession session : sessions) {
+        if (session.hasUnread()) {
+          assertThat(session.readThrough('E')).contains("silent COPYs filled");
         }
       }
-      // A tenant's share depends on what the others hold, so the order of arrival matters.
-      for (WireSession session : copies) {
-        long before = held("bodies");
-        session.send("d", "2");
-        boolean isPastShare = copies.indexOf(session) == 19;
-        await(() -> isPastShare || held("bodies") != before);
-      }
-      long most = 10L * HEAP / 3 * 3 / 4;
-      await(() -> held("bodies") > most);
-
-      await(() -> held("bodies") <= most);
+      assertThat(post("/write?db=north&p=root", text("m v=1 1\n".repeat(5000))).statusCode())
+          .isEqualTo(204);
     } finally {
       for (WireSession session : sessions) {
         session.close();
@@ -356,26 +365,36 @@ class TenantMemoryTest extends GatewayOnPorts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a closed connection's memory returns only in the loop's next turn",
-      withExceptions = AssertionError.class)
-  void headsThatArriveInOneTurnLeaveRoomForANewcomer() {
-    var memory = new ConnectionMemory(new MemoryBudget("memory", MEBIBYTE, ErrorCode.OVERLOADED));
-    List<Channel> channels = new ArrayList<>();
-    var loop = new DefaultEventLoop();
-    loop.submit(
-            () -> {
-              for (int i = 0; i < 500; i++) {
-                channels.add(new LocalChannel());
-                channels.getLast().pipeline().addLast(new ChannelOutboundHandlerAdapter());
-                loop.register(channels.getLast());
-                memory.of(channels.getLast()).holdRequestOrClose(10_000);
-              }
-            })
-        .syncUninterruptibly();
-    loop.shutdownGracefully();
+  void headsThatArriveInOneTurnLeaveRoomForANewcomer() throws Exception {
+    startWithTokens();
+    List<Socket> sockets = new ArrayList<>();
+    String ping = "GET /ping HTTP/1.1\r\n";
+    try {
+      while (sockets.size() < 500) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        sockets.getLast().setSoTimeout(60_000);
+        send(sockets.getLast(), ping + "\r\n");
+        readThrough(sockets.getLast(), "\r\n\r\n");
+      }
+      List<Socket> newcomers = sockets.subList(490, 500);
+      String unfinished = ping + "a: b\r\n".repeat(600);
+      String write = "POST /write?db=north&p=north HTTP/1.1\r\n" + "a: b\r\n".repeat(600) + "Content-Length: 5\r\n\r\nm v=1";
 
-    assertThat(channels.getLast().isOpen()).isTrue();
+      onLoop(() -> sockets.forEach(each -> send(each, newcomers.contains(each) ? write : unfinished)));
+
+      for (Socket newcomer : newcomers) {
+        readThrough(newcomer, "HTTP/1.1 204");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    await(() -> held("connections") == 0);
+  }
+
+  private static void send(Socket socket, String text) {
+    assertThatCode(() -> socket.getOutputStream().write(text.getBytes(UTF_8))).doesNotThrowAnyException();
   }
 
   private static void prepareUntilRefused(WireSession session) throws IOException {

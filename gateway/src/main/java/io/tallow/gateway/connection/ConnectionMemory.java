@@ -25,7 +25,7 @@ public final class ConnectionMemory {
 
   public ConnectionMemory(MemoryBudget buffers) {
     this.buffers = buffers;
-    // Well below their share, since a closed connection's memory returns only in the next turn.
+    // Well below their share, since a closed connection's memory may return only in the next turn.
     this.mostUnknownBytes = buffers.largest() / 6;
   }
 
@@ -56,6 +56,16 @@ public final class ConnectionMemory {
     public void holdRequestOrClose(long bytes) {
       requestBytes = bytes;
       chargeOrClose();
+    }
+
+    /**
+     * Says that the closed connection has let go of its request. Otherwise its memory would return
+     * only in the next turn, too late for a newcomer behind a flood.
+     */
+    public void noteRequestDropped() {
+      if (replyBytes == 0 && recordBytes == 0) {
+        holding.releaseNow();
+      }
     }
 
     public void holdReplyOrClose(long bytes) {

@@ -32,6 +32,13 @@ public final class Holding {
     }
   }
 
+  /** For a closed connection that has already let go of its objects. */
+  void releaseNow() {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+
   /** Moves the charge to another tenant, or closes the connection if that one has no room. */
   public void chargeTo(String payer) {
     if (!payer.equals(tenant)) {

@@ -377,6 +377,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Direc
     endCall();
     if (state == State.RECEIVING) {
       releaseBody();
+    } else if (state == State.IDLE && !reading && unread.length == 0) {
+      head = null;
+      memory.noteRequestDropped();
     }
   }
 

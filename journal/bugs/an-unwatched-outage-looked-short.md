@@ -11,7 +11,7 @@ them. For a report it meant that an owner counted as heard a moment ago. The con
 - An answer vouches for a node only from when it was asked for, since a leader that wakes reads answers that have waited.
 - A region is `open` only if its owner was heard within `silence` by that clock. A new or woken leader holds the list of regions back for up to 0.5 s, so that sound owners are not called unavailable.
 - A new leader adds the time for which it got no probes. A deposed leader sends a few as it wakes, so a gap counts as over only after 5 s of them.
-- That is an estimate, and after a blackout there is none. `silence_known` says so, and the console adds "maybe longer".
+- That is an estimate, and after a blackout there is none. `silence_known` says so, and the console shows "unknown".
 - The console leaves an answer that came late grey.
 
 **Test.** `OutageReportTest` in the simulator, and `ConsolePartialViewsTest`: `anOutageThatNoLeaderWatchedGetsNoLength` and `anAnswerThatWasHeldUpIsNotShownAsFresh`.

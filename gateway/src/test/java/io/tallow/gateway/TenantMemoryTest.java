@@ -6,18 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.local.LocalChannel;
-import io.tallow.gateway.connection.ConnectionMemory;
 import io.tallow.model.Database;
-import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
-import io.tallow.model.memory.MemoryBudget;
 import io.tallow.wire.Token;
 import java.io.EOFException;
 import java.io.IOException;
@@ -31,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a client makes a gateway keep is charged, so that it cannot fill the heap. */
 class TenantMemoryTest extends GatewayOnPorts {
@@ -348,7 +341,8 @@ class TenantMemoryTest extends GatewayOnPorts {
 
       long tooMany = tenants - mostKept / LEAST_BYTES_OF_COPY;
       await(() -> sessions.stream().filter(WireSession::hasUnread).count() >= tooMany);
-      await(() -> held("bodies") <= mostKept && held("bodies") > mostKept - 2 * LEAST_BYTES_OF_COPY);
+      await(
+          () -> held("bodies") <= mostKept && held("bodies") > mostKept - 2 * LEAST_BYTES_OF_COPY);
 
       for (WireSession session : sessions) {
         if (session.hasUnread()) {
@@ -378,9 +372,13 @@ class TenantMemoryTest extends GatewayOnPorts {
       }
       List<Socket> newcomers = sockets.subList(490, 500);
       String unfinished = ping + "a: b\r\n".repeat(600);
-      String write = "POST /write?db=north&p=north HTTP/1.1\r\n" + "a: b\r\n".repeat(600) + "Content-Length: 5\r\n\r\nm v=1";
+      String write =
+          "POST /write?db=north&p=north HTTP/1.1\r\n"
+              + "a: b\r\n".repeat(600)
+              + "Content-Length: 5\r\n\r\nm v=1";
 
-      onLoop(() -> sockets.forEach(each -> send(each, newcomers.contains(each) ? write : unfinished)));
+      onLoop(
+          () -> sockets.forEach(each -> send(each, newcomers.contains(each) ? write : unfinished)));
 
       for (Socket newcomer : newcomers) {
         readThrough(newcomer, "HTTP/1.1 204");
@@ -394,7 +392,8 @@ class TenantMemoryTest extends GatewayOnPorts {
   }
 
   private static void send(Socket socket, String text) {
-    assertThatCode(() -> socket.getOutputStream().write(text.getBytes(UTF_8))).doesNotThrowAnyException();
+    assertThatCode(() -> socket.getOutputStream().write(text.getBytes(UTF_8)))
+        .doesNotThrowAnyException();
   }
 
   private static void prepareUntilRefused(WireSession session) throws IOException {

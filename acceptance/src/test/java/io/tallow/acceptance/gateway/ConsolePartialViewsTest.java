@@ -123,7 +123,10 @@ window.fetch = (path, options) => real(path, {...options, body: options.body?.re
     cluster.nodes().restart("coordinator-1");
     cluster.nodes().restart("storage-1");
 
-    page.awaitText("#latest-failovers tbody tr", "unknown");
+    String silentFor = "#latest-failovers tbody td:nth-child(6)";
+    String total = "#latest-failovers tbody td:nth-child(8)";
+    page.awaitText(silentFor, "unknown");
+    page.awaitText(total, "unknown");
   }
 
   @Test

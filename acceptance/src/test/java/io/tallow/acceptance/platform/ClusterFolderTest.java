@@ -212,7 +212,23 @@ class ClusterFolderTest {
         .contains("going on, although regions of north.lost", "restarted storage-2");
     assertThat(cluster.file().node("gateway-1").pid()).isNotEqualTo(gateway);
     assertThat(cluster.client().execute("north", "SELECT * FROM sound").size()).isEqualTo(1);
+
+    assertThatARollWaitsUntilTheLostTableIsDropped(cluster);
+  }
+
+  private void assertThatARollWaitsUntilTheLostTableIsDropped(LocalCluster cluster)
+      throws IOException {
+    long gateway = cluster.file().node("gateway-1").pid();
+    Path log = top.resolve("roll-of-gateways.log");
+    Process roll =
+        Tallow.start(
+            log, "cluster", "roll", "--role=gateway", "--settle=1ms", "--dir", cluster.folder());
+    started.add(roll.toHandle());
+    Pause.until("the roll's reason", LIMIT, () -> Files.readString(log).contains("north.lost"));
+    assertThat(cluster.file().node("gateway-1").pid()).isEqualTo(gateway);
     cluster.client().execute("north", "DROP TABLE lost PURGE");
+    assertThat(Programs.exitOf(roll).join().exitValue()).isZero();
+    assertThat(Files.readString(log)).contains("restarted gateway-1").doesNotContain("going on");
   }
 
   @Test

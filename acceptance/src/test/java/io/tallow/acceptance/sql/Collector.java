@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 
 /** Writes rows with a power of 1 for turbines named live0 and so on, and repeats after a 503. */
 final class Collector implements AutoCloseable {
@@ -18,13 +19,17 @@ final class Collector implements AutoCloseable {
   private final FutureTask<Integer> rows;
   private volatile boolean isOver;
 
-  /** The prefix is a table's name, with any tags besides {@code turbine}. */
-  Collector(TallowClient client, String database, String prefix) {
+  Collector(TallowClient client, String database, String table) {
+    this(client, database, _ -> table);
+  }
+
+  /** A turbine's prefix is a table's name, with any tags besides {@code turbine}. */
+  Collector(TallowClient client, String database, IntFunction<String> prefix) {
     rows = new FutureTask<>(() -> collect(client, database, prefix));
     Thread.startVirtualThread(rows);
   }
 
-  private int collect(TallowClient client, String database, String prefix)
+  private int collect(TallowClient client, String database, IntFunction<String> prefix)
       throws IOException, InterruptedException {
     long start = System.currentTimeMillis() * 1_000_000;
     while (!isOver) {
@@ -32,7 +37,7 @@ final class Collector implements AutoCloseable {
       for (int turbine = 0; turbine < TURBINES; turbine++) {
         lines.append(
             "%s,turbine=live%d power=1 %d\n"
-                .formatted(prefix, turbine, start + 1000L * batches.get()));
+                .formatted(prefix.apply(turbine), turbine, start + 1000L * batches.get()));
       }
       var reply = client.write(database, lines.toString());
       while (reply.status() == 503) {

@@ -15,7 +15,7 @@ class SilentSeriesTest extends InDatabase {
           "CREATE TABLE %s (time TIMESTAMPTZ, turbine TEXT, x FLOAT8, PRIMARY KEY (turbine, time))"
               .formatted(table));
       run(
-          "INSERT INTO %s SELECT t, 't1', 2 FROM generate_series(TIMESTAMPTZ '2026-01-02 00:00Z', '2026-01-08 11:00Z', '5 s') t UNION ALL SELECT '2026-01-01 00:00Z', 'retired', 3"
+          "INSERT INTO %s SELECT t, 't1', 2 FROM generate_series(TIMESTAMPTZ '2026-01-02 00:00Z', '2026-01-08 11:00Z', '3 s') t UNION ALL SELECT '2026-01-01 00:00Z', 'retired', 3"
               .formatted(table));
     }
     String query =
@@ -29,7 +29,7 @@ class SilentSeriesTest extends InDatabase {
     String plan = Jdbc.query(connection, "EXPLAIN ANALYZE " + query).toString();
     var read =
         Pattern.compile("Rows read: (\\d+)").matcher(plan).results().findFirst().orElseThrow();
-    // The planner reads 100,001 rows to learn that a side is large. The history has 111,601.
+    // The planner reads 100,001 rows to learn that a side is large. The history has 186,001.
     assertThat(Long.parseLong(read.group(1))).as(plan).isLessThan(150_000);
   }
 }

@@ -22,7 +22,9 @@ class SwapRecipeTest extends InDatabase {
     cluster.http().store(database, "fleet,farm=split,turbine=t power=1 " + start);
     cluster.http().store(database, "fleet,farm=corrected,turbine=t power=1 " + start);
 
-    try (var collector = new Collector(cluster.http(), database, "fleet,farm=live")) {
+    // Many farms make each write span regions of the new table too.
+    try (var collector =
+        new Collector(cluster.http(), database, turbine -> "fleet,farm=live" + turbine)) {
       collector.awaitWrite();
       run(recipe.get(1));
       cluster.http().store(database, "fleet,farm=split,turbine=t wind=2 " + start);
@@ -32,8 +34,8 @@ class SwapRecipeTest extends InDatabase {
         run(statement);
       }
       String collected = "[[" + collector.finish() + "]]";
-      expect("SELECT count(power) FROM fleet WHERE farm = 'live'", collected);
-      expect("SELECT sum(power)::bigint FROM hourly WHERE farm = 'live'", collected);
+      expect("SELECT count(power) FROM fleet WHERE farm LIKE 'live%'", collected);
+      expect("SELECT sum(power)::bigint FROM hourly WHERE farm LIKE 'live%'", collected);
     }
     refuse("SELECT * FROM fleet_old", "42P01", "fleet_old");
     expect("SELECT sum(power)::bigint FROM hourly WHERE farm = 'kept'", "[[200010000]]");

@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Lease;
@@ -359,6 +360,33 @@ final class DoubtfulHostTest {
       stage.world.runFor(Duration.ofMillis(700));
     }
     assertThat(stage.results("failover")).hasSize(3);
+  }
+
+  @ParameterizedTest(name = "seed {0}, with their disk nodes: {1}")
+  @CsvSource({"1, false", "2, false", "1, true", "2, true", "3, true", "4, true"})
+  void hostsThatKeepPausingTogetherDoNotPutOffAnothersFailover(long seed, boolean withDisks) {
+    stage = Stage.onSevenHosts(seed);
+    List<Machine> pausing = new ArrayList<>();
+    for (int host = 8; host <= 10; host++) {
+      pausing.add(stage.cluster.addNode("storage-" + host, Role.STORAGE, "host-" + host));
+    }
+    stage.world.runFor(Duration.ofSeconds(2));
+    long lease = stage.state().findNode(STORAGE).lease();
+    if (withDisks) {
+      stage.state().leases().get(lease).lastSegment().replicas().stream()
+          .filter(disk -> !disk.host().equals(DOUBTED))
+          .forEach(disk -> pausing.add(stage.world.machine(disk.name())));
+    }
+
+    stage.cluster.onHost(DOUBTED).forEach(Machine::pause);
+    for (int pause = 0; pause < 6; pause++) {
+      pausing.forEach(Machine::pause);
+      stage.world.runFor(Duration.ofSeconds(4));
+      pausing.forEach(Machine::resume);
+      stage.world.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(stage.state().regions().countOwnedBy(lease)).isZero();
   }
 
   /** Logs lie where chance puts them, so it goes on to a run in which one can be sealed. */

@@ -56,6 +56,12 @@ final class NodeWatch {
   /** When this leader last granted it a lease. */
   long leasedAt = NEVER;
 
+  /** When the evidence last began to say that it is dead. */
+  long deadSince = NEVER;
+
+  /** For how long since then it has kept its lease, although a failover could have finished. */
+  long graceUsed;
+
   /** Until when it keeps its lease, since a failover could lately not have finished. */
   long sparedUntil = NEVER;
 
@@ -90,6 +96,14 @@ final class NodeWatch {
 
   boolean isDead() {
     return evidence.verdict() == HealthState.DEAD;
+  }
+
+  void setEvidence(Finding found, long now) {
+    if (found.verdict() == HealthState.DEAD && !isDead()) {
+      deadSince = now;
+      graceUsed = 0;
+    }
+    evidence = found;
   }
 
   Probe.Cores cores() {

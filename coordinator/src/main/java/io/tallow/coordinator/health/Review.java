@@ -129,8 +129,8 @@ final class Review {
       }
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
-        node.evidence =
-            node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own);
+        node.setEvidence(
+            node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own), now);
         if (node.finding.verdict() != HealthState.HEALTHY && draining.test(node.identity.name())) {
           node.excuse();
         }

@@ -105,8 +105,9 @@ public final class Watchdog {
             .toList();
     anyDoomed = !doomed.isEmpty();
     if (anyDoomed) {
-      boolean hasSuccessors = !isSplit() && state.leases().all().stream().anyMatch(this::hasRoom);
-      doomed.forEach(lease -> revokeOrSpare(lease, hasSuccessors));
+      long split = silenceOfMany();
+      boolean anyHasRoom = state.leases().all().stream().anyMatch(this::hasRoom);
+      doomed.forEach(lease -> revokeOrSpare(lease, anyHasRoom && !isSplitOff(lease, split)));
     }
   }
 
@@ -121,9 +122,12 @@ public final class Watchdog {
     long now = health.now;
     if (!hasSuccessors || !liveness.canSeal(lease)) {
       // What ends the wait may bring this node back too, so it then gets as long again, or 2 s.
+      // That is for all its waits together, or hosts that keep pausing would renew it for ever.
       long longer = Math.max(now, node.sparedUntil) + 2 * Health.REVIEW_PERIOD.toNanos();
-      node.sparedUntil = Math.min(longer, now + 4 * health.hostSilence);
-    } else if (now >= node.sparedUntil && hasHeardReplicas(lease)) {
+      node.sparedUntil = Math.min(longer, now + 4 * health.hostSilence - node.graceUsed);
+    } else if (now < node.sparedUntil) {
+      node.graceUsed += Health.REVIEW_PERIOD.toNanos();
+    } else if (hasHeardReplicas(lease)) {
       revoke.accept(lease.id(), node.evidence.reason());
     }
   }
@@ -146,11 +150,16 @@ public final class Watchdog {
 
   /**
    * When many hosts fall silent, the network has more likely split. Their regions would swamp the
-   * rest for far longer than such a split tends to last.
+   * rest for far longer than such a split tends to last. But a split does not explain a node that was dead before it began.
    */
-  private boolean isSplit() {
+  private boolean isSplitOff(Lease lease, long silenceOfMany) {
+    long deadFor = health.now - liveness.watch(lease).deadSince;
+    return health.isSilent(silenceOfMany) && deadFor <= silenceOfMany + health.silence;
+  }
+
+  private long silenceOfMany() {
     int many = Math.min(health.manyHosts(), health.hosts().size() / 2 + 1);
-    return health.isSilent(health.sharedBy(many, this::unexplainedSilence));
+    return health.sharedBy(many, this::unexplainedSilence);
   }
 
   private long unexplainedSilence(HostWatch host) {

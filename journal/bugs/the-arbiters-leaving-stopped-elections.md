@@ -11,6 +11,6 @@
 The second led to a hole in S15. Ratis lets a leader that is elected in mid-change go by the new voters at once, so two could decide while no third knew of the leaving.
 A follower now takes that entry only once a third voter has stopped counting on the arbiter. An arbiter that missed the entry learns of it from its polls.
 
-**Left,** by reading. If one voter dies within the removal and another restarts before the next election, the group can wait for the dead one, as three voters do.
+More cases [came later](an-arbiter-outside-its-own-log-stopped-elections.md). If a coordinator dies within the removal and another coordinator restarts, the group can wait for the dead one, as three voters do.
 
 **Tests.** `ArbiterTest`: `anArbiterThatRestartsWhileItLeaves*`, `aDiskFromBeforeTheArbiter*` and `twoDecideNothingUntilAThirdKnowsOfTheLeaving`.

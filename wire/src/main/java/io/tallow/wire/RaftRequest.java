@@ -176,12 +176,18 @@ public sealed interface RaftRequest<R> extends Request<R> {
    *
    * @param fourAt the index of a committed entry at which the arbiter was a voter
    * @param threeAt the highest index known at which it was none, if only in an uncommitted entry
+   * @param wereEverFour whether the member has recorded any coming or going of the arbiter
    */
-  record Voters(long fourAt, long threeAt) {
+  record Voters(long fourAt, long threeAt, boolean wereEverFour) {
     public static final long NEVER = -1;
 
     /** The index of a record of four voters that 0.5.0 made. */
     public static final long UNKNOWN = 0;
+
+    /** Takes the indexes that a member has recorded. */
+    public Voters(long fourAt, long threeAt) {
+      this(fourAt, threeAt, fourAt != NEVER || threeAt != NEVER);
+    }
 
     public boolean areFour() {
       return fourAt != NEVER && fourAt >= threeAt;

@@ -161,12 +161,22 @@ final class Health implements AutoCloseable {
     List<String> reasons = new ArrayList<>();
     nodes.stream()
         .filter(node -> !Set.of("up", "drained").contains(node.state()))
+        .filter(node -> !isArbiterWithoutAVote(node))
         .forEach(node -> reasons.add(node.node() + " is " + node.state()));
     if (nodes.stream().filter(node -> node.role() == Role.COORDINATOR).count()
         < layout.coordinators().size()) {
       reasons.add("one of the coordinators is missing");
     }
     return reasons;
+  }
+
+  /** A leader of 0.5.0 says for ever that such an arbiter is catching up. */
+  private boolean isArbiterWithoutAVote(Reports.Node node) {
+    return node.role() == Role.ARBITER
+        && node.state().equals("catching_up")
+        && layout.coordinators().stream()
+            .flatMap(coordinator -> standingAt(RaftPort.of(coordinator)).stream())
+            .anyMatch(voter -> voter.leading() && voter.voters() == null && !voter.fourVoters());
   }
 
   List<Reports.Region> regions() throws IOException {

@@ -130,7 +130,8 @@ final class Review {
       for (NodeWatch node : host.nodes) {
         Finding own = judge(node, limit, anySilent);
         node.setEvidence(
-            node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own), now);
+            node.gone ? own : mayAwaitItsHandshake(node) ? Finding.UNHEARD : ofHost.orWorse(own),
+            now);
         if (node.finding.verdict() != HealthState.HEALTHY && draining.test(node.identity.name())) {
           node.excuse();
         }

@@ -150,7 +150,8 @@ public final class Watchdog {
 
   /**
    * When many hosts fall silent, the network has more likely split. Their regions would swamp the
-   * rest for far longer than such a split tends to last. But a split does not explain a node that was dead before it began.
+   * rest for far longer than such a split tends to last. But a split does not explain a node that
+   * was dead before it began.
    */
   private boolean isSplitOff(Lease lease, long silenceOfMany) {
     long deadFor = health.now - liveness.watch(lease).deadSince;

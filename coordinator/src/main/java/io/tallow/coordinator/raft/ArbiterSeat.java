@@ -78,6 +78,19 @@ final class ArbiterSeat {
     }
   }
 
+  /**
+   * A voter of 0.5.0 takes the word of an arbiter without a vote for a coordinator's (S15), and
+   * never calls it caught up. So a group that goes back to that release gets its four voters back.
+   * Any thread may ask.
+   */
+  boolean isWantedByEarlierRelease() {
+    return present.containsKey(RaftConfig.ARBITER)
+        && present.values().stream().anyMatch(peer -> peer.voters() == null)
+        && (self.everHadFourVoters()
+            || present.values().stream()
+                .anyMatch(peer -> peer.voters() != null && peer.voters().wereEverFour()));
+  }
+
   /** No leader sends entries to an arbiter that was removed while it was away. */
   private OptionalLong missedLeaving() {
     Standing own = self.standing(false, null, 0, List.of(), null);
@@ -98,10 +111,11 @@ final class ArbiterSeat {
   }
 
   private void follow(Optional<Boolean> isApart) {
-    if (isApart.orElse(false) && !self.listsArbiter() && noneCountsOnIt()) {
+    Optional<Boolean> shouldVote = isApart.map(apart -> apart || isWantedByEarlierRelease());
+    if (shouldVote.orElse(false) && !self.listsArbiter() && noneCountsOnIt()) {
       Optional<String> successor = contenders.get().successor();
       run(() -> self.feedsArbiter() ? self.handOver(successor.orElseThrow()) : addArbiter());
-    } else if (!isApart.orElse(true) && self.hasFourVoters() && allAreReadyForLeaving()) {
+    } else if (!shouldVote.orElse(true) && self.hasFourVoters() && allAreReadyForLeaving()) {
       LOG.warn("the arbiter could fail together with a coordinator, so it no longer votes");
       run(self::removeArbiter);
     } else {

@@ -66,12 +66,12 @@ final class JoiningOrder {
     }
   }
 
-  private static AppendEntriesRequestProto upTo(long lastIndex, AppendEntriesRequestProto append)
+  static AppendEntriesRequestProto upTo(long lastIndex, AppendEntriesRequestProto append)
       throws IOException {
     List<LogEntryProto> entries =
         append.getEntriesList().stream().filter(entry -> entry.getIndex() <= lastIndex).toList();
     if (entries.isEmpty() && append.getEntriesCount() > 0) {
-      throw new IOException("another member must first learn that the arbiter is a voter");
+      throw new IOException("another member must first learn of the change of voters");
     }
     return append.toBuilder().clearEntries().addAllEntries(entries).build();
   }

@@ -109,11 +109,18 @@ final class LocalMember {
     Voters recorded = files.recorded();
     return endsWithArbiter(latest)
         ? recorded
-        : new Voters(recorded.fourAt(), Math.max(recorded.threeAt(), latest.getLogEntryIndex()));
+        : new Voters(
+            recorded.fourAt(),
+            Math.max(recorded.threeAt(), latest.getLogEntryIndex()),
+            recorded.wereEverFour());
   }
 
   private static boolean endsWithArbiter(RaftConfiguration voters) {
     return voters.getCurrentPeers().contains(RatisSettings.peer(RaftConfig.ARBITER));
+  }
+
+  boolean everHadFourVoters() {
+    return files.recorded().wereEverFour();
   }
 
   boolean hasFourVoters() {

@@ -211,7 +211,7 @@ final class PeerWatch {
     Standing own = self.standing(false, null, 0, List.of(), null);
     List<Member> members = new ArrayList<>();
     List<String> names = new ArrayList<>(config.members().stream().map(Peer::name).toList());
-    if (self.listsArbiter()) {
+    if (self.listsArbiter() || seat.isWantedByEarlierRelease()) {
       names.add(RaftConfig.ARBITER);
     }
     for (String name : names) {
@@ -220,6 +220,7 @@ final class PeerWatch {
           standing != null
               && standing.admitted()
               && !standing.refilling()
+              && (self.listsArbiter() || !standing.isArbiter())
               && standing.fourVoters() == self.listsArbiter()
               && standing.appliedIndex() + CAUGHT_UP_ENTRIES >= own.appliedIndex();
       members.add(new Member(name, caughtUp));

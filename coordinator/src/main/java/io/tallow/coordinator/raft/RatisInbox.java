@@ -14,6 +14,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Passes the other members' messages to Ratis, one at a time. Every method blocks.
@@ -46,6 +47,7 @@ final class RatisInbox {
     if (!request.getPreVote() && request.getCandidateTerm() == votedTerm) {
       throw new IOException("it has voted in that term already (S15)");
     }
+    startIfUnlisted();
     // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
     // and with it two empty members can elect the one that has everything.
     // Ratis would also tell an arbiter that has lost its vote to shut down.
@@ -115,6 +117,20 @@ final class RatisInbox {
   synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
       throws IOException {
     return server.startLeaderElection(request);
+  }
+
+  /**
+   * In Raft, the candidate's log says who votes. The arbiter's own may be old, or may end with a
+   * leaving that cannot commit without it.
+   */
+  private void startIfUnlisted() throws IOException {
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      // Ratis's lock keeps a time-out from beginning an election in between.
+      synchronized (division) {
+        RatisSettings.startAsFollower(division);
+        standOnlyIfListed();
+      }
+    }
   }
 
   /** Ratis shuts down a member that begins an election while its log does not list it. */

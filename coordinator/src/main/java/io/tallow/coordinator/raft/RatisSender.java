@@ -54,6 +54,7 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   private final RaftProperties properties;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
   private final JoiningOrder joining = new JoiningOrder(this::matchIndexes);
+  private final LeavingOrder leaving = new LeavingOrder(this::matchIndexes);
 
   private record Follower(LeaderState leader, FollowerInfo info) {
     /**
@@ -84,9 +85,8 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       throws IOException {
     String peer = recipient(request.getServerRequest());
     Follower follower = requireNonNull(followers.get(peer));
-
-    var reply =
-        AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, joining.allowed(peer, request)));
+    AppendEntriesRequestProto allowed = leaving.allowed(peer, joining.allowed(peer, request));
+    var reply = AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, allowed));
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       throw follower.refusedIn(reply.getTerm());
     }

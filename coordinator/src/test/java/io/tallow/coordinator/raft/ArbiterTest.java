@@ -300,6 +300,76 @@ class ArbiterTest {
   }
 
   @Test
+  void anArbiterVotesOnADiskFromWhenItHadNoVote() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.arbiterIsApart = false;
+      group.settle();
+      arbiter.stop();
+      Path withoutAVote = arbiter.backUp();
+      arbiter.start();
+      group.arbiterIsApart = true;
+      Node leader = group.settle();
+      List<String> words = new ArrayList<>(group.commit("word", 1));
+
+      arbiter.stop();
+      leader.stop();
+      arbiter.rollBackTo(withoutAVote);
+      arbiter.start();
+
+      words.addAll(group.commit("after", 1));
+      await(() -> arbiter.words.equals(words));
+    }
+  }
+
+  /** An arbiter that held the entry alone could neither stand nor vote for a shorter log. */
+  @Test
+  void electsIfTheLeaderDiesWhileOnlyTheArbiterCouldHearOfTheLeaving() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      Node leader = group.settle();
+      for (Node node : group.nodes) {
+        group.links.lose(
+            node.address(),
+            (to, call) -> !to.equals(arbiter.address()) && call instanceof RaftRequest.Deliver);
+      }
+      group.arbiterIsApart = false;
+      await(() -> group.leaderNow().isEmpty());
+      leader.stop();
+      group.links.heal();
+
+      List<String> words = group.commit("word", 1);
+
+      leader.start();
+      await(() -> leader.words.equals(words));
+    }
+  }
+
+  @ParameterizedTest(name = "it once voted: {0}")
+  @ValueSource(booleans = {false, true})
+  void getsALostVoteBackWhileAVoterRunsAnEarlierRelease(boolean onceVoted) throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.arbiterIsApart = onceVoted;
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.arbiterIsApart = false;
+      Node leader = group.settle();
+      List<String> words = group.commit("word", 1);
+
+      group.links.answerAsEarlierRelease(group.followersOf(leader).getFirst().address());
+      if (onceVoted) {
+        await(() -> leader.listsArbiter() && arbiter.words.equals(words));
+      }
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(leader.listsArbiter()).isEqualTo(onceVoted);
+
+      group.links.heal();
+      await(() -> !leader.listsArbiter());
+    }
+  }
+
+  @Test
   void aDiskFromBeforeTheArbiterDoesNotOverruleRecordsWithoutAnIndex() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       Node forgetful = group.settle();

@@ -13,6 +13,6 @@ Those were replayed while later records were skipped, which also undid plain wri
 
 **Cost.** 24 bytes a manifest.
 
-**What stays.** A manifest of an earlier release has no mark. Its region replays the whole log in order, as on 0.5.0, which can undo a correction. The coordinator that accepts the loss, and the storage nodes, must run 0.5.1.
+**What stays.** A manifest of an earlier release has no mark. Its region skips the start of the log for as long as the manifest's batch ids show that it is flushed (`FlushedRecords`), and replays all the rest in order. That can undo a correction if a record without an id came before it, since no earlier release stored whether it had flushed such a record. The coordinator that accepts the loss, and the storage nodes, must run 0.5.1.
 
-**Tests.** `LostFlushTest`, `LostPromiseTest`, `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection`. `accept_loss_undoes_delete_of_earlier_release.py` shows what stays.
+**Tests.** `LostFlushTest`, `LostPromiseTest`, `AcceptedLossTest.theOldLogDoesNotUndoALaterCorrection`. `LostFlushTest.aManifestWithoutAMarkKeepsItsCorrectionsOfRowsWithoutAnId` shows what stays.

@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -359,13 +358,7 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public @Nullable Rewrite rollUp(
-      TableSchema schema,
-      TableSchema shown,
-      long nowNanos,
-      long sealableBefore,
-      boolean full,
-      Executor workers) {
+  public @Nullable Rewrite rollUp(Upkeep upkeep, long sealableBefore) {
     Manifest contents = readable();
     // A correction changes the rows that were live when it began, however long it takes.
     long sealable =
@@ -373,7 +366,7 @@ final class ColumnarRegion implements RegionStore {
     for (Memtable memtable : unflushed()) {
       sealable = Math.min(sealable, memtable.view().extent().minTime());
     }
-    var step = rollups.nextStep(contents, schema, shown, nowNanos, sealable, full, workers);
+    var step = rollups.nextStep(contents, upkeep, sealable);
     return step == null
         ? null
         : new Revision() {

@@ -190,19 +190,22 @@ public interface RegionStore {
   @Nullable Rewrite compact(TableSchema schema, long nowNanos, boolean full);
 
   /**
+   * What the upkeep of rollups goes by.
+   *
+   * @param kept the table with the TTLs that delete
+   * @param shown the table as queries see it, whose TTLs may be shorter
+   * @param full whether even the buckets that may get more rows are due
+   * @param workers compute the buckets
+   */
+  record Upkeep(
+      TableSchema kept, TableSchema shown, long nowNanos, boolean full, Executor workers) {}
+
+  /**
    * Starts the next step in the upkeep of the table's rollups, if one is due.
    *
-   * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore the caller will apply no more rows from before this time
-   * @param full whether even the buckets that may get more rows are due
    */
-  @Nullable Rewrite rollUp(
-      TableSchema schema,
-      TableSchema shown,
-      long nowNanos,
-      long sealableBefore,
-      boolean full,
-      Executor workers);
+  @Nullable Rewrite rollUp(Upkeep upkeep, long sealableBefore);
 
   /** Completes once no interrupted step goes on computing a bucket for the next step to store. */
   CompletableFuture<?> bucketsComputed();

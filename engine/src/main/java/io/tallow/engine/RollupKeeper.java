@@ -182,19 +182,12 @@ final class RollupKeeper {
   /**
    * Returns the next step, or null if none is due.
    *
-   * @param shown the table as queries see it, whose TTLs may be shorter than those that delete
    * @param sealableBefore no earlier row can be written or corrected any more
-   * @param full whether even the newest buckets are due
-   * @param workers compute the buckets
    */
-  @Nullable Due nextStep(
-      Manifest manifest,
-      TableSchema schema,
-      TableSchema shown,
-      long nowNanos,
-      long sealableBefore,
-      boolean full,
-      Executor workers) {
+  @Nullable Due nextStep(Manifest manifest, RegionStore.Upkeep upkeep, long sealableBefore) {
+    TableSchema schema = upkeep.kept();
+    TableSchema shown = upkeep.shown();
+    long nowNanos = upkeep.nowNanos();
     isStopped = false;
     if (nowNanos >= retryAt) {
       retryFailed();
@@ -226,7 +219,8 @@ final class RollupKeeper {
       TableSchema table =
           sparing(
               RollupQuery.tableOf(schema, schema.allRollups().get(i)), stored.keptFrom(), nowNanos);
-      var work = new Work(manifest, schema, stored, table, nowNanos, workers).next(full);
+      var work =
+          new Work(manifest, schema, stored, table, nowNanos, upkeep.workers()).next(upkeep.full());
       if (work != null) {
         return new Due(
             () ->
@@ -245,7 +239,7 @@ final class RollupKeeper {
                   long next = each.sealedUpTo(sealable).sealedBefore();
                   return next > manifest.minTime()
                       && (double) next - each.sealedBefore()
-                          > (full ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
+                          > (upkeep.full() ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
                 });
     return isDue ? new Due(() -> completedFuture(outcome.get()), false) : null;
   }

@@ -113,7 +113,9 @@ class RollupTest {
     region.flush(schema, END);
     Deque<Runnable> waiting = new ArrayDeque<>();
     RegionStore.Rewrite step =
-        requireNonNull(region.store.rollUp(schema, schema, END, 0, false, waiting::add));
+        requireNonNull(
+            region.store.rollUp(
+                new RegionStore.Upkeep(schema, schema, END, false, waiting::add), 0));
     var written = step.write();
     waiting.remove().run();
     region.store.interruptRewrite();
@@ -132,7 +134,9 @@ class RollupTest {
     }
     region.run(requireNonNull(region.store.compact(schema, END, true)), () -> {});
     region.run(
-        requireNonNull(region.store.rollUp(schema, schema, END, 0, false, waiting::add)),
+        requireNonNull(
+            region.store.rollUp(
+                new RegionStore.Upkeep(schema, schema, END, false, waiting::add), 0)),
         () -> {
           while (!waiting.isEmpty()) {
             waiting.remove().run();

@@ -110,7 +110,9 @@ final class TestRegion {
 
   boolean rollUp(TableSchema schema, long now, boolean full) {
     RegionStore.Rewrite step =
-        store.rollUp(schema, schema, now, schema.oldestLiveTime(now), full, Runnable::run);
+        store.rollUp(
+            new RegionStore.Upkeep(schema, schema, now, full, Runnable::run),
+            schema.oldestLiveTime(now));
     if (step != null) {
       run(step, () -> {});
     }

@@ -14,19 +14,30 @@ import java.util.function.UnaryOperator;
 
 /**
  * A storage node's network, on which a test can drop or hold calls, and change what the node
- * answers.
+ * answers and stores.
  */
 record DistortingNetwork(
     Network real,
     UnaryOperator<Object> distortion,
+    UnaryOperator<byte[]> objects,
     Predicate<Request<?>> isHeld,
     Supplier<CompletableFuture<?>> release)
     implements Network {
   @Override
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
+    Request<R> sent = distorted(request);
     return isHeld.test(request)
-        ? release.get().thenCompose(_ -> real.call(to, request, timeout))
-        : real.call(to, request, timeout);
+        ? release.get().thenCompose(_ -> real.call(to, sent, timeout))
+        : real.call(to, sent, timeout);
+  }
+
+  @SuppressWarnings("unchecked") // The request keeps its class.
+  private <R> Request<R> distorted(Request<R> request) {
+    return request instanceof DiskRequest.PutObject put
+        ? (Request<R>)
+            new DiskRequest.PutObject(
+                put.regionId(), put.name(), objects.apply(put.bytes()), put.to(), put.freesRoom())
+        : request;
   }
 
   @Override

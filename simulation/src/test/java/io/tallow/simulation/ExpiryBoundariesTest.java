@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -326,6 +327,53 @@ final class ExpiryBoundariesTest extends SqlStage {
     finishBackupAndRestore(folder);
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasSize(100);
     assertThat(client.decide("copy", "SELECT n FROM v").rows().rows()).hasSize(110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE n % 2 = 0",
+        "UPDATE t SET n = 0 WHERE n % 2 = 0",
+        RESTORE + "; UPDATE t SET n = 0 WHERE n % 2 = 0",
+        "UPDATE t SET n = n + 0 / (n - 99); DELETE FROM t WHERE n % 2 = 0"
+      })
+  void aCorrectionCoversTheExpiredRowsThatABackupHolds(String statements, @TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    run(SHORTEN);
+    run(statements.split("; "));
+    assertThat(count("t WHERE n > 0")).isEqualTo(15);
+
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t WHERE n > 0").rows().rows()).hasSize(50);
+  }
+
+  @Test
+  void soDoesItIfTheyExpiredWithoutAChangeOfTtl(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
+    suspendBackupOf(DATABASE, folder);
+    awaitUpkeep();
+    run("UPDATE t SET n = 2");
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasToString("[[2]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway lists only the rows that a longer TTL would bring back",
+      withExceptions = AssertionError.class)
+  void aListedCorrectionCoversTheExpiredRowsThatABackupHolds(@TempDir Path folder) {
+    aCorrectionCoversTheExpiredRowsThatABackupHolds(
+        "DELETE FROM t WHERE n % 2 = 0 RETURNING n", folder);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it would change the view's buckets of expired rows",
+      withExceptions = AssertionError.class)
+  void aCorrectionBesideAViewCoversTheExpiredRowsThatABackupHolds(@TempDir Path folder) {
+    aCorrectionCoversTheExpiredRowsThatABackupHolds(
+        viewWithTtl("none") + "; DELETE FROM t WHERE n % 2 = 0", folder);
   }
 
   @Test

@@ -130,6 +130,7 @@ final class LookAlikes implements Links.Observer {
         new DistortingNetwork(
             new PeerNetwork(bare.loop(), bare.network()),
             UnaryOperator.identity(),
+            object -> object,
             CoordinatorRequest.class::isInstance,
             CompletableFuture::new);
     new DiskNode(

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After an accepted loss, a region replays just the records that its newest manifest lacks. */
 final class LostFlushTest {
@@ -51,6 +53,50 @@ final class LostFlushTest {
 
     assertThat(sql("SELECT * FROM farms ORDER BY id"))
         .isEqualTo("[[2, south, 20], [3, north, 30]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, NOTHING",
+    "true, SPLIT_BEFORE_THE_CORRECTIONS",
+    "true, SPLIT_AFTER_THEM",
+    "false, SPLIT_AFTER_THEM"
+  })
+  void aManifestWithoutAMarkKeepsItsCorrections(boolean hasIds, Also also) throws IOException {
+    start(Duration.ofHours(1), 5);
+    stage.cluster.omitFlushMarks();
+    sql(
+        hasIds
+            ? "CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, id INTEGER, PRIMARY KEY (k, time))"
+            : "CREATE TABLE farms (built TIMESTAMPTZ, k TEXT PRIMARY KEY, id INTEGER UNIQUE)");
+    sql("INSERT INTO farms VALUES (now(), 'deleted', 1)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    // The region forgets that batch's id, and remembers the next one's.
+    stage.world.runFor(Duration.ofSeconds(15));
+    sql("INSERT INTO farms VALUES (now(), 'updated', 2)");
+    if (also == Also.SPLIT_BEFORE_THE_CORRECTIONS) {
+      split();
+    }
+    sql("DELETE FROM farms WHERE id = 1");
+    sql("UPDATE farms SET id = 20 WHERE id = 2");
+    sql("INSERT INTO farms VALUES (now(), 'logged', 3)");
+    if (also == Also.SPLIT_AFTER_THEM) {
+      split();
+    }
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("SELECT id FROM farms ORDER BY id")).isEqualTo("[[3], [20]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells whether the manifest holds a block's rows",
+      withExceptions = AssertionError.class)
+  void aManifestWithoutAMarkKeepsItsCorrectionsOfRowsWithoutAnId() throws IOException {
+    aManifestWithoutAMarkKeepsItsCorrections(false, Also.NOTHING);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A lone coordinator loses all or part of a move or a split, and the operator accepts that. */
 final class LostPromiseTest {
@@ -37,6 +38,7 @@ final class LostPromiseTest {
   private TextClient client;
   private Runnable loseLaterEntries;
   private boolean writing = true;
+  private boolean omitsMarks;
 
   @ParameterizedTest
   @CsvSource({
@@ -99,8 +101,18 @@ final class LostPromiseTest {
     stage.until("all procedures end", () -> stage.ledger().unfinished().isEmpty());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soDoTheyUnderManifestsOfTheReleaseBefore(Lost lost) throws IOException {
+    omitsMarks = true;
+    allRowsThatTheFirstOwnerTookStay(true, Copied.BEFORE, lost);
+  }
+
   private Region startWriting() {
     stage = new Stage(1, Duration.ofHours(1), SimulatedCluster::keepOneCoordinator);
+    if (omitsMarks) {
+      stage.cluster.omitFlushMarks();
+    }
     client = new TextClient(stage.world, stage.cluster);
     stage.stopLoad();
     client.decide(null, "CREATE DATABASE south WITH (regions = 1)");

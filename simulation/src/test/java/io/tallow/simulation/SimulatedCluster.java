@@ -15,7 +15,10 @@ import io.tallow.engine.EngineMemory;
 import io.tallow.gateway.Gateway;
 import io.tallow.gateway.GatewayConfig;
 import io.tallow.gateway.routing.Router;
+import io.tallow.model.FlushMark;
 import io.tallow.model.TallowException;
+import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.FrameChecksum;
 import io.tallow.model.version.VersionRange;
 import io.tallow.storage.StorageNode;
 import io.tallow.storage.config.HeapShare;
@@ -102,6 +105,7 @@ final class SimulatedCluster {
   private final CoordinatorNode mirror;
   private Duration flushAge;
   private UnaryOperator<Object> distortion = UnaryOperator.identity();
+  private UnaryOperator<byte[]> storedObjects = UnaryOperator.identity();
 
   SimulatedCluster(World world, IdealConsensus consensus) {
     this.world = world;
@@ -233,6 +237,21 @@ final class SimulatedCluster {
     distortion = change;
   }
 
+  /** Storage nodes then write manifests as 0.5.0 did. */
+  void omitFlushMarks() {
+    storedObjects =
+        object -> {
+          int mark = FlushMark.sectionIn(object).length;
+          if (mark == 0) {
+            return object;
+          }
+          var sink = new ByteSink(object.length);
+          sink.put(object, 0, object.length - mark - Long.BYTES);
+          FrameChecksum.append(sink);
+          return sink.toArray();
+        };
+  }
+
   void dropStorageCalls(BiPredicate<Machine, Request<?>> isDropped) {
     holdStorageCalls(isDropped);
   }
@@ -339,6 +358,7 @@ final class SimulatedCluster {
             : new DistortingNetwork(
                 environment.network(),
                 reply -> distortion.apply(reply),
+                object -> storedObjects.apply(object),
                 request -> droppedCalls.test(machine, request),
                 () -> loop.adopt(releaseOfCalls));
     NodeIdentity identity =

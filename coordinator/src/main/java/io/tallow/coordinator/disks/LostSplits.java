@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -157,13 +156,17 @@ final class LostSplits {
     if (state.version() < RegionSpec.Successor.SINCE || parent.lease() == Tenure.NO_OWNER) {
       return null;
     }
-    // Nothing then tells which records the child has, and they could overwrite its later values.
-    if (!child.isMarked() && !Objects.equals(child.manifest(), parent.contents().manifest())) {
-      return null;
-    }
-    return parent.logsForLostChild(state.leases().get(parent.lease())).stream()
-        .map(span -> span.trimmedBefore(firstEntries.getOrDefault(span.lease(), 0L)))
-        .toList();
+    List<Span> logs =
+        parent.logsForLostChild(state.leases().get(parent.lease())).stream()
+            .map(span -> span.trimmedBefore(firstEntries.getOrDefault(span.lease(), 0L)))
+            .toList();
+    ObjectName manifest = child.manifest();
+    boolean isParents =
+        manifest == null
+            || manifest.equals(parent.contents().manifest())
+            || logs.stream().anyMatch(span -> span.epoch() == manifest.epoch());
+    // An owner of 0.5.0 skips no record, so it would overwrite what the child has flushed since.
+    return child.isMarked() || isParents ? logs : null;
   }
 
   private boolean descendsFrom(Child child, Region parent) {

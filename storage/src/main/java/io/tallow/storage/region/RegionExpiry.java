@@ -36,14 +36,18 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
    * A process that has just started cannot rule out a leap before its start. With a view it must,
    * since a correction would show in the buckets of rows that have really expired.
    *
-   * <p>Without a view, a rule also covers the rows that a lone host's doubtful clock hides. Any
-   * other correction passes over them, after which they must stay gone.
+   * <p>Without a view, a rule also covers the rows that a lone host's doubtful clock hides, and
+   * those that are kept for a backup. Any other correction passes over them, after which they must
+   * stay gone.
    */
   public long restorableFrom(Correction correction, long nowNanos) {
     boolean hasNoView = region.schema().allRollups().isEmpty();
     long settled = clock.settledNanos(window(), isInherited() && hasNoView);
     if (hasNoView && correction instanceof Correction.ByRule) {
       settled = Math.min(settled, timeInPlaceOfClock().orElse(settled));
+      return Math.min(
+          restorableAt(settled).oldestLiveTime(nowNanos),
+          keptSchema().oldestLiveTime(clock.wallNanos()));
     }
     return restorableAt(settled).oldestLiveTime(nowNanos);
   }
@@ -57,12 +61,14 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   public TableSchema keptSchema() {
     long deletable = clock.deletableNanos(region.schema().databaseId());
     long settled = Math.min(clock.settledNanos(window(), isInherited()), deletable);
-    return region
-        .schema()
-        .withEachExpiry(each -> {
-          TableSchema kept = each.withTtlAsOf(deletable).keptAt(settled, window());
-          return sparingSince(kept, Math.min(settled, provenTime(kept.ttlNanos())));
-        });
+    TableSchema table =
+        region
+            .schema()
+            .withEachExpiry(each -> {
+              TableSchema kept = each.withTtlAsOf(deletable).keptAt(settled, window());
+              return sparingSince(kept, Math.min(settled, provenTime(kept.ttlNanos())));
+            });
+    return new BackupHold(clock).sparingOwedRows(table);
   }
 
   /**

@@ -27,6 +27,7 @@ final class Replay {
   private final RecentBatches recent;
   private final LogPages pages;
   private final Deque<Logged> unapplied = new ArrayDeque<>(0);
+  private final FlushedRecords flushedRecords = new FlushedRecords();
   private final ReplayMemory.Share memory;
   private final CompletableFuture<RegionStore> replayed = new CompletableFuture<>();
 
@@ -135,6 +136,9 @@ final class Replay {
   private RegionStore applyAll(RegionStore opened, List<Logged> changes) {
     for (Logged logged : changes) {
       Change change = Change.fromPayload(logged.payload());
+      if (flushedRecords.skips(opened, change, logged.span())) {
+        continue;
+      }
       (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
       recent.replayed(change, logged.span().epoch());
     }

@@ -7,7 +7,6 @@ import io.tallow.model.FlushMark;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.storage.backup.BackupHold;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.RegionFolder;
@@ -130,7 +129,7 @@ public final class Rewriter {
   }
 
   TableSchema keptSchema() {
-    return new BackupHold(services.clock()).sparingOwedRows(expiry.keptSchema());
+    return expiry.keptSchema();
   }
 
   private CompletableFuture<Boolean> flushNow() {
@@ -192,12 +191,8 @@ public final class Rewriter {
     return region
         .store()
         .rollUp(
-            schema,
-            region.schema(),
-            now,
-            region.sealedTimes().closeBefore(schema.oldestLiveTime(now)),
-            full,
-            workersForViews());
+            new RegionStore.Upkeep(schema, region.schema(), now, full, workersForViews()),
+            region.sealedTimes().closeBefore(schema.oldestLiveTime(now)));
   }
 
   /** Each database's are a tenant of their own, so that no flush waits for their threads. */

@@ -1,4 +1,4 @@
-package io.tallow.storage.backup;
+package io.tallow.storage.region;
 
 import io.tallow.model.OwedRows;
 import io.tallow.model.TableSchema;
@@ -7,12 +7,12 @@ import io.tallow.wire.node.ConfirmedClock;
 import java.time.Duration;
 
 /** Keeps rewrites from deleting the {@link OwedRows} of backups that are still running. */
-public record BackupHold(ConfirmedClock clock) {
+record BackupHold(ConfirmedClock clock) {
   /** A start so far in the future was dated by a wrong clock, and must not stop expiry. */
   private static final Duration FAR_AHEAD = Duration.ofDays(1);
 
   /** Takes and returns a schema by which rewrites delete. */
-  public TableSchema sparingOwedRows(TableSchema table) {
+  TableSchema sparingOwedRows(TableSchema table) {
     return OwedRows.withEachOwing(
         table,
         backup -> mayBeRunning(backup.expiryNanos(), table.databaseId()),

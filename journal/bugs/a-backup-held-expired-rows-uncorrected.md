@@ -1,0 +1,15 @@
+# A backup held expired rows without their corrections
+
+**Found** by reading, and repeated in the simulator. A TTL was shortened during a backup, and half of the rows were deleted. `restore --ttl none` showed 85 of 100 rows, and not 50.
+
+**Cause.** A correction covered only the rows that a longer TTL could bring back. A backup keeps more.
+
+**Fix.** On a table without a materialized view, an `UPDATE` or `DELETE` by a plain condition covers every row that its region keeps.
+
+**What remains.** These still leave the expired rows as they were when they expired:
+
+- A correction beside a view. It would change the live view's buckets of expired rows, and only because a backup happens to run.
+- A correction whose rows a gateway lists. The gateway knows of no backup, and would have to keep those rows out of its counts, `RETURNING` and constraints. This was not tried.
+- An `UPDATE` that fails on one of those rows. Rows that no client can see must not fail a statement.
+
+**Test.** `ExpiryBoundariesTest.aCorrectionCoversTheExpiredRowsThatABackupHolds` and the three after it, of which the last two are expected to fail.

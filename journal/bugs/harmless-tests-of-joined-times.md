@@ -10,5 +10,3 @@
 | So did a `LEFT JOIN` that repeated a subquery as its start | The two copies were different columns | `SameSubqueries` compares them under the same ids |
 
 **Test.** `HiddenTimesTest`.
-
-**Still open.** A repeat hides that sample under gap filling, an as-of join, or a join that rounds both times. So does a subquery as the start of hourly prices. See `repeated_range_in_a_join_loses_edge.py` among the known issues.

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether a row is a sample may depend on its time only through the range. */
 class HiddenTimesTest {
@@ -32,6 +34,8 @@ class HiddenTimesTest {
           """
           nullif(CASE WHEN time < TEN THEN power ELSE 0 END, 0) @ fleet r
           nullif(power * (time < TEN)::int, 0) @ fleet r
+          nullif(CASE WHEN time < TEN THEN power ELSE power * 0 END, 0) @ fleet r
+          nullif(power * CASE WHEN time < TEN THEN 1 ELSE 0 END, 0) @ fleet r
           nullif(power * sign(greatest(0, extract(epoch FROM TEN - time))), 0) @ fleet r
           (ARRAY[power])[(time < TEN)::int] @ fleet r
           power * array_position(ARRAY['08', '09'], to_char(time, 'HH24')) @ fleet r
@@ -173,6 +177,123 @@ class HiddenTimesTest {
             .formatted(kind, start);
     String range = "r.time >= '2024-07-01 08:30Z' AND r.time < TEN";
     assertThat(client.run(query("p.power", source, range))).containsExactly(expected);
+  }
+
+  /** Each join is tried as an inner and an outer one, with a constant start and a subquery. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN SAME p ON p.time = date_trunc('hour', r.time)",
+        "JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time >= START AND p.time < END",
+        "JOIN fleet p ON p.time = date_trunc('hour', r.time) AND r.time >= START",
+        "JOIN SAME p ON date_trunc('hour', p.time) = date_trunc('hour', r.time)",
+        "JOIN fleet p ON date_trunc('hour', p.time) = date_trunc('hour', r.time) AND START <= p.time",
+        "ASOF JOIN SAME p ON p.time <= r.time",
+        "ASOF JOIN SAME p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 hour'",
+        "ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= START",
+        "JOIN LATERAL (SELECT power FROM SAME s WHERE time <= r.time ORDER BY time DESC LIMIT 1) p ON true",
+        "JOIN LATERAL (SELECT avg(power) AS power FROM SAME s WHERE date_trunc('hour', time) = date_trunc('hour', r.time)) p ON true",
+        "JOIN LATERAL (SELECT (SELECT last(power, time) FROM SAME s WHERE time <= r.time) AS power) p ON true",
+        "JOIN (SAME UNION ALL SELECT * FROM SAME s WHERE power < 0) p ON p.time = date_trunc('hour', r.time)",
+        "JOIN (SELECT DISTINCT time, power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
+        "JOIN (SELECT DISTINCT ON (time) * FROM SAME s ORDER BY time, power) p ON p.time = r.time",
+        "JOIN (SELECT DISTINCT ON (1) date_trunc('hour', time) AS h, power FROM SAME s ORDER BY 1, time) p ON h = date_trunc('hour', r.time)",
+        "JOIN (SELECT time, avg(power) OVER (PARTITION BY time::date) AS power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
+        "JOIN (SELECT time, lead(power) OVER (ORDER BY time) AS power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
+        "JOIN (SELECT date_trunc('hour', time) AS h, avg(power) AS power FROM SAME s GROUP BY 1) p ON h = date_trunc('hour', r.time)",
+        "JOIN (SELECT time_bucket_gapfill('10 min', time) AS m, locf(avg(power)) AS power FROM SAME s GROUP BY 1) p ON m = time_bucket('10 min', r.time)",
+        "JOIN (SELECT time_bucket_gapfill('10 min', time) AS m, time_weighted_avg(power, time, 'locf') AS power FROM SAME s GROUP BY 1) p ON m = time_bucket('10 min', r.time)",
+        "JOIN (SAME p JOIN (VALUES ('t01')) assets (id) ON id = p.turbine) ON p.time = date_trunc('hour', r.time)"
+      })
+  void anyJoinMayRepeatTheRange(String join) {
+    var softly = new SoftAssertions();
+    for (String start :
+        List.of(
+            "TIMESTAMPTZ '2024-07-01 08:30Z'",
+            "(SELECT min(time) + INTERVAL '150 minutes' FROM fleet)")) {
+      for (String kind : List.of("JOIN", "LEFT JOIN")) {
+        String sql =
+            query("p.power * HOUR", "fleet r " + join.replaceFirst("JOIN", kind), "r.RANGE")
+                .replace("SAME", "(SELECT * FROM fleet WHERE time >= START AND time < END)")
+                .replace("r.RANGE", "r.time >= START AND r.time < END")
+                .replace("START", start)
+                .replace("END", "'2024-07-01 10:30Z'");
+        softly
+            .assertThatCode(() -> assertThat(client.run(sql)).containsExactly("1800"))
+            .as(sql)
+            .doesNotThrowAnyException();
+      }
+    }
+    softly.assertAll();
+  }
+
+  @Test
+  void joinedGapsAreFilledAsFarAsTheNearestSamples() {
+    client.backend.add(3 * 24 * 60, "homer", "t02", 10.0);
+    client.backend.add(3 * 24 * 60 + 60, "marge", "t01", 3.0);
+    String source =
+        """
+        fleet r JOIN (SELECT time_bucket_gapfill('1 hour', time, EIGHT, TEN) AS h,
+          locf(avg(power)) AS price FROM fleet WHERE turbine = 't01' GROUP BY 1) p
+        ON h = date_trunc('hour', r.time)\
+        """;
+    String range = "turbine = 't02' AND time >= EIGHT AND time < TEN";
+    assertThat(client.run(query("power * price", source, range))).containsExactly("60");
+  }
+
+  @Test
+  void otherAggregatesSeeTheRowsAsTheyWereWritten() {
+    String source =
+        "fleet r ASOF JOIN (SELECT * FROM fleet WHERE time >= EIGHT) p ON p.time < r.time";
+    String sql = query("p.power", source, "r.time >= EIGHT AND r.time < TEN");
+    assertThat(client.run(sql.replaceFirst("SELECT", "SELECT count(*) +"))).containsExactly("201");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (SELECT time::date AS d, sum(power) AS s FROM SAME GROUP BY 1) p ON d = r.time::date @ 400
+          LATERAL (SELECT sum(power) AS s FROM SAME AND time <= r.time) p ON true @ 300
+          (SELECT time, sum(power) OVER (ORDER BY time) AS s FROM SAME) p ON p.time = r.time @ 300
+          """)
+  void aJoinedTotalOfTheRangeStaysOne(String join, String expected) {
+    String rows = join.replace("SAME", "fleet WHERE time >= EIGHT AND time < TEN");
+    assertThat(
+            client.run(query("s", "fleet r LEFT JOIN " + rows, "r.time >= EIGHT AND r.time < TEN")))
+        .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nullif(CASE WHEN HOUR < 9 THEN power * 10 ELSE power END, -1)",
+        "nullif(power / CASE WHEN time < '2024-07-01 09:00Z' THEN 0.1 ELSE 1 END, -1)"
+      })
+  void aValueMayBeTestedAfterAChangeOfItsUnit(String value) {
+    assertThat(client.run(query(value, "fleet r", "time >= EIGHT AND time < TEN")))
+        .containsExactly("1100");
+  }
+
+  @Test
+  void aJoinedRowMayEndItsSeriesOnlyAfterTheRange() {
+    String sql =
+        query(
+            "power",
+            "fleet r JOIN (VALUES ('t01', %s), ('t09', EIGHT)) assets (turbine, until) USING (turbine)",
+            "time >= EIGHT AND time < TEN AND (until IS NULL OR time < until)");
+    assertThat(client.run(sql.formatted("NULL"))).containsExactly("200");
+    assertThat(client.run(sql.formatted("'2024-07-01 10:00Z'"))).containsExactly("200");
+    assertThat(client.run(sql.formatted("'2024-07-01 08:30Z'").replace("< until", ">= until")))
+        .containsExactly("100");
+    for (String early : List.of("'2024-07-01 09:30Z'", "'2024-07-01 07:30Z'")) {
+      assertThatThrownBy(() -> client.run(sql.formatted(early)))
+          .hasMessageContaining("a time-weighted aggregate whose");
+    }
+    assertThat(client.run(sql.formatted("'2024-07-01 09:30Z'").replace("locf", "linear")))
+        .containsExactly("100");
   }
 
   @Test

@@ -345,9 +345,8 @@ class WrappedQueriesTest extends InDatabase {
         differences.add("%s%nover %s%ngave %s%nfor  %s%n".formatted(sql, input, found, wanted));
       }
     } catch (SQLException failure) {
-      if (!(source.hidesRange
-          && isRangeInside
-          && failure.getMessage().matches(".*(time >= start|no plain end).*"))) {
+      String refusal = source.equals(BY_PARTNERS_TIME) ? "no plain end" : "time >= start";
+      if (!(source.hidesRange && isRangeInside && failure.getMessage().contains(refusal))) {
         differences.add("%s%nover %s%nfailed: %s%n".formatted(sql, input, failure.getMessage()));
       }
     }

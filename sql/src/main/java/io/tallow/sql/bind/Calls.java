@@ -114,12 +114,7 @@ final class Calls {
 
   /** Fails only if a row needs its value. */
   static Expression failing(TallowException failure, ValueType type) {
-    List<Expression> operands =
-        List.of(
-            Constant.nullOf(ValueType.TEXT),
-            Constant.of(failure.code().name()),
-            Constant.of(failure.getMessage()));
-    return convert(new Expression.Call(Operation.FORMAT_IDENT, operands, ValueType.TEXT), type);
+    return convert(Expressions.failing(failure), type);
   }
 
   static Constant integer(long value) {

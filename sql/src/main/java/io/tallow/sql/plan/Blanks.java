@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,7 +51,7 @@ record Blanks(Predicate<Column> isBlank, Predicate<Expression> decides) {
     }
     return switch (operation) {
       case IS_NULL -> Constant.FALSE;
-      case CASE -> ofCase(operands, chosen);
+      case CASE -> ofCase(value, chosen);
       case COALESCE -> {
         Expression earlier = ofAny(operands.subList(0, operands.size() - 1), Constant.FALSE);
         yield of(operands.getLast(), earlier.equals(Constant.FALSE) ? chosen : Constant.TRUE);
@@ -76,8 +75,9 @@ record Blanks(Predicate<Column> isBlank, Predicate<Expression> decides) {
     return any(Expressions.map(operands, each -> of(each, chosen)));
   }
 
-  private Expression ofCase(List<Expression> arguments, Expression chosen) {
-    boolean isAlike = testAlike(arguments);
+  private Expression ofCase(Expression choice, Expression chosen) {
+    List<Expression> arguments = choice.children();
+    boolean isAlike = testAlike(Expressions.results(choice));
     List<Expression> blank = new ArrayList<>();
     // Where one of these holds, nothing but the cause has ruled out an earlier branch.
     Set<Expression> passedOver = new LinkedHashSet<>(List.of(chosen));
@@ -103,10 +103,8 @@ record Blanks(Predicate<Column> isBlank, Predicate<Expression> decides) {
   }
 
   /** Whether the branches leave out the same rows, as when each has {@code nullif(power, -1)}. */
-  private static boolean testAlike(List<Expression> arguments) {
-    return IntStream.range(0, arguments.size())
-            .filter(i -> i % 2 == 1 || i == arguments.size() - 1)
-            .mapToObj(arguments::get)
+  private static boolean testAlike(List<Expression> results) {
+    return results.stream()
             .filter(result -> !(result instanceof Constant))
             .map(result -> Set.copyOf(TimeTests.innermost(result, _ -> true)))
             .distinct()

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and takes apart the expressions of plans. */
@@ -46,6 +47,32 @@ public final class Expressions {
 
   public static Expression orElse(Expression value, Expression fallback) {
     return Expression.Call.of(Operation.COALESCE, value.type(), value, fallback);
+  }
+
+  /** A text that fails if a row needs it. */
+  public static Expression failing(TallowException failure) {
+    return Expression.Call.of(
+        Operation.FORMAT_IDENT,
+        ValueType.TEXT,
+        Constant.nullOf(ValueType.TEXT),
+        Constant.of(failure.code().name()),
+        Constant.of(failure.getMessage()));
+  }
+
+  public static Expression later(Expression time, long nanos) {
+    return simplified(
+        Expression.Call.of(Operation.ADD, time.type(), time, Constant.of(ValueType.BIGINT, nanos)));
+  }
+
+  /** The values among which a CASE chooses, or else the value itself. */
+  static List<Expression> results(Expression value) {
+    List<Expression> parts = value.children();
+    return !(value instanceof Expression.Call call && call.operation() == Operation.CASE)
+        ? List.of(value)
+        : IntStream.range(0, parts.size())
+            .filter(i -> i % 2 == 1 || i == parts.size() - 1)
+            .mapToObj(parts::get)
+            .toList();
   }
 
   /** Whether a value is one of some constants, none of which is null. */

@@ -3,8 +3,6 @@ package io.tallow.sql.plan;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
-import io.tallow.model.expression.TimeGrain;
 import io.tallow.sql.plan.WeighedRange.Depth;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -12,8 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a time-weighted aggregate to one rule: within its range, no test of a time decides whether
@@ -50,7 +46,11 @@ final class HiddenTimes {
   private final TimeTests own;
   private final List<TimeMatch> matches = new ArrayList<>();
   private final Set<Column> partnerTimes = new HashSet<>();
-  private final Set<Expression> repeated = new HashSet<>();
+  private final RepeatedRange repeated;
+
+  /** The inner joins whose partners' time may state the range too. */
+  private final List<TimeMatch> links = new ArrayList<>();
+
   private boolean mayRunOut;
   private boolean endsEarly;
 
@@ -58,7 +58,9 @@ final class HiddenTimes {
       Node rows,
       TimeTests own,
       Map<Expression, WeighedRange.Reading> readings,
-      List<WeighedRange.Bound> bounds) {
+      List<WeighedRange.Bound> bounds,
+      RepeatedRange repeated) {
+    this.repeated = repeated;
     this.rows = rows;
     this.own = own;
     range =
@@ -70,11 +72,6 @@ final class HiddenTimes {
                 .toList());
     withGroupedEnds =
         new KnownRange(readings, bounds.stream().map(WeighedRange.Bound::edge).toList());
-  }
-
-  /** The conditions of joined rows that repeat the range, and would hide the samples next to it. */
-  Set<Expression> repeated() {
-    return repeated;
   }
 
   /** Whether a joined table may lack the partners of all later samples. */
@@ -91,7 +88,6 @@ final class HiddenTimes {
   void include(HiddenTimes branch) {
     matches.addAll(branch.matches);
     partnerTimes.addAll(branch.partnerTimes);
-    repeated.addAll(branch.repeated);
     mayRunOut |= branch.mayRunOut;
     endsEarly |= branch.endsEarly;
   }
@@ -102,79 +98,78 @@ final class HiddenTimes {
     matches.add(match);
     partnerTimes.addAll(match.times());
     mayRunOut |= effect != Effect.NONE && effect != Effect.EXCLUDES && match.mayRunOut();
-    if (effect != Effect.EXCLUDES && lookup.depth == Depth.OPEN) {
+    if (effect != Effect.EXCLUDES && lookup.depth.compareTo(Depth.LIMITED) < 0) {
+      repeated.addFrom(match, this::isRepeat);
       for (Expression condition : lookup.join.conditions()) {
-        Comparison pair = Comparison.across(condition, Nodes.of(lookup.join.left()));
-        if (pair != null && pair.isEquality()) {
-          checkGroups(lookup.join.right(), pair.right(), pair.left());
+        noteIfRepeat(condition, lookup.depth);
+        if (own.readsTime(condition)
+            && range.isRepeatedBy(condition)
+            && !Nodes.any(
+                lookup.join.left(), step -> Nodes.conditionsOf(step).contains(condition))) {
+          repeated.add(condition);
         }
       }
     }
     for (Expression limit : match.limits(testsOf(match.times()))) {
-      if (!Expressions.reads(limit, partnerTimes::contains) && !own.dependsOnTime(limit)) {
-        continue;
-      }
-      List<Expression> spellings = spellingsOf(limit, false);
-      if (effect != Effect.NONE) {
-        check(spellings, lookup.depth, effect);
-      }
-      if (effect != Effect.EXCLUDES
-          && lookup.depth.compareTo(Depth.LIMITED) < 0
-          && match.picksOnlyByMatch(limit)
-          && spellings.stream().anyMatch(range::isRepeatedBy)) {
-        repeated.add(limit);
+      if (effect != Effect.NONE
+          && !repeated.contains(limit)
+          && (Expressions.reads(limit, partnerTimes::contains) || own.dependsOnTime(limit))) {
+        check(spellingsOf(limit, false, matches), lookup.depth, effect);
       }
     }
   }
 
-  /**
-   * Finds a repeated range below joined groups, whose key equals a value of the samples. Only a
-   * bound between two groups may go, since any other would change a group's values.
-   */
-  void checkGroups(Node side, Expression key, Expression ofSamples) {
-    if (side instanceof Node.Filter || side instanceof Node.Compute) {
-      checkGroups(Nodes.inputs(side).getFirst(), key, ofSamples);
+  /** Takes a side of an inner join, and the equality that ties its time to the samples'. */
+  void addLink(Node side, Expression equality) {
+    Node.Join join = Node.Join.of(Node.Kind.INNER, Node.ONE_ROW, side, List.of(equality));
+    links.add(new TimeMatch(join, List.of(), this::isTime));
+    repeated.addFrom(links.getLast(), this::isRepeat);
+  }
+
+  private void noteIfRepeat(Expression condition, Depth depth) {
+    if (depth.compareTo(Depth.LIMITED) < 0
+        && Expressions.concat(links, matches).stream()
+            .anyMatch(match -> match.followsSamples(condition))
+        && isRepeat(condition)) {
+      repeated.add(condition);
     }
-    Expression bucket = side instanceof Node.Group group ? group.keys().get(key) : null;
-    if (bucket == null) {
-      return;
+  }
+
+  private boolean isRepeat(Expression condition) {
+    List<TimeMatch> all = Expressions.concat(links, matches);
+    Expression unrounded = condition;
+    for (TimeMatch match : all.reversed()) {
+      unrounded = match.unrounded(unrounded);
     }
-    Node step = Nodes.inputs(side).getFirst();
-    while (step instanceof Node.Filter || step instanceof Node.Compute) {
-      for (Expression limit : Nodes.conditionsOf(step)) {
-        if (Comparison.of(limit) instanceof Comparison(Column time, var operation, Constant edge)
-            && (operation == Operation.LESS || operation == Operation.GREATER_OR_EQUAL)
-            && TimeGrain.isStartOfBucket(bucket, time)
-            && Expressions.replace(bucket, Map.of(time, edge)).equals(edge)
-            && range.isRepeatedBy(Expressions.test(operation, ofSamples, edge))) {
-          repeated.add(limit);
-        }
-      }
-      step = Nodes.inputs(step).getFirst();
-    }
+    return range.isRepeatedBy(unrounded)
+        || spellingsOf(condition, false, all).stream().anyMatch(range::isRepeatedBy);
   }
 
   /** Takes the conditions on the way to the time's table that give no bound. */
   void checkConditions(Map<Expression, Depth> conditions) {
     TimeTests ofPartners = testsOf(partnerTimes);
     conditions.forEach((condition, depth) -> {
-      if (own.dependsOnTime(condition) || ofPartners.dependsOnTime(condition)) {
-        check(spellingsOf(condition, true), depth, Effect.NEEDS_PARTNER);
+      noteIfRepeat(condition, depth);
+      if (!repeated.contains(condition)
+          && (own.dependsOnTime(condition) || ofPartners.dependsOnTime(condition))) {
+        check(spellingsOf(condition, true, matches), depth, Effect.NEEDS_PARTNER);
       }
     });
   }
 
   /** Takes a bound of a joined column that equals a bucket of the samples' time. */
   void checkBucketBound(Expression bound, Map<Column, Expression> buckets, Depth depth) {
-    if (!range.alwaysHolds(Expressions.replace(bound, buckets))) {
+    noteIfRepeat(bound, depth);
+    if (!repeated.contains(bound)
+        && !isStart(bound)
+        && !range.alwaysHolds(Expressions.replace(bound, buckets))) {
       throw WeighedRange.unclearRange();
     }
-    Map<Column, Expression> times =
-        Nodes.mapValues(buckets, bucket -> WeighedRange.timesIn(bucket).iterator().next());
-    if (depth.compareTo(Depth.LIMITED) < 0
-        && range.isRepeatedBy(Expressions.replace(bound, times))) {
-      repeated.add(bound);
-    }
+  }
+
+  /** What a test of the samples' time gives at the range's last instant. */
+  Expression atEnd(Expression test, Column time) {
+    return Expressions.replace(test, Map.of(time, Constant.of(time.type(), range.times().last())));
   }
 
   /** An input of an aggregate, without tests that would blank the samples next to the range. */
@@ -197,7 +192,9 @@ final class HiddenTimes {
     // A grouped subquery's rows are the samples as they come. Only their end must be known.
     if (depth != Depth.GROUPED
         && (effect != Effect.NEEDS_PARTNER
-            || spellings.stream().noneMatch(each -> isStart(each) || edgeIn(each) != null))) {
+            || spellings.stream()
+                .noneMatch(
+                    each -> isStart(each) || TimeShapes.edgeIn(each, this::isTime) != null))) {
       throw WeighedRange.unclearRange();
     }
     endsEarly |= effect != Effect.EXCLUDES && spellings.stream().noneMatch(this::lastsToTheEnd);
@@ -212,33 +209,12 @@ final class HiddenTimes {
 
   /** Whether a test that holds at some time holds at all later ones. */
   private boolean isStart(Expression test) {
-    if (test instanceof Expression.Call(Operation operation, var parts, _)
-        && (operation == Operation.AND || operation == Operation.OR)) {
-      return parts.stream().allMatch(this::isStart);
-    }
-    Comparison edge = edgeIn(test);
-    return edge == null
-        ? !Expressions.reads(test, this::isTime)
-            || Expressions.operandOf(Operation.IS_NULL, test) != null
-        : edge.flipped().isBelow();
-  }
-
-  /** The test as a comparison of a value that rises with the time, on its left, if it is one. */
-  private @Nullable Comparison edgeIn(Expression test) {
-    Comparison written = Comparison.of(test);
-    if (written == null) {
-      return null;
-    }
-    return Stream.of(written, written.flipped())
-        .filter(each ->
-            TimeShapes.risesWith(each.left()) != null
-                && !Expressions.reads(each.right(), this::isTime))
-        .findFirst()
-        .orElse(null);
+    return TimeShapes.isEdge(test, this::isTime, false);
   }
 
   /** A test in terms of the samples' own time, or as it was written if there is no such way. */
-  private List<Expression> spellingsOf(Expression test, boolean isOfFound) {
+  private static List<Expression> spellingsOf(
+      Expression test, boolean isOfFound, List<TimeMatch> matches) {
     List<Expression> spellings = List.of(test);
     for (TimeMatch match : matches.reversed()) {
       List<Expression> restated =

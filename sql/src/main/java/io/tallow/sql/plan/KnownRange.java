@@ -128,7 +128,7 @@ record KnownRange(Map<Expression, Reading> readings, List<Edge> edges) {
   }
 
   /** An included end adds only an instant, perhaps widened to its microsecond, and is left out. */
-  private TimeRange times() {
+  TimeRange times() {
     TimeRange times = TimeRange.ALL;
     for (Edge edge : edges) {
       TimeRange stated = statedBy(edge);

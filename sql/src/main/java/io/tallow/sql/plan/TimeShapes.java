@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of how a function of the time runs: that it never falls, or that it repeats. */
@@ -71,6 +72,30 @@ final class TimeShapes {
   static @Nullable Column risesWith(Expression value) {
     Set<Column> read = Expressions.columns(List.of(value));
     return read.size() == 1 && rises(value, read.iterator().next()) ? read.iterator().next() : null;
+  }
+
+  /** The test as a comparison of a rising value, on its left, with one that reads no time. */
+  static @Nullable Comparison edgeIn(Expression test, Predicate<Column> isTime) {
+    Comparison written = Comparison.of(test);
+    if (written == null) {
+      return null;
+    }
+    return Stream.of(written, written.flipped())
+        .filter(each -> risesWith(each.left()) != null && !Expressions.reads(each.right(), isTime))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether a test that holds at some time holds at all earlier ones, or else all later ones. */
+  static boolean isEdge(Expression test, Predicate<Column> isTime, boolean isEnd) {
+    if (test instanceof Expression.Call(Operation operation, var parts, _)
+        && (operation == Operation.AND || operation == Operation.OR)) {
+      return parts.stream().allMatch(each -> isEdge(each, isTime, isEnd));
+    }
+    Comparison edge = edgeIn(test, isTime);
+    return !Expressions.reads(test, isTime)
+        || Expressions.operandOf(Operation.IS_NULL, test) instanceof Column
+        || (edge != null && (isEnd ? edge : edge.flipped()).isBelow());
   }
 
   private static boolean rises(Expression value, Column time) {

@@ -152,8 +152,18 @@ final class TimeTests {
           blanks(call.argument(0));
       case Expression.Call call when isDistance(call) ->
           call.arguments().stream().anyMatch(this::hasTestOfTime);
+      case Expression.Call call when testsConvertedField(call) -> false;
       default -> value.children().stream().anyMatch(this::dependsOnTime);
     };
+  }
+
+  /** A test of a field stays one, even if the time decides the field's unit. */
+  private boolean testsConvertedField(Expression.Call call) {
+    return (call.operation() == Operation.NOT_EQUAL || Comparison.of(call) != null)
+        && call.argument(1) instanceof Expression.Constant
+        && Units.unconverted(call.argument(0)) instanceof Column field
+        && !readsTime(field)
+        && isOfSample.test(field);
   }
 
   private boolean hasTestOfTime(Expression value) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.plan;
 
+import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
@@ -66,7 +67,10 @@ final class WeighedRange {
   private final Set<Column> times = new HashSet<>();
 
   private final Map<Expression, Expression> aliases = new HashMap<>();
-  private final Set<Expression> links = new HashSet<>();
+
+  /** The conditions that make a table's time equal to the samples', each with that time. */
+  private final Map<Expression, Column> links = new LinkedHashMap<>();
+
   private final Map<Expression, Depth> conditions = new LinkedHashMap<>();
 
   /** What is joined to the rows, each with whether it is a scalar subquery. */
@@ -100,16 +104,27 @@ final class WeighedRange {
   private final Map<Expression, Depth> ofBuckets = new LinkedHashMap<>();
 
   private final Map<Expression, Expression> checked = new HashMap<>();
-  private Set<Expression> repeated = Set.of();
+
+  /** The tests by which a joined row ends its series, each with the time that it reads. */
+  private final Map<Expression, Column> joinedEnds = new LinkedHashMap<>();
+
+  private final List<Expression> lastsToTheEnd = new ArrayList<>();
+  private final RepeatedRange repeated;
+
+  /** The tests of the time that are refused, unless they only repeat the range. */
+  private final List<Expression> unclear = new ArrayList<>();
+
   private boolean endsEarly;
   private boolean hasOuterJoin;
   private boolean hidesRows;
   private boolean endsUnevenly;
 
-  private WeighedRange(Node rows, List<Expression> values, Set<Column> used) {
+  private WeighedRange(
+      Node rows, List<Expression> values, Set<Column> used, RepeatedRange repeated) {
     this.rows = rows;
     this.values = values;
     this.used = used;
+    this.repeated = repeated;
   }
 
   /**
@@ -119,12 +134,12 @@ final class WeighedRange {
    * @param used the columns that the aggregates and their keys read
    */
   static WeighedRange of(Node rows, Expression time, List<Expression> inputs, Set<Column> used) {
-    WeighedRange range = new WeighedRange(rows, inputs, used);
+    WeighedRange range = new WeighedRange(rows, inputs, used, new RepeatedRange());
     range.addReading(time, edge -> edge);
     range.read(Depth.OPEN);
     HiddenTimes hidden = range.hiddenTimes(List.of());
     inputs.forEach(each -> range.checked.put(each, hidden.checked(each, each.equals(time))));
-    range.repeated = hidden.repeated();
+    range.joinedEnds.forEach((test, own) -> range.lastsToTheEnd.add(hidden.atEnd(test, own)));
     range.endsEarly = hidden.endsEarly();
     range.hidesRows |= hidden.mayRunOut();
     return range;
@@ -146,6 +161,16 @@ final class WeighedRange {
   /** An input of an aggregate, without a FILTER that only repeats the range. */
   Expression withoutRepeats(Expression input) {
     return checked.getOrDefault(input, input);
+  }
+
+  /** Holds where no joined row ends the series before the range does. Null if none can. */
+  @Nullable Expression lastsToTheEnd() {
+    return Expressions.all(lastsToTheEnd);
+  }
+
+  /** The conditions, other than of the time, that all samples pass. */
+  List<Expression> otherConditions() {
+    return others.keySet().stream().filter(each -> others.get(each) == Depth.OPEN).toList();
   }
 
   boolean readsTime(Expression value) {
@@ -173,7 +198,7 @@ final class WeighedRange {
   }
 
   /** The conditions of joined rows that repeat the range, and would hide the samples next to it. */
-  Set<Expression> repeated() {
+  RepeatedRange repeated() {
     return repeated;
   }
 
@@ -311,13 +336,20 @@ final class WeighedRange {
         }
       }
     }
-    HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all);
+    HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all, repeated);
+    links.forEach((link, time) ->
+        innerSides.stream()
+            .filter(side ->
+                Nodes.provides(side, time) && Expressions.reads(link, Nodes.of(side).negate()))
+            .forEach(side -> hidden.addLink(side, link)));
+    if (!unclear.stream().allMatch(repeated::contains)) {
+      throw unclearRange();
+    }
     ofBranches.forEach(branch -> hidden.include(branch.hiddenTimes(all)));
     for (Lookup lookup : lookups.reversed()) {
       hidden.checkLookup(lookup, effects.getOrDefault(lookup, Effect.NONE), keys);
     }
     hidden.checkConditions(others);
-    aliases.forEach((key, own) -> innerSides.forEach(side -> hidden.checkGroups(side, key, own)));
     ofBuckets.forEach((test, depth) -> hidden.checkBucketBound(test, bucketsIn(test), depth));
     return hidden;
   }
@@ -467,7 +499,10 @@ final class WeighedRange {
       otherTimes.add(other);
       effects.replace(lookup, Effect.NEEDS_PARTNER, Effect.PICKS);
     } else if (!join.kind().showsRight()) {
-      refuseUnlessGrouped(depth);
+      if (depth != Depth.GROUPED) {
+        throw unclearRange();
+      }
+      hidesRows = true;
     } else if (join.kind() == Node.Kind.LEFT && join.conditions().contains(test)) {
       conditions.putIfAbsent(test, depth);
     } else if (written != null && written.isEquality()) {
@@ -498,7 +533,7 @@ final class WeighedRange {
           && same.isEquality()
           && same.right() instanceof Column other
           && isStored(rows, other)) {
-        links.add(condition);
+        links.put(condition, other);
         aliases.put(other, same.left());
         Reading reading = readings.get(same.left());
         hidesRows |= reading == null;
@@ -521,7 +556,7 @@ final class WeighedRange {
   }
 
   /** Whether a column has the times of a table's rows, perhaps rounded or shifted. */
-  private static boolean isStored(Node node, Column column) {
+  static boolean isStored(Node node, Column column) {
     if (node instanceof Node.Table table) {
       return table.time().equals(column);
     }
@@ -547,7 +582,7 @@ final class WeighedRange {
   private void classify(Expression test, Expression condition, Depth depth, TimeTests tests) {
     Expression present =
         Expressions.operandOf(Operation.IS_NULL, Expressions.operandOf(Operation.NOT, test));
-    if (links.contains(test) || readings.containsKey(present)) {
+    if (links.containsKey(test) || readings.containsKey(present)) {
       return;
     }
     Comparison written = Comparison.of(test);
@@ -571,15 +606,23 @@ final class WeighedRange {
       keys.add(test);
     } else if (depth != Depth.GROUPED
         && turned != null
-        && turned.right() instanceof Constant
+        && !Expressions.reads(turned.right(), each -> scalarWith(each) == null)
         && turned.left() instanceof Column
         && !bucketsIn(test).isEmpty()) {
       ofBuckets.put(test, depth);
     } else if (tests.dependsOnTime(test) && isTolerance(test)) {
       hidesRows = true;
       keys.add(test);
+    } else if (depth == Depth.OPEN && readings.keySet().iterator().next() instanceof Column time && isJoinedEdge(test, time, tests)) {
+      if (!TimeShapes.isEdge(test, time::equals, false)) {
+        joinedEnds.put(test, time);
+      }
     } else if (tests.dependsOnTime(test)) {
-      refuseUnlessGrouped(depth);
+      if (depth == Depth.GROUPED) {
+        hidesRows = true;
+      } else {
+        unclear.add(test);
+      }
       if (Expressions.reads(test, this::isOfJoinedRow)) {
         keys.add(test);
       } else {
@@ -589,6 +632,17 @@ final class WeighedRange {
       others.put(test, depth);
       hidesRows |= tests.mayEndSeries(test, each -> isOfSample(each) || isLookedUpByTime(each));
     }
+  }
+
+  /** Whether a joined row starts or ends the series, as in {@code until IS NULL OR time < until}. */
+  private boolean isJoinedEdge(Expression test, Column time, TimeTests tests) {
+    return tests.dependsOnTime(test)
+            && Expressions.reads(test, this::isOfJoinedRow)
+            && !Expressions.reads(
+                test,
+                each -> !each.equals(time) && (tests.readsTime(each) || isLookedUpByTime(each)))
+            && (TimeShapes.isEdge(test, time::equals, true)
+                || TimeShapes.isEdge(test, time::equals, false));
   }
 
   /** The columns of a test that a join makes equal to a bucket of the time, with those buckets. */
@@ -652,14 +706,7 @@ final class WeighedRange {
             rows, step -> step instanceof Node.Table table && table.tags().contains(column));
   }
 
-  private void refuseUnlessGrouped(Depth depth) {
-    if (depth != Depth.GROUPED) {
-      throw unclearRange();
-    }
-    hidesRows = true;
-  }
-
-  static RuntimeException unclearRange() {
+  static TallowException unclearRange() {
     return Errors.unsupported(
         "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
   }
@@ -673,7 +720,8 @@ final class WeighedRange {
           new WeighedRange(
               branch.input(),
               Expressions.map(needed, column -> Expressions.replace(column, outputs)),
-              Expressions.columns(branch.outputs()));
+              Expressions.columns(branch.outputs()),
+              repeated);
       follow(outputs, inner);
       TimeTests tests = inner.read(depth);
       ofBranches.add(inner);

@@ -3,6 +3,7 @@ package io.tallow.sql.plan;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.plan.WeighedRange.Bound;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -159,14 +159,13 @@ public final class Weighings {
         new SeriesOfRows(ids, range.ofUnionsInParts())
             .find(
                 without(
-                    Nodes.upwards(group.input(), step -> withoutOwn(step, range.repeated())),
+                    withoutRepeats(),
                     bounds.stream().map(Bound::condition).collect(Collectors.toSet())),
                 time,
                 keys.values().stream()
                     .filter(key -> !Expressions.reads(key, bucket::equals))
                     .toList(),
-                Expressions.columns(
-                    aggregates.stream().map(each -> each.inputs().getFirst()).toList()));
+                valueColumns());
     samples = series.input();
     if (!bounds.isEmpty() && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
       samples = Nodes.where(samples, List.of(Expressions.isPresent(time)));
@@ -176,14 +175,12 @@ public final class Weighings {
     Map<Column, Reduction> reductions =
         Nodes.mapValues(
             group.reductions(),
-            each ->
-                each instanceof Reduction.TimeWeighted
-                    ? Expressions.map(each, range::withoutRepeats)
-                    : each);
+            each -> each instanceof Reduction.TimeWeighted weighted ? checked(weighted) : each);
     var whole = new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, reductions);
-    if (bounds.stream()
-        .allMatch(
-            each -> each.depth() == Depth.OPEN && each.condition().children().contains(time))) {
+    if (range.repeated().isEmpty()
+        && bounds.stream()
+            .allMatch(
+                each -> each.depth() == Depth.OPEN && each.condition().children().contains(time))) {
       return whole;
     }
     // The range on top of the samples would not give the rows as they were written.
@@ -221,23 +218,54 @@ public final class Weighings {
     if (node instanceof Node.Join join && join.kind().keepsLeftAsItIs()) {
       return join.with(Node.Side.LEFT, without(join.left(), dropped));
     }
-    return withoutOwn(Nodes.mapInputs(node, input -> without(input, dropped)), dropped);
+    return Nodes.replaceConditions(
+        Nodes.mapInputs(node, input -> without(input, dropped)),
+        each -> dropped.contains(each) ? List.of() : List.of(each));
   }
 
-  private static Node withoutOwn(Node step, Set<Expression> dropped) {
-    UnaryOperator<List<Expression>> rest =
-        all -> all.stream().filter(each -> !dropped.contains(each)).toList();
-    if (step instanceof Node.Filter filter) {
-      return Nodes.where(filter.input(), rest.apply(filter.conditions()));
+  private Node withoutRepeats() {
+    Node rows = group.input();
+    if (range.repeated().isEmpty()) {
+      return rows;
     }
-    return step instanceof Node.Join join
-        ? join.with(join.left(), join.right(), rest.apply(join.conditions()))
-        : step;
+    List<Node.Table> tables =
+        Nodes.withSources(WeighedRange.timesIn(time), rows).stream()
+            .flatMap(each -> Stream.ofNullable(Nodes.tableWithTime(rows, each)))
+            .toList();
+    List<Expression> isSample =
+        Expressions.concat(
+            range.otherConditions(), Expressions.map(valueColumns(), Expressions::isPresent));
+    boolean needsLater = !aggregates.stream().allMatch(Weighings::holds);
+    return range
+        .repeated()
+        .removeFrom(
+            rows, new WiderRange(ids, tables, isSample, aggregates.getFirst().now(), needsLater));
+  }
+
+  private Set<Column> valueColumns() {
+    return Expressions.columns(aggregates.stream().map(each -> each.inputs().getFirst()).toList());
+  }
+
+  private static boolean holds(Reduction.TimeWeighted aggregate) {
+    return aggregate.span() == Aggregate.Function.HELD_SPAN;
+  }
+
+  /** Only the rows can tell whether a joined row ends a series while its last value holds. */
+  private Reduction checked(Reduction.TimeWeighted aggregate) {
+    List<Expression> inputs = Expressions.map(aggregate.inputs(), range::withoutRepeats);
+    Expression lasts = range.lastsToTheEnd();
+    if (lasts != null && holds(aggregate)) {
+      Expression value = inputs.getFirst();
+      Expression refusal = Expressions.failing(WeighedRange.unclearRange());
+      Expression typed = Expression.Call.of(Operation.CAST, value.type(), refusal);
+      inputs.set(0, Expression.Call.of(Operation.CASE, value.type(), lasts, value, typed));
+    }
+    return aggregate.withInputs(inputs);
   }
 
   /** A last value must not hold past a time from which on a subquery hides the rows. */
   private List<Node.Edge> ends() {
-    if (aggregates.stream().noneMatch(each -> each.span() == Aggregate.Function.HELD_SPAN)) {
+    if (aggregates.stream().noneMatch(Weighings::holds)) {
       return List.of();
     }
     if (range.endsUnevenly()) {

@@ -95,24 +95,11 @@ final class Comparisons {
 
   static Vector in(Expression.Call call, Rows rows) {
     Expression value = call.argument(0);
-    Set<Expression> wanted = new HashSet<>();
-    for (Expression candidate : call.arguments().subList(1, call.arguments().size())) {
-      wanted.add(canonical((Expression.Constant) candidate));
-    }
+    InList list = InList.wrap(call.arguments());
     Operands operands = new Operands(Expression.Call.of(Operation.IN, call.type(), value), rows);
     Vector values = operands.vector(0);
     return operands.toBooleans(
-        row -> wanted.contains(canonical(Expression.Constant.at(value.type(), values, row))));
-  }
-
-  /** Equal doubles can differ in their bits: there are two zeros and many NaNs. */
-  private static Expression.Constant canonical(Expression.Constant constant) {
-    if (constant.type().isPacked()) {
-      return Expression.Constant.of(ValueOrder.identity(constant.type(), constant.asText()));
-    }
-    return constant.type().storage() == ValueType.Storage.DOUBLES
-        ? Expression.Constant.of(ValueType.BIGINT, ValueOrder.rank(constant.asDouble()))
-        : constant;
+        row -> list.hasCandidate(Expression.Constant.at(value.type(), values, row)));
   }
 
   /** The greatest operand when the direction is 1, the least when it is -1. */

@@ -146,6 +146,10 @@ public sealed interface Expression {
   /** An operator or a function. {@link Operation} says what each expects. */
   record Call(Operation operation, List<Expression> arguments, ValueType type)
       implements Expression {
+    public Call {
+      arguments = operation == Operation.IN ? InList.wrap(arguments) : arguments;
+    }
+
     public static Call of(Operation operation, ValueType type, Expression... arguments) {
       return new Call(operation, List.of(arguments), type);
     }

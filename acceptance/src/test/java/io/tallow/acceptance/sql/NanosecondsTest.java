@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -145,6 +146,64 @@ class NanosecondsTest {
             .replace("SENT", "(VALUES ('a', @::timestamptz), ('b', '2000-01-01')) sent (k, u)")
             .replace("NONE", "SELECT time FROM t WHERE v = 0"),
         2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "array_position(ARRAY[NULL, SENT], time) = 2",
+        "array_position(ARRAY[NULL, time], SENT) = 2",
+        "array_position(STORED, SENT) = v",
+        "array_position(ARRAY(SELECT time FROM t WHERE v = 0 UNION SELECT SENT), time) = 1",
+        "cardinality(array_remove(ARRAY[SENT], time)) = 0",
+        "time <> ALL (array_remove(STORED, SENT))",
+        "v = 2 AND time = ANY (array_remove(STORED, SENT - interval '1 microsecond'))",
+        "ARRAY[SENT] @> ARRAY[time]",
+        "ARRAY[time] @> ARRAY[SENT]",
+        "ARRAY[time, NULL] && ARRAY[NULL, SENT]",
+        "ARRAY[SENT] && OWN",
+        "OWN && ARRAY[SENT]",
+        "OWN @> ARRAY[SENT]",
+        "ARRAY[SENT] @> OWN",
+        "ARRAY[time] = ARRAY[SENT]",
+        "SENT = ANY (OWN)",
+        "v > 1 AND SENT >= ALL (OWN)",
+        "time IN (SELECT lag(time, 5, SENT) OVER (ORDER BY time) FROM t)",
+        "time = SENT + (v - 2) * interval '1 s'",
+        "time = SENT - (v - 2) * interval '1 s'",
+        "time = (SENT AT TIME ZONE 'UTC') AT TIME ZONE replace(k, 'a', 'UTC')",
+        "time IN (SELECT DISTINCT SENT + (v - 2) * interval '1 s' FROM t)",
+        "time IN (SELECT DISTINCT coalesce(SENT, time) + (v - 2) * interval '1 s' FROM t)",
+        "time IN (SELECT generate_series(SENT, (SELECT max(time) FROM t), '1 s'))",
+        "time IN (SELECT g FROM t, generate_series(SENT - interval '2 s', SENT, v * interval '1 s') g)",
+        "time IN (SELECT generate_series(greatest(SENT, min(time)), max(time), '1 s') FROM t)"
+      })
+  void functionsMatchASentTimeWithItsRow(String test) throws SQLException {
+    UnaryOperator<String> with =
+        time ->
+            test.replace("SENT", time + "::timestamptz")
+                .replace("STORED", "(SELECT array_agg(time ORDER BY time) FROM t)")
+                .replace("OWN", "(ARRAY[time])[1:v]");
+    String select = "SELECT v FROM t WHERE ";
+    assertThat(column(select + with.apply(READ))).containsExactly(2L);
+    assertThat(column(select + with.apply(READ.replace("Z", "389Z")))).containsExactly(2L);
+    run("DELETE FROM t WHERE (%s) IS NOT TRUE".formatted(with.apply(READ)));
+    assertFinds("true", 2L);
+  }
+
+  @Test
+  void functionsCompareStoredTimesExactly() throws SQLException {
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
+    String whole = "(SELECT time FROM t WHERE v = 3)";
+    assertFinds("array_position(ARRAY[@, %s], time) > 0".formatted(whole), 2L, 3L);
+    assertFinds("ARRAY[time] && ARRAY[@, %s]".formatted(whole), 2L, 3L);
+    assertFinds("ARRAY%s && (ARRAY[time])[1:v]".formatted(whole), 3L);
+    assertFinds("cardinality(array_remove(ARRAY[time], %s)) = 0".formatted(whole), 3L);
+    assertFinds(
+        "time IN (SELECT DISTINCT lag(time) OVER (ORDER BY time) + v * interval '0' FROM t)",
+        1L,
+        2L,
+        3L);
   }
 
   @Test

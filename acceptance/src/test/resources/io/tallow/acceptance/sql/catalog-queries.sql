@@ -51,6 +51,12 @@ SELECT (SELECT count(*) FROM pg_trigger WHERE tgrelid = 'assets'::regclass AND N
        (SELECT count(*) FROM pg_roles WHERE rolname = current_user), (SELECT setting FROM pg_settings WHERE name = 'standard_conforming_strings'),
        pg_size_pretty(20000::bigint), current_schemas(true), json_build_object('a"', 1, 'b', NULL::text)::text;
 SELECT json_build_object('a', json_build_object('b', 1), 'c', json_build_object('d', 'e')::text)::text;
+SELECT json_build_object('a', coalesce(json_build_object('b', n), '{}'), 'c', CASE WHEN n = 1 THEN json_build_object('b', n) ELSE '[1]' END)::text FROM generate_series(1, 2) n ORDER BY n;
+SELECT json_build_object('a', j)::text FROM (SELECT n, json_build_object('b', n) AS j FROM generate_series(1, 1) n UNION ALL SELECT 2, '{}') u ORDER BY n;
+SELECT json_build_object('a', array_agg(json_build_object('b', n) ORDER BY n), 'c', (array_agg(json_build_object('b', n) ORDER BY n))[2])::text FROM generate_series(1, 2) n;
+SELECT json_build_object('a', ARRAY(SELECT json_build_object('b', n) FROM generate_series(1, 1) n), 'c', unnest(ARRAY[NULL, json_build_object()]))::text;
+SELECT json_build_object('a', ARRAY[1, NULL], 'b', ARRAY['x"\', NULL, 'NULL', '\N', '', chr(10)], 'c', ARRAY[]::text[], 'd', NULL::text[], 'e', ARRAY[true])::text;
+SELECT json_build_object('a', 'NaN'::float8, 'b', ARRAY['-Infinity', 1]::float8[], chr(1) || chr(8), chr(12) || chr(31), 'c', TIMESTAMP '2026-01-05 10:00')::text;
 SELECT count(pg_sequence_last_value(seqrelid)) FROM pg_sequence WHERE seqstart < 0;
 
 -- As Metabase: tables with estimates and rights, then columns, keys and the first column of each index.

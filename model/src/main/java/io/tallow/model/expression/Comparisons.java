@@ -1,8 +1,6 @@
 package io.tallow.model.expression;
 
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** Operators built on {@link ValueOrder}. */

@@ -77,7 +77,7 @@ final class Aggregates {
         boolean isIdentifier =
             call.argument(0) instanceof Syntax.ColumnName
                 && outer.context().identifiers().contains(value);
-        yield isIdentifier ? Label.IDENTIFIERS.on(all) : Label.carryNames(value, all);
+        yield isIdentifier ? Label.IDENTIFIERS.on(all) : Label.carryElements(value, all);
       }
       case "string_agg" -> joined();
       default -> Regression.NAMES.contains(call.name()) ? regression() : null;
@@ -193,7 +193,7 @@ final class Aggregates {
     ValueType type = Types.widens(value.type(), INTERVAL) ? INTERVAL : DOUBLE;
     List<Expression> input =
         List.of(continuous ? binder.require(value, type, arguments.function()) : value);
-    return Label.carryNames(
+    return Label.carryElements(
         input.getFirst(),
         atFractions(
             0,

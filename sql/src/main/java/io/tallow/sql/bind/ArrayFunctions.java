@@ -44,7 +44,7 @@ final class ArrayFunctions {
                 .toList();
     ValueType type = stated == null ? elements.getFirst().type() : stated;
     Expression listed = Calls.call(Operation.ARRAY, type.array(), elements);
-    return stated == null ? Label.carryNames(elements.getFirst(), listed) : listed;
+    return stated == null ? Label.onIfAny(Label.ofElements(elements), listed) : listed;
   }
 
   Expression element(Syntax.Subscript subscript) {
@@ -53,7 +53,7 @@ final class ArrayFunctions {
     if (Label.of(array) == Label.VECTOR) {
       index = Calls.call(Operation.ADD, BIGINT, index, Calls.integer(1));
     }
-    return Label.carryNames(
+    return Label.carryElements(
         array, Calls.call(Operation.ELEMENT, array.type().element(), array, index));
   }
 
@@ -62,7 +62,7 @@ final class ArrayFunctions {
       throw Errors.unsupported("an array of several dimensions");
     }
     Expression array = array(binder.bind(slice.array()), "a subscript");
-    return Label.carryNames(
+    return Label.carryElements(
         array,
         Calls.call(
             Operation.SLICE,
@@ -152,9 +152,8 @@ final class ArrayFunctions {
         Map.of("=", "<>", "<", ">=", "<=", ">", ">", "<=", ">=", "<").getOrDefault(symbol, "=");
     Operation comparison = Objects.requireNonNull(Comparisons.named(all ? opposite : symbol));
     Expression any =
-        binder
-            .sentTimes()
-            .widenAny(binder.convert(value, type), comparison, binder.convert(array, type.array()));
+        searches()
+            .any(binder.convert(value, type), comparison, binder.convert(array, type.array()));
     return all ? Operators.not(any) : any;
   }
 
@@ -168,10 +167,13 @@ final class ArrayFunctions {
   Expression compare(String symbol, List<Syntax> operands) {
     List<Expression> sides = binder.unify(operands, "operator " + symbol);
     array(sides.getFirst(), symbol);
-    return Calls.call(
-        symbol.equals("&&") ? Operation.OVERLAPS : Operation.CONTAINS,
-        BOOLEAN,
-        symbol.equals("<@") ? List.copyOf(sides.reversed()) : sides);
+    List<Expression> turned = symbol.equals("<@") ? sides.reversed() : sides;
+    Operation operation = symbol.equals("&&") ? Operation.OVERLAPS : Operation.CONTAINS;
+    return searches().compare(operation, turned.getFirst(), turned.getLast());
+  }
+
+  private SentArrays searches() {
+    return new SentArrays(binder.sentTimes());
   }
 
   /** Each side is an array or an element. */
@@ -185,7 +187,7 @@ final class ArrayFunctions {
             .toList();
     ValueType type = Types.common(arrays, "||");
     return Label.onIfAny(
-        Label.ofNames(List.of(left, right)),
+        Label.ofElements(List.of(left, right)),
         Calls.call(
             Operation.ARRAY_CAT,
             type,
@@ -218,12 +220,13 @@ final class ArrayFunctions {
         List<Expression> both = withElement(arguments, 1);
         yield concatenate(both.get(1), both.get(0));
       }
-      case "array_position" ->
-          Calls.call(Operation.ARRAY_POSITION, INTEGER, withElement(arguments, 0));
+      case "array_position" -> {
+        List<Expression> both = withElement(arguments, 0);
+        yield searches().position(both.get(0), both.get(1));
+      }
       case "array_remove" -> {
         List<Expression> both = withElement(arguments, 0);
-        yield Label.carryNames(
-            both.getFirst(), Calls.call(Operation.ARRAY_REMOVE, both.getFirst().type(), both));
+        yield Label.carryElements(both.getFirst(), searches().remove(both.get(0), both.get(1)));
       }
       case "array_to_string" ->
           join(

@@ -117,6 +117,16 @@ final class Calls {
     return convert(Expressions.failing(failure), type);
   }
 
+  static Expression between(String before, Expression text, String after) {
+    Expression start = call(Operation.CONCATENATE, ValueType.TEXT, Constant.of(before), text);
+    return call(Operation.CONCATENATE, ValueType.TEXT, start, Constant.of(after));
+  }
+
+  static Expression replaceAll(Expression text, Expression pattern, String by) {
+    return call(
+        Operation.REGEXP_REPLACE, ValueType.TEXT, text, pattern, Constant.of(by), Constant.of("g"));
+  }
+
   static Constant integer(long value) {
     return Constant.of(ValueType.BIGINT, value);
   }

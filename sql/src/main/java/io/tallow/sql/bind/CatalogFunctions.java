@@ -9,7 +9,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
-import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.sql.api.SqlLimits;
 import io.tallow.sql.parse.Parser;
@@ -23,7 +22,6 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Syntax;
 import io.tallow.sql.syntax.TypeName;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,11 +71,6 @@ final class CatalogFunctions {
       """
       a || CASE WHEN c < 4 OR c IS NULL THEN '' WHEN b = 1043 THEN '(' || c - 4 || ')'
         WHEN b = 1700 THEN '(' || (c - 4) / 65536 || ',' || (c - 4) % 65536 || ')' ELSE '' END
-      """;
-
-  private static final String JSON_TEXT =
-      """
-      '"' || replace(replace(replace(replace(replace(a::text, '\\', '\\\\'), '"', '\\"'), chr(10), '\\n'), chr(13), '\\r'), chr(9), '\\t') || '"'
       """;
 
   private final Arguments arguments;
@@ -144,7 +137,7 @@ final class CatalogFunctions {
               "CASE WHEN a THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END",
               arguments.expect(1, 1).get(0, BOOLEAN));
       case "pg_size_pretty" -> inSql(PRETTY_SIZE, arguments.expect(1, 1).get(0, ValueType.NUMERIC));
-      case "json_build_object" -> Label.JSON.on(jsonObject());
+      case "json_build_object" -> new Json(binder).object(arguments);
       case "set_config" -> setConfig();
       default -> null;
     };
@@ -218,33 +211,6 @@ final class CatalogFunctions {
           "changing a setting by set_config() anywhere but in the last columns of the outermost SELECT");
     }
     return always(Constant.of(value));
-  }
-
-  /** It gives text, since there is no type for JSON. */
-  private Expression jsonObject() {
-    if (arguments.count() % 2 != 0) {
-      throw Errors.invalid("json_build_object() takes pairs of a name and a value");
-    }
-    List<Expression> members = new ArrayList<>();
-    for (int i = 0; i < arguments.count(); i += 2) {
-      Expression value = shown(arguments.get(i + 1));
-      boolean bare =
-          value.type().isNumber()
-              || value.type() == BOOLEAN
-              || Label.of(arguments.get(i + 1)) == Label.JSON;
-      members.add(
-          inSql(
-              "a || ' : ' || coalesce(b, 'null')",
-              inSql(JSON_TEXT, shown(arguments.get(i))),
-              inSql(bare ? "a::text" : JSON_TEXT, value)));
-    }
-    return inSql(
-        "'{' || array_to_string(a, ', ') || '}'",
-        Calls.call(Operation.ARRAY, ValueType.TEXT_ARRAY, members));
-  }
-
-  private Expression shown(Expression value) {
-    return Label.of(value) == null ? value : binder.convert(value, TEXT);
   }
 
   /** Binds an expression in which the operands are called a, b and c. */

@@ -151,6 +151,8 @@ final class Functions {
     // Only some pairs of types have no operator of their own, and then the result is converted too.
     boolean converts =
         (sides.get(1).type() == NUMERIC || type == DOUBLE) && sides.get(0).type() != REAL;
-    return Calls.unless(equal, converts ? binder.convert(sides.get(0), type) : sides.get(0));
+    Expression value = converts ? binder.convert(sides.get(0), type) : sides.get(0);
+    Expression result = Calls.unless(equal, value);
+    return Label.of(value) == Label.JSON ? Label.JSON.on(result) : result;
   }
 }

@@ -25,7 +25,7 @@ enum Label {
   IDENTIFIERS,
   /** An array that is a row of the fields x and n. */
   PAIR,
-  /** A text that goes into other JSON as it is. */
+  /** A text that goes into other JSON as it is, or an array of such. */
   JSON;
 
   Expression on(Expression value) {
@@ -57,6 +57,17 @@ enum Label {
         .orElse(null);
   }
 
+  /** The label of an array that is made of these values. */
+  static @Nullable Label ofElements(List<Expression> values) {
+    return areJson(values) ? JSON : ofNames(values);
+  }
+
+  /** A literal beside JSON is JSON too, as in {@code coalesce(object, '{}')}. */
+  private static boolean areJson(List<Expression> values) {
+    return values.stream().anyMatch(each -> of(each) == JSON)
+        && values.stream().allMatch(each -> of(each) == JSON || Json.isLiteral(each));
+  }
+
   private static ValueType elementOf(Expression value) {
     return value.type().isArray() ? value.type().element() : value.type();
   }
@@ -66,8 +77,8 @@ enum Label {
   }
 
   /** For an array that is made of a value, or a value that is taken from an array. */
-  static Expression carryNames(Expression original, Expression replacement) {
-    return onIfAny(ofNames(original), replacement);
+  static Expression carryElements(Expression original, Expression replacement) {
+    return onIfAny(of(original) == JSON ? JSON : ofNames(original), replacement);
   }
 
   static Expression strip(Expression value) {
@@ -81,6 +92,9 @@ enum Label {
 
   /** Gives a value the label, if any, that all which it may stand for share. A NULL needs none. */
   static Expression carry(List<Expression> originals, Expression replacement) {
+    if (areJson(originals)) {
+      return JSON.on(replacement);
+    }
     List<Expression> telling =
         originals.stream()
             .filter(each -> !(each instanceof Expression.Constant constant) || constant.hasValue())

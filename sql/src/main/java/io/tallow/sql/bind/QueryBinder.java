@@ -38,7 +38,7 @@ public final class QueryBinder {
   private static Expression shown(Binder binder, Expression value) {
     boolean areNames =
         Label.of(value) == Label.IDENTIFIERS
-            || (value.type().isArray() && Label.ofNames(value) != null);
+            || (value.type().isArray() && Label.ofElements(List.of(value)) != null);
     return Label.of(value) == null
         ? value
         : binder.convert(value, areNames ? ValueType.TEXT_ARRAY : ValueType.TEXT);

@@ -28,7 +28,12 @@ final class SentSources {
   /** These move their first operand. */
   static final Set<Operation> SHIFTS =
       Set.of(
-          Operation.ADD, Operation.SHIFT, Operation.CAST, Operation.TO_LOCAL, Operation.FROM_LOCAL);
+          Operation.ADD,
+          Operation.SHIFT,
+          Operation.CAST,
+          Operation.TO_LOCAL,
+          Operation.FROM_LOCAL,
+          Operation.AT_ZONE);
 
   private static final Set<Operation> OF_ARRAYS =
       Set.of(
@@ -72,8 +77,12 @@ final class SentSources {
       case Node.Values values -> values.columns().forEach(ids::markSent);
       case Node.Compute compute -> compute.values().forEach(this::note);
       case Node.Expand expand -> {
-        if (expand.series().arguments().stream().allMatch(this::isSent)) {
+        Expression start = expand.series().start();
+        if (expand.series().arguments().stream().allMatch(this::isSent)
+            || (start.type().isTimestamp() && isSent(start))) {
           ids.markSent(expand.value());
+        } else if (!in(start).isEmpty()) {
+          ids.markSentAmongStored(expand.value(), unlisted(expand.value()));
         }
       }
       case Node.FillGaps fill ->
@@ -87,17 +96,19 @@ final class SentSources {
       }
       case Node.Grouped group -> {
         group.keys().forEach(this::note);
-        group.reductions().forEach((column, each) -> noteOverRows(column, each.inputs()));
+        group
+            .reductions()
+            .forEach(
+                (column, each) -> noteOverRows(column, each.inputs().stream().limit(1).toList()));
       }
       case Node.Window window ->
-          window.calls().forEach((column, call) -> noteOverRows(column, call.inputs()));
+          window.calls().forEach((column, call) -> noteOverRows(column, call.values()));
     }
   }
 
-  /** An aggregate gives its first input. The others only order the rows. */
-  private void noteOverRows(Column column, List<Expression> inputs) {
-    if (!inputs.isEmpty() && inputs.getFirst().type().element() == column.type().element()) {
-      note(column, inputs.getFirst());
+  private void noteOverRows(Column column, List<Expression> values) {
+    if (!values.isEmpty() && values.getFirst().type().element() == column.type().element()) {
+      note(column, values);
     }
   }
 
@@ -115,7 +126,7 @@ final class SentSources {
 
   /** The sent times that a value, or an element of it, may turn out to be. */
   Set<Sent> in(Expression value) {
-    if (!value.type().element().isTimestamp()) {
+    if (!value.type().element().isTimestamp() || value.equals(Constant.nullOf(value.type()))) {
       return Set.of();
     }
     if (isSent(value)) {
@@ -134,8 +145,20 @@ final class SentSources {
         List<Expression> moved = Expressions.concat(List.of(each.value()), rest);
         times.add(new Sent(new Expression.Call(operation, moved, type), each.rows()));
       }
+    } else if (SHIFTS.contains(operation)
+        && rest.stream().noneMatch(this::readsStoredTime)
+        && !in(operands.getFirst()).isEmpty()) {
+      return unlisted(value);
     }
-    return times.size() > MOST_SOURCES ? Set.of(new Sent(value, null)) : times;
+    return times.size() > MOST_SOURCES ? unlisted(value) : times;
+  }
+
+  private static Set<Sent> unlisted(Expression value) {
+    return Set.of(new Sent(value, null));
+  }
+
+  private boolean readsStoredTime(Expression value) {
+    return Expressions.reads(value, column -> column.type().isTimestamp() && !ids.isSent(column));
   }
 
   /** The largest part of a tree that gives a sent value, and can run by itself. */

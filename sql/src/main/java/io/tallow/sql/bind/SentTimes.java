@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * microsecond. For example, {@code time = '10:00:00.123456'} finds the row at .123456389.
  *
  * <p>A time counts as sent if no table contributes to it: a literal, a parameter, or a column of
- * VALUES or unnest. It stays so where it is chosen among stored times, as by coalesce or UNION. Two
- * stored times are compared exactly.
+ * VALUES or unnest. It stays so where it is chosen among stored times, as by coalesce or UNION, and
+ * where a stored interval or zone moves it. Two stored times are compared exactly.
  */
 final class SentTimes {
   /** The most times of one source that are told from the stored times in the same column. */
@@ -125,31 +125,31 @@ final class SentTimes {
             Operation.CASE, time.type(), Calls.join(Operation.OR, isSent), cut(time), time);
   }
 
-  /** Widens a comparison with ANY element of an array that is not known yet. */
-  Expression widenAny(Expression time, Operation comparison, Expression array) {
-    Expression exact = any(time, comparison, array);
-    if (!time.type().isTimestamp() || !mayBeFiner(time) || !applies()) {
-      return exact;
-    }
-    Expression isSent = isSent(array) ? Constant.TRUE : isSentIn(array, cut(time));
-    Expression widened =
-        switch (comparison) {
-          case EQUAL, LESS_OR_EQUAL ->
-              Expressions.test(Operation.OR, exact, any(cut(time), Operation.EQUAL, array));
-          case NOT_EQUAL, GREATER ->
-              any(
-                  time,
-                  comparison,
-                  Calls.call(Operation.ARRAY_REMOVE, array.type(), array, cut(time)));
-          default -> exact;
-        };
-    return isSent.equals(Constant.FALSE)
-        ? exact
-        : Expressions.test(Operation.CASE, isSent, widened, exact);
+  /** Whether a value may hold sent times that stand for another's. Both may be arrays. */
+  boolean mayStandFor(Expression sent, Expression stored) {
+    return stored.type().element().isTimestamp()
+        && mayBeFiner(stored)
+        && applies()
+        && (isSent(sent)
+            || !isSentIn(sent, Constant.nullOf(sent.type().element())).equals(Constant.FALSE));
   }
 
-  private static Expression any(Expression value, Operation comparison, Expression array) {
-    return Calls.test(Operation.ANY, value, array, Constant.of(comparison.name()));
+  /** A test of whether a stored time's microsecond is a sent time, if the array has it. */
+  Expression isSentFor(Expression stored, Expression array) {
+    if (!mayStandFor(array, stored)) {
+      return Constant.FALSE;
+    }
+    return isSent(array) ? Constant.TRUE : isSentIn(array, cut(stored));
+  }
+
+  /** A test of whether a time stands for all of an array's times within its microsecond. */
+  Expression standsForAll(Expression time, Expression array) {
+    if (!mayStandFor(time, array)) {
+      return Constant.FALSE;
+    }
+    return isSent(time)
+        ? Calls.test(Operation.EQUAL, time, Calls.bucket(time, MICROSECOND, 0))
+        : isSentIn(time, time);
   }
 
   /** Takes what {@link Comparisons} has built, and widens each sent time to its microsecond. */
@@ -160,11 +160,13 @@ final class SentTimes {
     if (call.operation() == Operation.OR) {
       return call.mapChildren(this::widen);
     }
-    if (!call.argument(0).type().isTimestamp()) {
+    if (!call.argument(0).type().element().isTimestamp()) {
       return exact;
     }
     if (call.operation() == Operation.IN) {
-      return mayBeFiner(call.argument(0)) && applies() ? widenList(call) : exact;
+      return !call.argument(0).type().isArray() && mayBeFiner(call.argument(0)) && applies()
+          ? widenList(call)
+          : exact;
     }
     if (call.operation() == Operation.NOT_EQUAL) {
       Expression equal = Expressions.test(Operation.EQUAL, call.argument(0), call.argument(1));
@@ -174,6 +176,11 @@ final class SentTimes {
     Comparison comparison = Comparison.of(call);
     if (comparison == null) {
       return exact;
+    }
+    if (comparison.left().type().isArray()) {
+      return comparison.isEquality()
+          ? new SentArrays(this).compare(Operation.EQUAL, comparison.left(), comparison.right())
+          : exact;
     }
     if (!isSent(comparison.left()) && !isSent(comparison.right())) {
       return applies() ? widenChoices(comparison) : exact;
@@ -259,15 +266,13 @@ final class SentTimes {
     if (isSent(time)) {
       return endIf(Expressions.test(Operation.EQUAL, time, cut(time)), time);
     }
-    if (time instanceof Expression.Column || Calls.operand(time, Operation.ELEMENT, 0) != null) {
-      Expression isSent = isSentIn(time, time);
-      return isSent.equals(Constant.FALSE) ? time : endIf(isSent, time);
+    if (time instanceof Expression.Call call
+        && (CHOICES.contains(call.operation())
+            || (SHIFTS.contains(call.operation()) && !isSent(call.argument(0))))) {
+      return time.mapChildren(this::endOf);
     }
-    return time instanceof Expression.Call call
-            && (CHOICES.contains(call.operation())
-                || (SHIFTS.contains(call.operation()) && !isSent(call.argument(0))))
-        ? time.mapChildren(this::endOf)
-        : time;
+    Expression isSent = isSentIn(time, time);
+    return isSent.equals(Constant.FALSE) ? time : endIf(isSent, time);
   }
 
   private static Expression endIf(Expression isWhole, Expression time) {
@@ -313,7 +318,7 @@ final class SentTimes {
     return time.hasValue() && time.asLong() % MICROSECOND == 0;
   }
 
-  private static Expression cut(Expression time) {
+  static Expression cut(Expression time) {
     return new Expression.Bucket(time, MICROSECOND, 0);
   }
 }

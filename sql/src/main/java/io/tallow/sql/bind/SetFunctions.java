@@ -119,7 +119,7 @@ final class SetFunctions {
               fromZero ? Syntax.Operator.of("-", index, ONE) : index, TypeName.of("int4"));
       values.add(
           elements
-              ? Label.carryNames(
+              ? Label.carryElements(
                   given,
                   binder.bind(
                       new Syntax.Subscript(new Syntax.Bound(Label.strip(given)), subscript)))

@@ -273,7 +273,7 @@ final class TimeFunctions {
   }
 
   private Expression fill(Plan.Fill fill, Expression value) {
-    return Label.carryNames(value, binder.grouping().filled(fill, value));
+    return Label.carryElements(value, binder.grouping().filled(fill, value));
   }
 
   private Expression extract(boolean datesHaveTimes) {

@@ -87,9 +87,9 @@ final class Windows {
           case NTILE -> ValueType.INTEGER;
           default -> arguments.getFirst().type();
         };
-    Column result =
-        add(sorting, new WindowCall(kind, arguments, written.ignoreNulls(), null, frame), type);
-    return kind.picksAValue() ? Label.carry(arguments.getFirst(), result) : result;
+    var bound = new WindowCall(kind, arguments, written.ignoreNulls(), null, frame);
+    Column result = add(sorting, bound, type);
+    return kind.picksAValue() ? Label.carry(bound.values(), result) : result;
   }
 
   /** They come first: they may hold aggregates of the query itself, or give parameters types. */

@@ -6,7 +6,6 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan.RowOrder;
-import io.tallow.model.scan.WindowFunction.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -234,8 +233,7 @@ final class RepeatedRange {
   }
 
   private static boolean readsOnlyNeighbours(Node.Window window) {
-    return window.calls().values().stream()
-        .allMatch(call -> call.kind() == Kind.LAG || call.kind() == Kind.LEAD);
+    return window.calls().values().stream().allMatch(WindowCall::readsNeighbour);
   }
 
   private static List<Grouping> over(Map<Column, Expression> values, List<Grouping> groupings) {

@@ -229,7 +229,9 @@ final class TimeMatch {
     if (edge == null || time == null) {
       return false;
     }
-    return join.kind() == Node.Kind.NEAREST || Nodes.any(join.right(), this::picksNearest)
+    boolean isAsOf =
+        join.kind() == Node.Kind.NEAREST || Nodes.any(join.right(), this::picksNearest);
+    return isAsOf
         ? Nodes.any(join.right(), step -> WeighedRange.isStored(step, time))
         : ofTime.stream().anyMatch(form -> !edge.isEquality() && form.isBelow() != edge.isBelow());
   }

@@ -613,7 +613,9 @@ final class WeighedRange {
     } else if (tests.dependsOnTime(test) && isTolerance(test)) {
       hidesRows = true;
       keys.add(test);
-    } else if (depth == Depth.OPEN && readings.keySet().iterator().next() instanceof Column time && isJoinedEdge(test, time, tests)) {
+    } else if (depth == Depth.OPEN
+        && readings.keySet().iterator().next() instanceof Column time
+        && isJoinedEdge(test, time, tests)) {
       if (!TimeShapes.isEdge(test, time::equals, false)) {
         joinedEnds.put(test, time);
       }
@@ -634,15 +636,16 @@ final class WeighedRange {
     }
   }
 
-  /** Whether a joined row starts or ends the series, as in {@code until IS NULL OR time < until}. */
+  /**
+   * Whether a joined row starts or ends the series, as in {@code until IS NULL OR time < until}.
+   */
   private boolean isJoinedEdge(Expression test, Column time, TimeTests tests) {
     return tests.dependsOnTime(test)
-            && Expressions.reads(test, this::isOfJoinedRow)
-            && !Expressions.reads(
-                test,
-                each -> !each.equals(time) && (tests.readsTime(each) || isLookedUpByTime(each)))
-            && (TimeShapes.isEdge(test, time::equals, true)
-                || TimeShapes.isEdge(test, time::equals, false));
+        && Expressions.reads(test, this::isOfJoinedRow)
+        && !Expressions.reads(
+            test, each -> !each.equals(time) && (tests.readsTime(each) || isLookedUpByTime(each)))
+        && (TimeShapes.isEdge(test, time::equals, true)
+            || TimeShapes.isEdge(test, time::equals, false));
   }
 
   /** The columns of a test that a join makes equal to a bucket of the time, with those buckets. */

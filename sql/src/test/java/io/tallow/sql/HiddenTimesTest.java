@@ -106,6 +106,7 @@ class HiddenTimesTest {
           r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= EIGHT AND p.time < TEN
           p.power @ fleet r ASOF JOIN (SELECT * FROM fleet WHERE time < EIGHT) p ON p.time <= r.time
           p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time <= now()
+          price @ fleet r JOIN (SELECT date_trunc('hour', time) AS h, avg(power) AS price FROM fleet WHERE time <= now() GROUP BY 1) p ON h = date_trunc('hour', r.time)
           p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time > '2024-01-01'
           p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND TEN
           p.power @ fleet r JOIN (SELECT * FROM fleet WHERE time <= now()) p ON p.time = time_bucket('1 hour', r.time)

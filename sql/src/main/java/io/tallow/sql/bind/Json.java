@@ -43,9 +43,12 @@ record Json(Binder binder) {
     if (arguments.count() % 2 != 0) {
       throw Errors.invalid("json_build_object() takes pairs of a name and a value");
     }
+    Expression noName =
+        Calls.failing(Errors.invalid("null value not allowed for object key"), TEXT);
     List<Expression> members = new ArrayList<>();
     for (int i = 0; i < arguments.count(); i += 2) {
-      Expression name = Calls.between("", quoted(arguments.get(i)), " : ");
+      Expression name =
+          Calls.between("", Expressions.orElse(quoted(arguments.get(i)), noName), " : ");
       Expression value = Expressions.orElse(of(arguments.get(i + 1)), NULL);
       members.add(Calls.call(Operation.CONCATENATE, TEXT, name, value));
     }

@@ -152,7 +152,9 @@ final class HiddenTimes {
       noteIfRepeat(condition, depth);
       if (!repeated.contains(condition)
           && (own.dependsOnTime(condition) || ofPartners.dependsOnTime(condition))) {
-        check(spellingsOf(condition, true, matches), depth, Effect.NEEDS_PARTNER);
+        // Elsewhere a linked time gives a bound of the range, or is refused.
+        List<TimeMatch> all = depth == Depth.GROUPED ? Expressions.concat(links, matches) : matches;
+        check(spellingsOf(condition, true, all), depth, Effect.NEEDS_PARTNER);
       }
     });
   }

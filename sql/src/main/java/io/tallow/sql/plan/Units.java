@@ -36,9 +36,10 @@ final class Units {
 
   private static boolean isFactor(Expression value) {
     Expression cast = Expressions.operandOf(Operation.CAST, value);
-    return cast != null && (cast.type().isInteger() || value.type() == ValueType.DOUBLE)
-        ? isFactor(cast)
-        : Expressions.results(value).stream().allMatch(Units::isPositive);
+    if (cast != null && (cast.type().isInteger() || value.type() == ValueType.DOUBLE)) {
+      return isFactor(cast);
+    }
+    return Expressions.results(value).stream().allMatch(Units::isPositive);
   }
 
   private static boolean isPositive(Expression value) {

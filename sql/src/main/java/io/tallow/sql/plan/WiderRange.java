@@ -98,6 +98,8 @@ record WiderRange(
       times.add(furthest);
     }
     long margin = (Math.min(range.steps(), WIDEST_MARGIN / range.step()) + 2) * range.step();
+    // Near the ends of time there is no room for a margin.
+    margin = Math.abs((double) written.asLong()) + 2.0 * (double) margin < 0x1p63 ? margin : 0;
     Expression time =
         Expressions.later(
             new Expression.Call(isEnd ? Operation.GREATEST : Operation.LEAST, times, TIME),

@@ -20,6 +20,8 @@ One was not caught: children that replay all of their parent's rows give right a
 In both blackouts the election took about 1.7 s longer, since it needs the slowest of three voters. The absent host's regions then waited 2.6 s more, in case their node was only late.
 That wait was 3 s after the last node's return. Real hosts boot tens of seconds apart, so it seldom helped, and it is now 1 s.
 
+On 0.5.1, one run of the full scenario passed at a load average of 50 to 140: all served 7.1 s after a plain blackout, and 8.1 s with a second failure.
+
 ## A check that could pass for nothing
 
 One run of `tallow check repair` reported a repair 20 s before it was due. It had counted a copy that was made for another reason. The count now begins just before the repair is due.

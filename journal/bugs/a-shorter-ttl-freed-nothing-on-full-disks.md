@@ -6,6 +6,8 @@
 
 **Fix.** A manifest that only drops expired objects says so, and is taken down to 1 MB. A later test found that a table with a materialized view must first seal its buckets. That manifest now goes as deep, and ahead of the region's other upkeep.
 
-**What remains.** An object that also has live rows must be written again, which needs room.
+If another program had taken that last megabyte too, nothing was ever freed. Such a manifest now has the disk node's `spare-room` deleted. A program that goes on writing can take that room from overdue log entries, which are then withdrawn.
 
-**Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject`.
+**What remains.** An object that also has live rows must be written again, which needs room. So do the buckets that a view has yet to store. They can be as large as the rows, so they may not take the room that is kept for a failover.
+
+**Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject` and `ExpiryWithoutRoomTest`, whose case of a view that is behind is expected to fail.

@@ -21,10 +21,15 @@ class ManyGroupsTest {
   private static final int OBJECT_BYTES = 256 << 10;
   private static final long STEP_BYTES = 100_000;
   private static final ScanPlan PLAN =
-      Turbines.plan(new ScanPlan.Groups(List.of(FARM), List.of(Turbines.aggregate(Aggregate.Function.SUM, POWER)), 1_000_000));
+      Turbines.plan(
+          new ScanPlan.Groups(
+              List.of(FARM),
+              List.of(Turbines.aggregate(Aggregate.Function.SUM, POWER)),
+              1_000_000));
 
   private final Deque<Runnable> tasks = new ArrayDeque<>();
-  private final TestRegion stored = new TestRegion(this::execute, OBJECT_BYTES, this::hurriedClock, limits(64 << 20));
+  private final TestRegion stored =
+      new TestRegion(this::execute, OBJECT_BYTES, this::hurriedClock, limits(64 << 20));
   private boolean isScanning;
   private long nanos;
 
@@ -36,7 +41,11 @@ class ManyGroupsTest {
     var random = new SplittableRandom(1);
     for (int farm = 0; farm < 10_000; farm++) {
       String name = "farm" + farm;
-      stored.apply(Turbines.batch(LongStream.range(0, 50).mapToObj(time -> new Object[] {time, name, "t", random.nextDouble()}).toList()));
+      stored.apply(
+          Turbines.batch(
+              LongStream.range(0, 50)
+                  .mapToObj(time -> new Object[] {time, name, "t", random.nextDouble()})
+                  .toList()));
     }
     stored.flush(SCHEMA, 0);
     long enough =

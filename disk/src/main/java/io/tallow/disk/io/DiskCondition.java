@@ -136,7 +136,7 @@ public final class DiskCondition {
     return free;
   }
 
-  /** Frees the room that overdue entries have claimed. It blocks. */
+  /** Frees the reserved file if its room has been claimed. It blocks. */
   public void makeClaimedRoom() throws IOException {
     if (needsReservedFile()) {
       reservedFile.release();
@@ -183,9 +183,20 @@ public final class DiskCondition {
     claim(bytes, Math.min(reserveBytes / 4, deepest + 128L * bytes));
   }
 
-  /** A manifest that drops expired objects gives back more than it takes, so it goes deepest. */
+  /**
+   * A manifest that drops expired objects gives back more than it takes, so it goes deepest. If
+   * another program has left no room at all, it has the reserved file freed.
+   */
   public synchronized void claimRoomToFreeMore(int bytes) {
-    claim(bytes, reserveBytes / 256 + bytes);
+    long floor = reserveBytes / 256 + bytes;
+    if (freeBytes < floor
+        && !unmeasurable
+        && claimedFromReservedFile == 0
+        && floor <= reservedFileBytes) {
+      claimedFromReservedFile = bytes;
+    } else {
+      claim(bytes, floor);
+    }
   }
 
   /** Whether writes could take these bytes, and as much as the reserve, before it is full. */

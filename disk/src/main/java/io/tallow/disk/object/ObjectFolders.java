@@ -99,8 +99,14 @@ public final class ObjectFolders {
             () ->
                 folder.intact.contains(name)
                     ? change(() -> files.writeUnlessPresent(regionId, name, bytes), () -> {})
-                    : change(() -> files.write(regionId, name, bytes), () -> add(folder, name)))
+                    : change(() -> write(regionId, name, bytes), () -> add(folder, name)))
         .whenComplete((_, _) -> queuedBytes -= bytes.length);
+  }
+
+  /** Blocks. */
+  private void write(long regionId, ObjectName name, byte[] bytes) throws IOException {
+    condition.makeClaimedRoom();
+    files.write(regionId, name, bytes);
   }
 
   public boolean hasRoomToSpare(long bytes) {

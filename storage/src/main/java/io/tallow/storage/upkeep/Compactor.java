@@ -33,6 +33,7 @@ final class Compactor {
   private static final int LOOKS_AT_ONCE = 32;
 
   private static final Duration PAUSE = Duration.ofMillis(10);
+  private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** About the most processor time that a byte of output takes. The rest of the time is waiting. */
   private static final long NANOS_PER_BYTE = 200;
@@ -42,13 +43,24 @@ final class Compactor {
   private final BooleanSupplier mayStart;
   private final Function<Region, Rewriter> rewriters;
   private final Map<Region, Look> looks = new HashMap<>();
+  private final Map<Region, Long> retentionChangedAt = new HashMap<>();
   private final NavigableSet<Look> soonestFirst =
       new TreeSet<>(Comparator.comparingLong(Look::due).thenComparingLong(Look::number));
   private final Set<Long> databasesInSlowSteps = new HashSet<>();
   private long lookCount;
   private boolean isRunning;
 
-  private record Look(Region region, long due, long restNanos, long number, List<Rollup> views) {}
+  private record Look(Region region, long due, long restNanos, long number, Retention retention) {}
+
+  /** What a user sets to say how long a region's rows and buckets are kept. */
+  private record Retention(long ttlNanos, long undropWindowNanos, List<Rollup> views) {
+    static Retention of(Region region) {
+      return new Retention(
+          region.schema().ttlNanos(),
+          region.spec().undropWindowNanos(),
+          region.schema().allRollups());
+    }
+  }
 
   Compactor(Services services, BooleanSupplier mayStart, Function<Region, Rewriter> rewriters) {
     this.services = services;
@@ -60,28 +72,43 @@ final class Compactor {
   /** Has a region looked at soon. Returns true if it was not known yet. */
   boolean wake(Region region) {
     Look planned = looks.get(region);
-    if (region.store().hasOtherRollups(region.schema())
-        || (planned != null && !planned.views.equals(region.schema().allRollups()))) {
+    if (planned != null && !planned.retention.equals(Retention.of(region))) {
+      retentionChangedAt.put(region, services.loop().nanoTime());
       plan(region, 0);
-    } else if (planned == null || planned.restNanos > shortestRest()) {
-      plan(region, shortestRest());
+    } else if (region.store().hasOtherRollups(region.schema())) {
+      plan(region, 0);
+    } else if (planned == null || planned.restNanos > shortestRest(region)) {
+      plan(region, shortestRest(region));
     }
     return planned == null;
   }
 
   void forget(Region region) {
+    cancelLook(region);
+    retentionChangedAt.remove(region);
+  }
+
+  private void cancelLook(Region region) {
     Look planned = looks.remove(region);
     if (planned != null) {
       soonestFirst.remove(planned);
     }
   }
 
-  private long shortestRest() {
-    return services.config().flushAge().toNanos() / FLUSH_AGES_PER_LOOK;
+  /**
+   * Rests start short after a change of retention, since an operator may be waiting for room. One
+   * look would come too early: the leader must first confirm that no backup needs the rows.
+   */
+  private long shortestRest(Region region) {
+    long usual = services.config().flushAge().toNanos() / FLUSH_AGES_PER_LOOK;
+    Long changedAt = retentionChangedAt.get(region);
+    return changedAt == null
+        ? usual
+        : Math.min(usual, FIRST_REST_NANOS + (services.loop().nanoTime() - changedAt) / 2);
   }
 
   private void plan(Region region, long restNanos) {
-    forget(region);
+    cancelLook(region);
     if (region.state() == RegionState.SERVING) {
       long rest = (long) (restNanos * Housekeeper.jitter(services.loop()));
       Look look =
@@ -90,7 +117,7 @@ final class Compactor {
               services.loop().nanoTime() + rest,
               restNanos,
               lookCount++,
-              region.schema().allRollups());
+              Retention.of(region));
       looks.put(region, look);
       soonestFirst.add(look);
     }
@@ -116,12 +143,12 @@ final class Compactor {
     Rewriter rewriter = rewriters.apply(region);
     long database = region.schema().databaseId();
     if (region.state() != RegionState.SERVING || rewriter.isBusy()) {
-      plan(region, shortestRest());
+      plan(region, shortestRest(region));
       return;
     }
     long ttl = region.schema().ttlNanos();
     long longest = Math.min(LONGEST_REST_NANOS, ttl == 0 ? Long.MAX_VALUE : ttl / LOOKS_PER_TTL);
-    plan(region, Math.max(shortestRest(), Math.min(2 * look.restNanos, longest)));
+    plan(region, Math.max(shortestRest(region), Math.min(2 * look.restNanos, longest)));
     region.folder().collectGarbage(region.store().liveObjects());
     long began = services.loop().nanoTime();
     long bytesBefore = region.folder().writtenBytes();
@@ -139,7 +166,7 @@ final class Compactor {
       isRunning = true;
       compaction.thenAccept(committed -> {
         // One merge often makes the next one due.
-        plan(region, committed ? 0 : shortestRest());
+        plan(region, committed ? 0 : shortestRest(region));
         if (withViews) {
           awaitBuckets(region, database);
         }

@@ -23,6 +23,7 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   private final Memtable laterWrites;
   private final Consumer<RecordingSnapshot> whenClosed;
   private final List<LaterReaders.Reader> readers = new ArrayList<>();
+  private final List<Correction> missed = new ArrayList<>();
   private int users = 1;
 
   RecordingSnapshot(
@@ -74,6 +75,11 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
     }
   }
 
+  @Override
+  public void noteMissed(Correction correction) {
+    missed.add(correction);
+  }
+
   /** A lack of memory ends the snapshot, and never fails a write. */
   private boolean charge(long bytes) {
     if (account.held() + bytes > account.largest() / SHARE_OF_MEMORY) {
@@ -94,7 +100,7 @@ final class RecordingSnapshot implements RegionStore.KeptSnapshot {
   }
 
   LaterReaders laterReaders() {
-    return new LaterReaders(List.copyOf(readers));
+    return new LaterReaders(List.copyOf(readers), List.copyOf(missed));
   }
 
   @Override

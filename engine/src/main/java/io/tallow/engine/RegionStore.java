@@ -41,6 +41,9 @@ public interface RegionStore {
      */
     void noteReader(Correction reader, boolean changedRows, long heapBytes);
 
+    /** Notes a correction that these rows lack, though they have writes that came after it. */
+    void noteMissed(Correction correction);
+
     @Override
     void close();
   }

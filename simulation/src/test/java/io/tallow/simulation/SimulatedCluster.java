@@ -1,5 +1,6 @@
 package io.tallow.simulation;
 
+import java.util.function.Predicate;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
@@ -90,6 +91,8 @@ final class SimulatedCluster {
 
   private BiPredicate<Machine, Request<?>> droppedCalls = (_, _) -> false;
   private CompletableFuture<Void> releaseOfCalls = new CompletableFuture<>();
+  private Predicate<Request<?>> heldRequests = _ -> false;
+  private CompletableFuture<Void> releaseOfRequests = new CompletableFuture<>();
 
   private record Node(String name, Role role, String host) {}
 
@@ -263,6 +266,13 @@ final class SimulatedCluster {
     return releaseOfCalls;
   }
 
+  /** Holds requests on their way to storage nodes until the returned future is completed. */
+  CompletableFuture<Void> holdStorageRequests(Predicate<Request<?>> isHeld) {
+    heldRequests = isHeld;
+    releaseOfRequests = new CompletableFuture<>();
+    return releaseOfRequests;
+  }
+
   ClusterState committedState() {
     return mirror.committed().cluster();
   }
@@ -356,7 +366,7 @@ final class SimulatedCluster {
         node.role() != Role.STORAGE
             ? environment.network()
             : new DistortingNetwork(
-                environment.network(),
+ new HoldingNetwork(environment.network(), request -> heldRequests.test(request), () -> loop.adopt(releaseOfRequests)),
                 reply -> distortion.apply(reply),
                 object -> storedObjects.apply(object),
                 request -> droppedCalls.test(machine, request),

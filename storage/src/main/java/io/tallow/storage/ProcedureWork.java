@@ -59,8 +59,7 @@ final class ProcedureWork {
           report.snapshot() == null
               ? CompletableFuture.completedFuture(load(report.onlyHeld()))
               : snapshots
-                  .follow(report.snapshot())
-                  .thenApply(followed -> new RegionRequest.Load(List.of(), null, followed));
+                  .follow(report.snapshot());
       case RegionRequest.ReportRollups report ->
           CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
@@ -106,7 +105,7 @@ final class ProcedureWork {
     return new RegionRequest.Load(
         named.stream().map(Region::load).toList(),
         onlyHeld ? named.stream().map(this::asHeld).toList() : null,
-        false);
+        null);
   }
 
   private RegionRequest.HeldRegion asHeld(Region region) {

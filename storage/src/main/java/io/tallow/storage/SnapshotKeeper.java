@@ -1,5 +1,7 @@
 package io.tallow.storage;
 
+import io.tallow.storage.region.SpreadCorrections;
+import io.tallow.wire.RegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.memory.MemoryBudget;
@@ -32,9 +34,13 @@ final class SnapshotKeeper {
     this.regions = regions;
   }
 
-  /** Gives whether it could follow the order. */
-  CompletableFuture<Boolean> follow(SnapshotOrder order) {
+  CompletableFuture<RegionRequest.Load> follow(SnapshotOrder order) {
     Share share = shares.computeIfAbsent(order.id(), _ -> new Share(order));
+    return canFollow(order, share)
+        .thenApply(could -> new RegionRequest.Load(List.of(), null, could ? share.report() : null));
+  }
+
+  private CompletableFuture<Boolean> canFollow(SnapshotOrder order, Share share) {
     return switch (order.action()) {
       case PAUSE -> completedFuture(share.pause());
       // A write that has failed for its client must not count as a later one (S9).
@@ -60,6 +66,7 @@ final class SnapshotKeeper {
     private final MemoryBudget.Reservation account;
     private final CompletableFuture<Done> resumed = new CompletableFuture<>();
     private final List<Runnable> drops = new ArrayList<>();
+    private final List<SpreadCorrections> corrections = new ArrayList<>();
     private boolean hasPaused;
 
     Share(SnapshotOrder order) {
@@ -103,10 +110,17 @@ final class SnapshotKeeper {
                 region
                     .snapshots()
                     .take(order.id(), account, region.schema().id() == order.correctedTableId())));
+        ready.forEach(region -> corrections.add(SpreadCorrections.of(region)));
         dropOnceStopped();
       }
       resumed.complete(Done.DONE);
       return !drops.isEmpty();
+    }
+
+    RegionRequest.FollowedOrder report() {
+      return new RegionRequest.FollowedOrder(
+          corrections.stream().map(SpreadCorrections::staged).filter(id -> id != 0).distinct().toList(),
+          corrections.stream().map(each -> each.settled().latest()).distinct().toList());
     }
 
     /** The engine stops the account if writes need the memory that the snapshot holds. */
@@ -121,6 +135,7 @@ final class SnapshotKeeper {
     void drop() {
       drops.forEach(Runnable::run);
       drops.clear();
+      corrections.clear();
       account.close();
       resumed.complete(Done.DONE);
     }

@@ -3,17 +3,17 @@ package io.tallow.wire;
 import io.tallow.model.version.Since;
 
 /**
- * How far a table's corrections of several regions have got. Regions put such a correction into
- * effect one by one, and a statement that changes rows must not read it half done (S20).
+ * How far a table's corrections have got. Regions put a correction into effect one by one, and a
+ * statement that changes rows must not read it half done (S20).
  *
- * @param latest the id of the latest, or 0
- * @param latestMove that of the latest which has both deleted and added rows
+ * @param latest the id of the latest that reached several regions, or 0
+ * @param latestOfAll the same, counting those of one region too
  */
 @Since(5)
-public record CorrectionCut(long latest, long latestMove) {
+public record CorrectionCut(long latest, long latestOfAll) {
   public static final CorrectionCut NONE = new CorrectionCut(0, 0);
 
   public boolean isBeyond(CorrectionCut other) {
-    return latest > other.latest || latestMove > other.latestMove;
+    return latest > other.latest || latestOfAll > other.latestOfAll;
   }
 }

@@ -35,11 +35,15 @@ public sealed interface RegionRequest<R> extends StorageRequest.ForProcedure<R> 
   record Load(
       List<RegionLoad> regions,
       @Since(value = 5, hint = true) @Nullable List<HeldRegion> held,
-      @Since(value = 5, hint = true) boolean followedOrder) {
+      @Since(value = 5, hint = true) @Nullable FollowedOrder followedOrder) {
     public Load(List<RegionLoad> regions) {
-      this(regions, null, false);
+      this(regions, null, null);
     }
   }
+
+  /** The ids of the corrections that a snapshot's regions have staged, and have last settled. */
+  @Since(5)
+  record FollowedOrder(List<Long> staged, List<Long> settled) {}
 
   /** What would make a held region refuse its block's rows (S19). */
   record HeldRegion(long regionId, long sealedBefore, boolean lacksRoom) {}

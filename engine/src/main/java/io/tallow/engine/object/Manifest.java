@@ -347,6 +347,7 @@ public final class Manifest {
         sections
             .with(Section.EXPIRY_TIME, new byte[0])
             .with(Section.FLUSH_MARK, new byte[0])
+            .with(Section.SETTLED, new byte[0])
             .with(Section.CORRECTIONS, corrections.encode())
             .with(Section.ROLLUPS, StoredRollup.encode(rollups));
     int version =
@@ -368,6 +369,7 @@ public final class Manifest {
     if (version >= VERSION_WITH_SECTIONS) {
       all.writeTo(sink);
     }
+    SettledMark.write(sections.get(Section.SETTLED), sink);
     byte[] mark = sections.get(Section.FLUSH_MARK);
     sink.put(mark, 0, mark.length);
     return Frames.close(sink);
@@ -389,8 +391,10 @@ public final class Manifest {
 
   public static Manifest decode(
       ObjectName name, byte[] bytes, RegionObjects folder, PageCache cache) {
+    byte[] flushMark = FlushMark.sectionIn(bytes);
     return decodeUpToMark(name, bytes, folder, cache)
-        .withSection(Section.FLUSH_MARK, FlushMark.sectionIn(bytes));
+        .withSection(Section.FLUSH_MARK, flushMark)
+.withSection(Section.SETTLED, SettledMark.sectionIn(bytes, flushMark.length));
   }
 
   private static Manifest decodeUpToMark(

@@ -26,7 +26,10 @@ public enum Section {
   EXPIRY_TIME(4),
 
   /** A {@link FlushMark}. It has no tag either, so a manifest of any version may have one. */
-  FLUSH_MARK(5);
+  FLUSH_MARK(5),
+
+  /** A table's id, and those of two corrections that have taken effect. See {@link SettledMark}. */
+  SETTLED(6);
 
   final int tag;
 

@@ -56,8 +56,18 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   }
 
   @Override
+  public void expectSeveralScans() {
+    statement.readPoints().beginReading(true);
+  }
+
+  @Override
+  public boolean hasNeededPages() {
+    return statement.readPoints().hasNeededPages();
+  }
+
+  @Override
   public CompletableFuture<Optional<RowChanges.Snapshot>> snapshot(
-      TableSchema corrected, List<TableSchema> read) {
+      @Nullable TableSchema corrected, List<TableSchema> read) {
     return TableSnapshot.take(router, statement, corrected, read);
   }
 

@@ -15,38 +15,62 @@ import java.util.Map;
  * every region can tell whether it has yet to settle it. A region that has settled a later one
  * refuses, and the scan begins again with that. So all its regions show the same corrections.
  *
- * <p>The next page may show later ones. But a row that moves between two pages could be in neither,
- * so the attempt then fails.
+ * <p>That suffices for one scan. An attempt with several reads a {@link TableSnapshot}. If it has none,
+ * it fails when a region shows a correction that its first scan had not heard of.
  */
 final class ReadPoints {
   private static final class OfTable {
     long snapshot;
+    boolean hasSnapshot;
     CorrectionCut cut = CorrectionCut.NONE;
     boolean wasRead;
   }
 
   private final Map<Long, OfTable> byTable = new HashMap<>();
+  private boolean expectsSeveralScans;
+  private boolean hasNeededPages;
 
   private OfTable of(TableSchema table) {
     return byTable.computeIfAbsent(table.id(), _ -> new OfTable());
   }
 
-  /** Keeps what earlier attempts have heard, so that no move fails more than one of them. */
-  void beginAttempt() {
+  /** Keeps what earlier readings have heard, so that no correction fails more than one of them. */
+  void beginReading(boolean hasSeveralScans) {
+    expectsSeveralScans = hasSeveralScans;
     for (OfTable known : byTable.values()) {
       known.wasRead = false;
-      known.cut = new CorrectionCut(known.cut.latest(), known.cut.latest());
+      known.hasSnapshot = false;
     }
   }
 
-  /** Takes 0 for the present rows. */
-  void readSnapshot(TableSchema table, long id) {
-    of(table).snapshot = id;
+  void setRead(TableSchema table, long snapshot, boolean isRead) {
+    OfTable known = of(table);
+    known.hasSnapshot |= isRead;
+    if (isRead || known.snapshot == snapshot) {
+      known.snapshot = isRead ? snapshot : 0;
+    }
   }
 
-  ReadPoint forScanOf(TableSchema table, int regions) {
+  private boolean mustStandStill(OfTable known) {
+    return expectsSeveralScans && !known.hasSnapshot;
+  }
+
+  ReadPoint forScanOf(TableSchema table, int regions, boolean isLaterPage) {
+    if (isLaterPage && !expectsSeveralScans && !hasNeededPages) {
+      hasNeededPages = true;
+      throw new TallowException(ErrorCode.SERIALIZATION_FAILURE, "the statement needs a snapshot");
+    }
     OfTable known = of(table);
-    return new ReadPoint(known.snapshot, regions > 1 || known.wasRead ? known.cut : null);
+    if (mustStandStill(known)) {
+      return new ReadPoint(0, known.cut);
+    }
+    return known.snapshot != 0 || regions == 1
+        ? new ReadPoint(known.snapshot, null)
+        : new ReadPoint(0, new CorrectionCut(known.cut.latest(), Long.MAX_VALUE));
+  }
+
+  boolean hasNeededPages() {
+    return hasNeededPages;
   }
 
   void noteRead(TableSchema table) {
@@ -55,11 +79,13 @@ final class ReadPoints {
 
   void advance(TableSchema table, CorrectionCut later) {
     OfTable known = of(table);
-    long latest = Math.max(known.cut.latest(), later.latest());
-    known.cut = new CorrectionCut(latest, known.wasRead ? known.cut.latestMove() : latest);
-    if (later.isBeyond(known.cut)) {
+    known.cut =
+        new CorrectionCut(
+            Math.max(known.cut.latest(), later.latest()),
+            Math.max(known.cut.latestOfAll(), later.latestOfAll()));
+    if (known.wasRead && mustStandStill(known)) {
       throw new TallowException(
-          ErrorCode.SERIALIZATION_FAILURE, "rows got other keys while the statement read them");
+          ErrorCode.SERIALIZATION_FAILURE, "rows were corrected while the statement read them");
     }
   }
 }

@@ -365,11 +365,11 @@ final class RunningStatement {
   /** See {@code RowChanges}. */
   void setReadsToChange(boolean reads) {
     readsToChange = reads;
-    readPoints().beginAttempt();
+    readPoints().beginReading(false);
   }
 
-  ReadPoint pointOfScan(TableSchema table, int regions) {
-    return readsToChange ? readPoints().forScanOf(table, regions) : ReadPoint.PRESENT;
+  ReadPoint pointOfScan(TableSchema table, int regions, boolean isLaterPage) {
+    return readsToChange ? readPoints().forScanOf(table, regions, isLaterPage) : ReadPoint.PRESENT;
   }
 
   ReadContext context(ReadContext.Observer observer) {

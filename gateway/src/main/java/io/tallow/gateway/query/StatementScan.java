@@ -96,7 +96,7 @@ final class StatementScan extends NextTurn<Optional<List<ScanResult>>, List<Scan
   }
 
   private CompletableFuture<Optional<List<ScanResult>>> send(List<Route> regions) {
-    point = statement.pointOfScan(table, regions.size());
+    point = statement.pointOfScan(table, regions.size(), plan.resume() != null);
     return router.scan(table, regions, plan, use, point, statement.context(this));
   }
 

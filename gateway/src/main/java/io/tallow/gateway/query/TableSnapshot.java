@@ -1,5 +1,10 @@
 package io.tallow.gateway.query;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.catalog.TableView;
@@ -24,9 +29,12 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>With several owners, all first pause the tables' writes. Otherwise the snapshot could hold a
  * write, but lack one that was acknowledged before that write was sent.
+ *
+ * <p>If one region has settled a correction that another still has staged, it is taken again.
  */
 final class TableSnapshot implements RowChanges.Snapshot {
   private static final Duration LIMIT = Duration.ofSeconds(1);
+  private static final int LONGEST_WAIT_MILLIS = 100;
 
   private final Router router;
   private final RunningStatement statement;
@@ -34,31 +42,45 @@ final class TableSnapshot implements RowChanges.Snapshot {
   private final List<TableSchema> tables;
   private final long id;
   private final Map<NodeIdentity, List<StorageRequest.Target>> owners;
+  private final Set<Long> staged = new HashSet<>();
+  private final Set<Long> settled = new HashSet<>();
 
   private TableSnapshot(
-      Router router, RunningStatement statement, TableSchema corrected, List<TableSchema> tables) {
+      Router router, RunningStatement statement, @Nullable TableSchema corrected,  List<TableSchema> tables) {
     this.router = router;
     this.statement = statement;
     this.tables = tables;
-    correctedId = corrected.id();
+    correctedId = corrected == null ? 0 : corrected.id();
     id = router.loop().random().nextLong() | 1;
     owners = presentOwners();
   }
 
   static CompletableFuture<Optional<RowChanges.Snapshot>> take(
-      Router router, RunningStatement statement, TableSchema corrected, List<TableSchema> tables) {
-    var snapshot = new TableSnapshot(router, statement, corrected, tables);
-    return statement
+      Router router, RunningStatement statement, @Nullable TableSchema corrected, List<TableSchema> tables) {
+    statement.renewPatience();
+    return take(() -> new TableSnapshot(router, statement, corrected, tables), 1);
+  }
+
+  private static CompletableFuture<Optional<RowChanges.Snapshot>> take(
+      Supplier<TableSnapshot> fresh, int waitMillis) {
+    TableSnapshot snapshot = fresh.get();
+    return snapshot.statement
         .resume(snapshot.begin())
-        .thenApply(isTaken ->
-            isTaken
-                ? Optional.<RowChanges.Snapshot>of(snapshot)
-                : Optional.<RowChanges.Snapshot>empty())
-        .whenComplete((taken, failure) -> {
-          if (failure != null || taken.isEmpty()) {
+        .whenComplete((isTaken, failure) -> {
+          if (failure != null || !isTaken || snapshot.hasHalfACorrection()) {
             snapshot.close();
           }
-        });
+        })
+        .thenCompose(isTaken ->
+            isTaken && snapshot.hasHalfACorrection()
+                ? snapshot.statement
+                    .await(snapshot.router.loop().sleep(Duration.ofMillis(waitMillis)).thenApply(_ -> fresh))
+                    .thenCompose(_ -> take(fresh, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS)))
+                : completedFuture(Optional.<RowChanges.Snapshot>of(snapshot).filter(_ -> isTaken)));
+  }
+
+  private boolean hasHalfACorrection() {
+    return !Collections.disjoint(staged, settled);
   }
 
   /** Empty while one of the regions has no owner. */
@@ -99,10 +121,18 @@ final class TableSnapshot implements RowChanges.Snapshot {
       all =
           router
               .call(owner.getKey().address(), new RegionRequest.ReportLoad(false, order), limit)
-              .handle((reply, failure) -> failure == null && reply.followedOrder())
+              .handle((reply, failure) -> failure == null && note(reply.followedOrder()))
               .thenCombine(all, Boolean::logicalAnd);
     }
     return all;
+  }
+
+  private boolean note(RegionRequest.@Nullable FollowedOrder followed) {
+    if (followed != null) {
+      staged.addAll(followed.staged());
+      settled.addAll(followed.settled());
+    }
+    return followed != null;
   }
 
   @Override
@@ -112,7 +142,7 @@ final class TableSnapshot implements RowChanges.Snapshot {
 
   @Override
   public void setRead(boolean isRead) {
-    tables.forEach(table -> statement.readPoints().readSnapshot(table, isRead ? id : 0));
+    tables.forEach(table -> statement.readPoints().setRead(table, id, isRead));
   }
 
   @Override

@@ -26,15 +26,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A snapshot fails if another correction uses the same values meanwhile, or if an owner cannot
  * keep it. An attempt without one relies on a {@link SecondReading}, which other corrections cannot
- * disturb, since they wait for it.
+ * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but only so that its scans agree.
  */
 final class Isolation {
   private final Session session;
   private final TableSchema table;
   private final SecondReading secondReading;
+  private final boolean hasLostSnapshot;
   private RowChanges.@Nullable Snapshot snapshot;
+  private boolean correctsSnapshot;
 
-  Isolation(Session session, TableSchema table) {
+  /** A second reading can outlive its attempt, and must not disturb the next one. */
+  private boolean isClosed;
+
+  /** Owners that lacked the memory for an earlier snapshot would give up the next one too. */
+  Isolation(Session session, TableSchema table, boolean hasLostSnapshot) {
+    this.hasLostSnapshot = hasLostSnapshot;
     this.session = session;
     this.table = table;
     secondReading = new SecondReading(session.backend(), table);
@@ -42,17 +49,52 @@ final class Isolation {
 
   /** The two ways take turns, since each ends beside some clients that would starve the other. */
   CompletableFuture<?> begin(List<TableSchema> read, int failedAttempts) {
-    CompletableFuture<Optional<RowChanges.Snapshot>> taken =
-        failedAttempts % 2 == 0
-            ? session.backend().rowChanges().snapshot(table, read)
-            : completedFuture(Optional.empty());
-    return taken.thenCompose(found -> {
-      snapshot = found.orElse(null);
-      setSnapshotRead(true);
-      return snapshot == null && failedAttempts > 0
-          ? secondReading.watchWrites().thenApply(_ -> found)
-          : completedFuture(found);
+    if (failedAttempts % 2 == 1) {
+      return hasLostSnapshot ? beginReading(read) : secondReading.watchWrites().thenCompose(_ -> beginReading(read));
+    }
+    session.backend().rowChanges().expectSeveralScans();
+    return take(table, read).thenCompose(isTaken -> {
+      correctsSnapshot = isTaken;
+      return !isTaken && failedAttempts > 0
+          ? secondReading.watchWrites().thenApply(_ -> false)
+          : completedFuture(isTaken);
     });
+  }
+
+  /** Only has the scans agree. */
+  CompletableFuture<Boolean> beginReading(List<TableSchema> read) {
+    if (isClosed) {
+      throw overtaken();
+    }
+    dropSnapshot();
+    session.backend().rowChanges().setReadsToChange(true);
+    session.backend().rowChanges().expectSeveralScans();
+    return hasLostSnapshot ? completedFuture(false) : take(null, read);
+  }
+
+  private CompletableFuture<Boolean> take(@Nullable TableSchema corrected, List<TableSchema> read) {
+    return session.backend().rowChanges().snapshot(corrected, read).thenApply(found -> {
+      snapshot = found.orElse(null);
+      if (isClosed) {
+        dropSnapshot();
+        throw overtaken();
+      }
+      setSnapshotRead(true);
+      return found.isPresent();
+    });
+  }
+
+  /** Later look-ups need not agree with the reading, unless the correction rests on its snapshot. */
+  void endReading() {
+    if (!correctsSnapshot) {
+      dropSnapshot();
+      session.backend().rowChanges().setReadsToChange(false);
+    }
+  }
+
+  /** Call it when the attempt has failed. After one reading without a snapshot, the next has one. */
+  boolean hasLostSnapshot() {
+    return correctsSnapshot ? hasLostSnapshot : snapshot != null;
   }
 
   void setSnapshotRead(boolean isRead) {
@@ -71,7 +113,10 @@ final class Isolation {
     Supplier<CompletableFuture<Boolean>> check =
         snapshot != null
             ? snapshot::hasSameOwners
-            : () -> secondReading.passes(() -> readAgain.apply(correction));
+            : () -> secondReading.passes(() -> readAgain.apply(correction).thenApply(agrees -> {
+ dropSnapshot();
+ return agrees;
+}));
     return effect
         .basedOn(
             new Correction.Basis(snapshot == null ? 0 : snapshot.id(), reading.readsOwnTable()))
@@ -93,8 +138,14 @@ final class Isolation {
   }
 
   void close() {
+    isClosed = true;
+    dropSnapshot();
+  }
+
+  private void dropSnapshot() {
     if (snapshot != null) {
       snapshot.close();
+      snapshot = null;
     }
   }
 }

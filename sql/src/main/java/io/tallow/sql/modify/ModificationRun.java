@@ -32,10 +32,11 @@ final class ModificationRun {
   private final @Nullable String key;
   private final Admission admission = new Admission();
 
-  /** That of the present attempt, if the statement reads other rows than those that it changes. */
+  /** That of the present attempt, if the statement needs several scans. */
   private @Nullable Isolation isolation;
 
   private int failedAttempts;
+  private boolean hasLostSnapshot;
 
   ModificationRun(Context context, SqlLimits limits, Modification statement, @Nullable String key) {
     this.context = context;
@@ -60,7 +61,10 @@ final class ModificationRun {
                   judgesByOtherRows() ? Isolation::overtaken : Replanning::tableChanged);
             })
         .whenComplete((_, failure) -> {
-          failedAttempts += failure == null || RowLocks.isReadTooEarly(failure) ? 0 : 1;
+          if (failure != null && !RowLocks.isReadTooEarly(failure)) {
+            failedAttempts++;
+            hasLostSnapshot = isolation != null && isolation.hasLostSnapshot();
+          }
           endReading();
         });
   }
@@ -82,7 +86,7 @@ final class ModificationRun {
   }
 
   private Supplier<CompletableFuture<Result>> bind(Tables tables) {
-    if (judgesByOtherRows()) {
+    if (judgesByOtherRows() || (statement instanceof Modification.Update && session.backend().rowChanges().hasNeededPages())) {
       TableSchema table = tables.stored(statement.table(), access());
       tables.setFirstStep(read -> beginIsolation(table, read));
     }
@@ -118,8 +122,8 @@ final class ModificationRun {
     if (session.defers(table) && !session.carries(table)) {
       return completedFuture(table);
     }
-    isolation = new Isolation(session, table);
-    return isolation.begin(read, failedAttempts);
+    isolation = new Isolation(session, table, hasLostSnapshot);
+    return judgesByOtherRows() ? isolation.begin(read, failedAttempts) : isolation.beginReading(read);
   }
 
   private void endReading() {
@@ -134,10 +138,11 @@ final class ModificationRun {
     }
   }
 
-  private CompletableFuture<Boolean> readAgain(TableSchema table, Correction staged) {
+  private CompletableFuture<Boolean> readAgain(Isolation second, TableSchema table, Correction staged) {
     return Replanning.run(
         session,
         tables -> {
+          tables.setFirstStep(second::beginReading);
           Reading later =
               switch (statement) {
                 case Modification.Update update ->
@@ -145,6 +150,7 @@ final class ModificationRun {
                 case Modification.Upsert upsert ->
                     new Upserts(context.again(), limits, tables, upsert);
               };
+          tables.awaitFirstStep();
           return () ->
               later.table().id() == table.id() ? later.confirms(staged) : completedFuture(false);
         },
@@ -152,10 +158,16 @@ final class ModificationRun {
   }
 
   private CompletableFuture<Result> finish(Reading reading, Effect found) {
+    Isolation present = isolation;
+    if (present == null) {
+      endReading();
+    } else {
+      present.endReading();
+    }
     Effect effect =
-        isolation == null
+        present == null || !judgesByOtherRows()
             ? found
-            : isolation.guard(reading, found, staged -> readAgain(found.table(), staged));
+            : present.guard(reading, found, staged -> readAgain(present, found.table(), staged));
     session.checkResult(effect.columns());
     return lock(effect)
         .thenCompose(_ -> admission.of(session, effect))

@@ -231,16 +231,9 @@ public final class Scans {
       if (cut == null) {
         return null;
       }
-      long snapshot = request.snapshot();
-      SpreadCorrections own =
-          snapshot == 0 ? region.spreadCorrections() : region.snapshots().correctionsIn(snapshot);
+      SpreadCorrections own = SpreadCorrections.of(region);
       if (own.settled().isBeyond(cut)) {
         return new Scanned(Outcome.STALE_SCHEMA, null, null, null, own.settled());
-      }
-      if (own.isBehind(cut) && snapshot != 0) {
-        throw new TallowException(
-            ErrorCode.SERIALIZATION_FAILURE,
-            "the statement's snapshot has only part of a correction");
       }
       return own.isBehind(cut) ? refusal(Outcome.NOT_SERVING) : null;
     }

@@ -17,6 +17,7 @@ public final class Deletions {
   private boolean isPreparing;
   private Correction.@Nullable Where deleted;
   private long begun;
+  private long bytesWrittenBefore;
   private Filling filling = Filling.UNKNOWN;
   private final Set<Consumer<Filling>> watchers = new LinkedHashSet<>();
 
@@ -28,6 +29,7 @@ public final class Deletions {
   public void preparationBegan(long id, Correction correction) {
     latestId = id;
     isPreparing = true;
+    bytesWrittenBefore = region.writtenBytes();
     deleted = correction.deletesRows() ? correction.where() : null;
     begun += deleted == null ? 0 : 1;
     filling = Filling.of(correction);
@@ -51,6 +53,12 @@ public final class Deletions {
     }
     watchers.add(watcher);
     return () -> watchers.remove(watcher);
+  }
+
+  /** Gives the id of an unsettled correction that a write may have overtaken, or 0. */
+  long overtaken() {
+    long id = isPreparing ? latestId : region.store().stagedCorrection().orElse(0);
+    return id == latestId && region.writtenBytes() == bytesWrittenBefore ? 0 : id;
   }
 
   /** Returns how many have begun on this owner. */

@@ -5,7 +5,6 @@ import io.tallow.model.Reliance;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowRules;
 import io.tallow.model.scan.ScanPlan;
-import io.tallow.wire.CorrectionCut;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.RegionSpec;
@@ -33,7 +32,6 @@ public final class Region {
   private final SealedTimes sealedTimes = new SealedTimes(this);
   private final Deletions deletions = new Deletions(this);
   private final Snapshots snapshots = new Snapshots(this);
-  private CorrectionCut cut = CorrectionCut.NONE;
   private RegionSpec spec;
   private TableSchema schema;
   private RegionState state = RegionState.OPENING;
@@ -93,14 +91,8 @@ public final class Region {
     return sealedTimes;
   }
 
-  public SpreadCorrections spreadCorrections() {
-    return new SpreadCorrections(
-        cut, store().hasForeignStage(schema) ? 0 : store().stagedCorrection().orElse(0));
-  }
-
-  /** Call it before a committed correction that also reaches other regions takes effect. */
-  public void settlesSpreadCorrection(long id, boolean movesRows) {
-    cut = new CorrectionCut(id, movesRows ? id : cut.latestMove());
+  long writtenBytes() {
+    return writtenBytes;
   }
 
   public Snapshots snapshots() {

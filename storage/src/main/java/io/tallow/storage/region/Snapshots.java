@@ -20,8 +20,7 @@ public final class Snapshots {
 
   private record Kept(
       RegionStore.KeptSnapshot rows,
-      MemoryBudget.Reservation account,
-      SpreadCorrections corrections) {}
+      MemoryBudget.Reservation account, long overtaken) {}
 
   Snapshots(Region region) {
     this.region = region;
@@ -44,7 +43,7 @@ public final class Snapshots {
   /** Returns what drops the snapshot. */
   public Runnable take(long id, MemoryBudget.Reservation account, boolean isCorrected) {
     var kept =
-        new Kept(region.store().keep(account, isCorrected), account, region.spreadCorrections());
+        new Kept(region.store().keep(account, isCorrected), account, region.deletions().overtaken());
     byId.put(id, kept);
     return () -> {
       byId.remove(id);
@@ -55,10 +54,6 @@ public final class Snapshots {
   /** Fails so that the statement runs again, if this epoch never had it or has given it up. */
   public RegionStore.KeptSnapshot require(long id) {
     return kept(id).rows;
-  }
-
-  public SpreadCorrections correctionsIn(long id) {
-    return kept(id).corrections;
   }
 
   private Kept kept(long id) {
@@ -73,6 +68,11 @@ public final class Snapshots {
 
   public boolean isEmpty() {
     return byId.isEmpty();
+  }
+
+  /** Call it once a correction has changed rows. */
+  public void noteSettled(long id, Correction correction) {
+    byId.values().stream().filter(kept -> kept.overtaken == id).forEach(kept -> kept.rows.noteMissed(correction));
   }
 
   /** See {@link RegionStore.KeptSnapshot#noteReader}. */

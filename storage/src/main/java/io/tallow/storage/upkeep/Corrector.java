@@ -1,5 +1,7 @@
 package io.tallow.storage.upkeep;
 
+import io.tallow.storage.region.SpreadCorrections;
+import io.tallow.engine.object.Section;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -107,15 +109,8 @@ public final class Corrector {
     long now = services.clock().wallNanos();
     CompletableFuture<?> pause = region.snapshots().pause();
     return (pause == null ? work.idle : CompletableFuture.allOf(work.idle, pause))
-        .thenRun(() -> {
-          work.wasStaged |= region.store().stagedCorrection().isPresent();
-          // No scan sees a block's correction half done, since its table is held (S19).
-          if (request.takesEffect() && work.isSpread && !region.isHeld()) {
-            region.settlesSpreadCorrection(work.id, work.movesRows);
-          }
-        })
-        .thenCompose(_ ->
-            rewrite(region, () -> region.store().settle(request.id(), request.takesEffect(), now)))
+        .thenRun(() -> work.wasStaged |= region.store().stagedCorrection().isPresent())
+        .thenCompose(_ -> rewrite(region, () -> work.settling(request.takesEffect(), now)))
         .thenApply(_ -> {
           work.settled(request.takesEffect());
           // An owner that has inherited the stage does not know whether it changes rows.
@@ -237,7 +232,6 @@ public final class Corrector {
 
     // What an earlier owner has staged may be of any kind.
     boolean isSpread = true;
-    boolean movesRows = true;
 
     int uncompacted;
     private @Nullable CompletableFuture<Long> prepared;
@@ -318,7 +312,6 @@ public final class Corrector {
             region.deletions().preparationBegan(id, decoded);
 
             reader = decoded;
-            movesRows = decoded.addsRows() && decoded.deletesRows();
             readerBytes = (long) DECODED_GROWTH * request.correction().length;
           })
           .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
@@ -392,9 +385,21 @@ public final class Corrector {
           });
     }
 
+    RegionStore.@Nullable Rewrite settling(boolean takesEffect, long nowNanos) {
+      RegionStore.Rewrite rewrite = region.store().settle(id, takesEffect, nowNanos);
+      if (rewrite != null && takesEffect) {
+        // No scan sees a block's correction half done, since its table is held (S19).
+        rewrite.put(Section.SETTLED, SpreadCorrections.sectionAfter(region, id, isSpread && !region.isHeld()));
+      }
+      return rewrite;
+    }
+
     void settled(boolean tookEffect) {
       if (tookEffect && reader != null) {
         region.snapshots().noteReader(reader, wasStaged, readerBytes);
+        if (wasStaged) {
+          region.snapshots().noteSettled(id, reader);
+        }
       }
       reader = null;
     }

@@ -16,24 +16,30 @@ import org.jspecify.annotations.Nullable;
  *     if one of its rows could mean a stored row later in the same microsecond.
  * @param clearedIds the fields that a write's row clears by lacking them. An owner refuses the
  *     write if one of them has a value there.
+ * @param nulledIds fields with a default, for which the write has left out a NULL because it found the row stored. An owner refuses it if a new row would read such a default.
  */
 public record ColumnUse(
     int[] names,
     long[] ids,
     @Since(5) boolean inMicroseconds,
-    @Since(value = 5, hint = true) int @Nullable [] clearedIds) {
+    @Since(value = 5, hint = true) int @Nullable [] clearedIds,
+    @Since(value = 5, hint = true) int @Nullable [] nulledIds) {
   private static final int ID_BITS = 4096;
 
   public ColumnUse(int[] names, long[] ids) {
-    this(names, ids, false, null);
+    this(names, ids, false, null, null);
   }
 
   public ColumnUse withMicroseconds() {
-    return new ColumnUse(names, ids, true, clearedIds);
+    return new ColumnUse(names, ids, true, clearedIds, nulledIds);
   }
 
   public ColumnUse clearing(int @Nullable [] fieldIds) {
-    return fieldIds == null ? this : new ColumnUse(names, ids, inMicroseconds, fieldIds);
+    return fieldIds == null ? this : new ColumnUse(names, ids, inMicroseconds, fieldIds, nulledIds);
+  }
+
+  public ColumnUse nulling(int @Nullable [] fieldIds) {
+    return fieldIds == null ? this : new ColumnUse(names, ids, inMicroseconds, clearedIds, fieldIds);
   }
 
   public static ColumnUse ofNames(Collection<String> names) {
@@ -55,8 +61,8 @@ public record ColumnUse(
     int[] hashes = Arrays.copyOf(names, names.length + other.names.length);
     System.arraycopy(other.names, 0, hashes, names.length, other.names.length);
     Arrays.sort(hashes);
-    return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds, clearedIds)
-        .clearing(other.clearedIds);
+    return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds, clearedIds, nulledIds)
+        .clearing(other.clearedIds).nulling(other.nulledIds);
   }
 
   public static int bitOf(int columnId) {

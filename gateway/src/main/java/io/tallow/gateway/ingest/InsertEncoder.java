@@ -59,7 +59,12 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
   }
 
   @Override
-  public void takeBack(byte[] batch) {
+  public int @Nullable [] nulledIds() {
+ return rows.nulledIds();
+}
+
+@Override
+public void takeBack(byte[] batch) {
     rows.takeBack(batch);
   }
 

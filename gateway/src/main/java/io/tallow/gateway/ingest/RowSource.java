@@ -33,6 +33,11 @@ public interface RowSource {
     return null;
   }
 
+  /** See {@link io.tallow.model.ColumnUse#nulledIds}. */
+  default int @Nullable [] nulledIds() {
+    return null;
+  }
+
   /** Takes a batch that was refused for a value to clear. Storing it is then the source's job. */
   default void takeBack(byte[] batch) {}
 

@@ -42,6 +42,11 @@ public interface InsertedRows {
     return null;
   }
 
+  /** See {@link io.tallow.model.ColumnUse#nulledIds}. */
+  default int @Nullable [] nulledIds() {
+    return null;
+  }
+
   /** Takes a row batch that the write leaves unstored. */
   default void takeBack(byte[] batch) {}
 

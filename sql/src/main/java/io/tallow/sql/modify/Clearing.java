@@ -292,7 +292,12 @@ final class Clearing {
     }
 
     @Override
-    public void takeBack(byte[] batch) {
+    public int @Nullable [] nulledIds() {
+ return rows.nulledIds();
+}
+
+@Override
+public void takeBack(byte[] batch) {
       RowLookup.forEachRow(table, batch, (key, _) -> refused.add(key));
     }
 

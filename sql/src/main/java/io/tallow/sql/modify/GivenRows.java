@@ -1,5 +1,7 @@
 package io.tallow.sql.modify;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.model.FieldDefault;
 import io.tallow.model.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.sql.api.InsertedRows;
@@ -12,8 +14,12 @@ import java.util.stream.IntStream;
 
 /** Listed rows, as a write takes them. */
 record GivenRows(
-    Set<Column> columnsUsed, List<GivenRow> rows, long rowsBefore, boolean areFromTables)
+    Set<Column> columnsUsed, List<GivenRow> rows, long rowsBefore, boolean areFromTables, List<FieldDefault> nulled)
     implements InsertedRows {
+  GivenRows(Set<Column> columnsUsed, List<GivenRow> rows, long rowsBefore, boolean areFromTables) {
+    this(columnsUsed, rows, rowsBefore, areFromTables, List.of());
+  }
+
   /** Other rows in the place of a write's own. */
   static GivenRows replacing(InsertedRows original, List<GivenRow> rows) {
     return new GivenRows(
@@ -24,6 +30,15 @@ record GivenRows(
     return IntStream.range(0, rows.size())
         .mapToObj(row -> new GivenRow(targets.apply(row), rows.columnsOf(row), rows.valuesOf(row)))
         .toList();
+  }
+
+  GivenRows nulling(List<FieldDefault> fields) {
+    return new GivenRows(columnsUsed, rows, rowsBefore, areFromTables, fields);
+  }
+
+  @Override
+  public int @Nullable [] nulledIds() {
+    return nulled.isEmpty() ? null : nulled.stream().mapToInt(each -> each.field().id()).toArray();
   }
 
   @Override

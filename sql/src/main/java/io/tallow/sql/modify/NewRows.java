@@ -186,6 +186,30 @@ final class NewRows {
         : StoredValues.defaultOf(column, row.targets().now(), zone);
   }
 
+  /** The fields for which a completed row has a NULL that would otherwise read as a default. */
+  List<FieldDefault> nulledIn(List<GivenRow> rows) {
+    return fields.stream()
+        .filter(each -> !each.isStored() && each.defaults() != null)
+        .filter(each -> rows.stream().anyMatch(row -> has(row, requireNonNull(each.defaults()))))
+        .toList();
+  }
+
+  /** Writes out those defaults where a row takes them, so that an owner can tell it from a NULL. */
+  GivenRow withDefaultsOf(List<FieldDefault> nulled, GivenRow row) {
+    GivenRow filled = row;
+    for (FieldDefault each : nulled) {
+      Column defaults = requireNonNull(each.defaults());
+      if (!has(row, each.field()) && !has(row, defaults)) {
+        filled = filled.with(defaults, storedDefaultOf(each.field(), row));
+      }
+    }
+    return filled;
+  }
+
+  private boolean has(GivenRow row, Column column) {
+    return layoutOf(row).valueIn(row, column).hasValue();
+  }
+
   /** Whether a completed row would be written otherwise, or refused, if it were known to exist. */
   boolean dependsOnBeingNew(GivenRow row) {
     return lacking(row) != null

@@ -1,5 +1,6 @@
 package io.tallow.sql.modify;
 
+import io.tallow.model.FieldDefault;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -114,11 +115,13 @@ public final class PreparedRows {
 
   /** A row that exists gets no defaults, and may leave out a NOT NULL field. */
   private CompletableFuture<?> spareExistingRows() {
-    List<GivenRow> all = GivenRows.listOf(rows, targets);
+    List<GivenRow> completed = GivenRows.listOf(rows, targets);
     if (completion.areAllNew()) {
-      all.forEach(completion::requireWhole);
-      return completedFuture(all);
+      completed.forEach(completion::requireWhole);
+      return completedFuture(completed);
     }
+    List<FieldDefault> nulled = completion.nulledIn(completed);
+    List<GivenRow> all = completed.stream().map(row -> completion.withDefaultsOf(nulled, row)).toList();
     Set<RowKey> inDoubt = keysOf(all, completion::dependsOnBeingNew);
     // Under the table's turn nobody else can add these rows, but a DELETE takes no turn.
     Set<RowKey> neededIfStored =
@@ -140,7 +143,7 @@ public final class PreparedRows {
               spared.add(completion.withoutDefaults(row));
             }
           }
-          rows = GivenRows.replacing(rows, spared);
+          rows = GivenRows.replacing(rows, spared).nulling(foundStored.isEmpty() ? List.of() : nulled);
           neededIfStored.removeAll(foundStored);
           inDoubt.removeAll(neededIfStored);
           lookedUp = inDoubt;

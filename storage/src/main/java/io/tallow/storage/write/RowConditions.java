@@ -1,5 +1,9 @@
 package io.tallow.storage.write;
 
+import io.tallow.model.FieldDefault;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.BitSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
@@ -38,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that leaves out a NOT NULL field, or a default that must be stored, must correct a
  * stored row. A row from a client that cannot see nanoseconds must have no stored row later in its
- * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}.
+ * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}, and must not read as a default.
  */
 final class RowConditions {
   private static final int HEAP_BYTES_PER_ROW = 256;
@@ -60,16 +64,20 @@ final class RowConditions {
     RowRules rules = region.rulesOfNewRows();
     boolean isInMicroseconds = batch.use() != null && batch.use().inMicroseconds();
     int[] clearedIds = batch.use() == null ? null : batch.use().clearedIds();
+    int[] nulledIds = batch.use() == null ? null : batch.use().nulledIds();
     // A block has checked its own rows, and holds the table until they are stored.
-    if ((rules == null && !isInMicroseconds && clearedIds == null)
+    if ((rules == null && !isInMicroseconds && clearedIds == null && nulledIds == null)
         || region.spec().mark() == RegionSpec.Mark.HELD) {
       return null;
     }
     var conditions = new RowConditions(region);
-    if (rules != null) {
-      conditions.forEachKey(batch, (row, _) -> !rules.isWhole(row), conditions.corrected::add);
+    if (rules != null || nulledIds != null) {
+      Predicate<RowBuilder> readsDefault = readsDefaultOf(region.schema(), nulledIds);
+      BiPredicate<RowBuilder, Long> isWhole =
+          (row, _) -> (rules == null || rules.isWhole(row)) && !readsDefault.test(row);
+      conditions.forEachKey(batch, isWhole.negate(), conditions.corrected::add);
       if (!conditions.corrected.isEmpty()) {
-        conditions.forEachKey(batch, (row, _) -> rules.isWhole(row), conditions.corrected::remove);
+        conditions.forEachKey(batch, isWhole, conditions.corrected::remove);
       }
     }
     if (isInMicroseconds) {
@@ -87,6 +95,21 @@ final class RowConditions {
             && conditions.inMicroseconds.isEmpty()
         ? null
         : conditions;
+  }
+
+  private static Predicate<RowBuilder> readsDefaultOf(TableSchema table, int @Nullable [] ids) {
+    if (ids == null) {
+      return _ -> false;
+    }
+    List<FieldDefault> fields =
+        FieldDefault.of(table).stream()
+            .filter(each -> IntStream.of(ids).anyMatch(id -> id == each.field().id()))
+            .toList();
+    return row -> {
+      BitSet given = row.fieldIds();
+      return fields.stream()
+          .anyMatch(each -> each.defaults() != null && !given.get(each.defaults().id()) && !given.get(each.field().id()));
+    };
   }
 
   private void forEachKey(

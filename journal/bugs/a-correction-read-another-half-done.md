@@ -10,7 +10,6 @@
 
 **Cost.** One more round trip for a table's first scan of several regions.
 
-**What remains.** An owner forgets in a failover what it has settled, since 0.5.0 refuses a manifest with a new section. The scan is then not warned if all regions that had settled have failed over, and another still has not settled.
-Without a snapshot, a read of several pages starts again only for a correction that moves rows. It can see the values of any other in some rows and not in others.
+**What it missed:** [two look-ups](two-lookups-missed-a-moving-row.md), [later scans and pages](a-delete-read-two-states-of-a-table.md), and [failovers](a-crash-hid-a-half-done-update.md).
 
 **Test.** `HalfSettledTest`.

@@ -1,15 +1,16 @@
-# A DELETE of all rows in a block is final
+# A DELETE of all rows in a block was final
 
-**Found by** a model-run outside check of clients' histories. It is still open.
+**Found by** a model-run outside check of clients' histories.
 
-**How it shows.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` finds nothing.
+**How it showed.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` found nothing.
 
-**Cause.** Such a block lists the rows that it deletes. Only a truncation keeps a table's regions.
+**Cause.** Such a block lists the rows that it deletes. Only a truncation kept a table's regions.
 
-**Tried.** We ran the same transactions with `TRUNCATE` in its place, which is what the statement would have to become. A block then fails with 40001 if another client adds any row before its commit, where with `DELETE` it commits and that row stays.
-So reloads that work today would be refused.
+**Fix.** The commit first writes the listed rows to a staged table, and names it in a hint. The leader keeps its regions as those of a truncation, in the entry that commits the block.
+`UNDROP` no longer takes deleted rows that await compaction for new ones.
 
-**Not built.** The commit could truncate only if the table had no other write, and list the rows otherwise. But then the promise would still fail on a busy table.
-Keeping a copy of the regions beside the live ones needs a new kind of dropped table, and so a new cluster version.
+**What failed.** With `TRUNCATE` in its place, a block fails with 40001 if another client adds any row before its commit. So reloads that work today would be refused.
 
-**Test.** `known-issues/procedures/delete_of_all_rows_in_transaction_is_final.py`.
+**Cost.** The commit makes one more table, which counts against the limits of kept tables. A leader of 0.5.0 keeps nothing.
+
+**Test.** `EmptiedInBlockTest`.

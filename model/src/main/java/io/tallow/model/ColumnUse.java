@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     if one of its rows could mean a stored row later in the same microsecond.
  * @param clearedIds the fields that a write's row clears by lacking them. An owner refuses the
  *     write if one of them has a value there.
- * @param nulledIds fields with a default, for which the write has left out a NULL because it found the row stored. An owner refuses it if a new row would read such a default.
+ * @param nulledIds fields with a default, for which the write has left out a NULL because it found
+ *     the row stored. An owner refuses it if a new row would read such a default.
  */
 public record ColumnUse(
     int[] names,
@@ -39,7 +40,9 @@ public record ColumnUse(
   }
 
   public ColumnUse nulling(int @Nullable [] fieldIds) {
-    return fieldIds == null ? this : new ColumnUse(names, ids, inMicroseconds, clearedIds, fieldIds);
+    return fieldIds == null
+        ? this
+        : new ColumnUse(names, ids, inMicroseconds, clearedIds, fieldIds);
   }
 
   public static ColumnUse ofNames(Collection<String> names) {
@@ -62,7 +65,8 @@ public record ColumnUse(
     System.arraycopy(other.names, 0, hashes, names.length, other.names.length);
     Arrays.sort(hashes);
     return new ColumnUse(hashes, ids, inMicroseconds || other.inMicroseconds, clearedIds, nulledIds)
-        .clearing(other.clearedIds).nulling(other.nulledIds);
+        .clearing(other.clearedIds)
+        .nulling(other.nulledIds);
   }
 
   public static int bitOf(int columnId) {

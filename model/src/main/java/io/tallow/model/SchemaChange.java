@@ -187,7 +187,7 @@ public sealed interface SchemaChange {
       @Since(value = 5, hint = true) long databaseId,
       @Since(value = 5, hint = true) long rowsPlusOne,
       @Since(value = 5, hint = true) @Nullable Sender sender,
- @Since(value = 5, hint = true) @Nullable List<Copy> copies)
+      @Since(value = 5, hint = true) @Nullable List<Copy> copies)
       implements SchemaChange {
     /** The gateway to ask whether the client still waits, and its name for the statement. */
     @Since(5)

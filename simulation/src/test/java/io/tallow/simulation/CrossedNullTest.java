@@ -1,11 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.StorageRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -2,8 +2,6 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +27,10 @@ final class EmptiedInBlockTest extends SqlStage {
       })
   void theRowsComeBack(String columns) {
     load(columns);
-    run("ALTER TABLE t ADD m INT DEFAULT 5", "UPDATE t SET m = NULL WHERE n > 40", "ALTER TABLE t ALTER m SET DEFAULT 6");
+    run(
+        "ALTER TABLE t ADD m INT DEFAULT 5",
+        "UPDATE t SET m = NULL WHERE n > 40",
+        "ALTER TABLE t ALTER m SET DEFAULT 6");
     var before = rows(ALL);
     run("BEGIN; ALTER TABLE t RENAME m TO mark; DELETE FROM t; COMMIT");
     assertThat(count("t")).isZero();

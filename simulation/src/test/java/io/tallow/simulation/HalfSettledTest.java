@@ -1,21 +1,21 @@
 package io.tallow.simulation;
 
-import io.tallow.model.scan.ScanPlan;
-import org.junit.jupiter.api.Test;
-import java.util.function.Predicate;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
-import io.tallow.wire.StorageRequest;
-import io.tallow.wire.RegionRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.tallow.wire.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.CoordinatorRequest;
+import io.tallow.wire.RegionRequest;
+import io.tallow.wire.Role;
+import io.tallow.wire.StorageRequest;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that changes rows does not read another one half done. */
 final class HalfSettledTest extends SqlStage {
@@ -105,23 +105,30 @@ final class HalfSettledTest extends SqlStage {
 
   @Test
   void aRowIsNotReadWithAWriteButWithoutTheCorrectionBeforeIt() {
-    run("ALTER TABLE fleet ADD reserve INT, ADD power INT, ADD total INT", "UPDATE fleet SET reserve = 0, power = 0");
+    run(
+        "ALTER TABLE fleet ADD reserve INT, ADD power INT, ADD total INT",
+        "UPDATE fleet SET reserve = 0, power = 0");
     stage.hold("commit", true);
     var _ = client.sql(DATABASE, "UPDATE fleet SET reserve = 100 WHERE power = 0");
     stage.until("it is staged", () -> stage.isAt("correct_rows", "commit"));
     run("INSERT INTO fleet (time, turbine, power) VALUES (to_timestamp(0), 't1', 800)");
-    var sum = client.sql(DATABASE, "UPDATE fleet SET total = reserve + power WHERE turbine IN (SELECT name FROM assets)");
+    var sum =
+        client.sql(
+            DATABASE,
+            "UPDATE fleet SET total = reserve + power WHERE turbine IN (SELECT name FROM assets)");
     stage.world.runFor(Duration.ofMillis(300));
     stage.hold("commit", false);
     assertThat(stage.await(sum).error()).isEmpty();
-    assertThat(rows("SELECT reserve, total FROM fleet WHERE power = 800")).hasToString("[[100, 900]]");
+    assertThat(rows("SELECT reserve, total FROM fleet WHERE power = 800"))
+        .hasToString("[[100, 900]]");
   }
 
   private void interrupt(String statement, Predicate<StorageRequest.Scan> at, String correction) {
     boolean[] isThere = {false};
     var held =
         hold(request -> {
-          boolean isHeld = !isThere[0] && request instanceof StorageRequest.Scan scan && at.test(scan);
+          boolean isHeld =
+              !isThere[0] && request instanceof StorageRequest.Scan scan && at.test(scan);
           isThere[0] |= isHeld;
           return isHeld;
         });
@@ -134,7 +141,7 @@ final class HalfSettledTest extends SqlStage {
 
   private CompletableFuture<?> hold(Predicate<Object> isHeld) {
     return stage.cluster.holdStorageRequests(request ->
-        request instanceof RegionRequest.ReportLoad order && order.snapshot() != null
+        (request instanceof RegionRequest.ReportLoad order && order.snapshot() != null)
             ? withholdsSnapshots
             : isHeld.test(request));
   }

@@ -1,6 +1,5 @@
 package io.tallow.simulation;
 
-import java.util.function.Predicate;
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.LogQuorum;
 import io.tallow.coordinator.node.CoordinatorNode;
@@ -56,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
@@ -366,7 +366,10 @@ final class SimulatedCluster {
         node.role() != Role.STORAGE
             ? environment.network()
             : new DistortingNetwork(
- new HoldingNetwork(environment.network(), request -> heldRequests.test(request), () -> loop.adopt(releaseOfRequests)),
+                new HoldingNetwork(
+                    environment.network(),
+                    request -> heldRequests.test(request),
+                    () -> loop.adopt(releaseOfRequests)),
                 reply -> distortion.apply(reply),
                 object -> storedObjects.apply(object),
                 request -> droppedCalls.test(machine, request),

@@ -2,16 +2,16 @@ package io.tallow.storage;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
+import io.tallow.model.expression.Expression;
+import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
+import io.tallow.model.scan.ScanResult;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Services;
 import io.tallow.wire.fair.Job;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.ValueType;
-import io.tallow.model.scan.ScanResult;
 
 /** Finds out whether a region's objects hold only rows that have been deleted. */
 final class Emptiness {
@@ -25,16 +25,22 @@ final class Emptiness {
     }
     var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
     ScanPlan anyRow =
-        Correction.deletingAll().where().scanOf(table).giving(new ScanPlan.RawRows(List.of(time), List.of(), 1, 1));
+        Correction.deletingAll()
+            .where()
+            .scanOf(table)
+            .giving(new ScanPlan.RawRows(List.of(time), List.of(), 1, 1));
     var job = new Job(services.loop(), "", 0, services.engine().scanMemory());
     RegionStore.Snapshot rows = region.store().pin();
     return services
         .loop()
-        .adopt(services.engine().scan(anyRow, List.of(rows), services.workers().of(job), job.memory()))
+        .adopt(
+            services.engine().scan(anyRow, List.of(rows), services.workers().of(job), job.memory()))
         .handle((found, _) -> {
           rows.close();
           job.close();
-          return found instanceof ScanResult.Page page && page.size() == 0 && page.unfinished().isEmpty();
+          return found instanceof ScanResult.Page page
+              && page.size() == 0
+              && page.unfinished().isEmpty();
         });
   }
 }

@@ -58,14 +58,14 @@ final class ProcedureWork {
       case RegionRequest.ReportLoad report ->
           report.snapshot() == null
               ? CompletableFuture.completedFuture(load(report.onlyHeld()))
-              : snapshots
-                  .follow(report.snapshot());
+              : snapshots.follow(report.snapshot());
       case RegionRequest.ReportRollups report ->
           CompletableFuture.completedFuture(rollupsOf(report.regions()));
       case RegionRequest.SampleKeys sample -> {
         Region region = require(sample.region(), RegionState.SERVING);
         List<Long> keys = Arrays.stream(region.store().sampleKeys()).boxed().toList();
-        yield Emptiness.isCertain(region, services).thenApply(isEmpty -> new RegionRequest.Keys(isEmpty ? List.of() : keys));
+        yield Emptiness.isCertain(region, services)
+            .thenApply(isEmpty -> new RegionRequest.Keys(isEmpty ? List.of() : keys));
       }
       case RegionRequest.WarmUp warmUp ->
           briefer.warmUp(require(warmUp.region(), RegionState.SERVING), warmUp.node());
@@ -141,11 +141,13 @@ final class ProcedureWork {
   private CompletableFuture<RegionRequest.HandedDown> link(Region parent, List<Long> children) {
     // Only UNDROP asks without children, and only it cares whether rows are left.
     return children.isEmpty()
-        ? Emptiness.isCertain(parent, services).thenCompose(isEmpty -> link(parent, children, isEmpty))
+        ? Emptiness.isCertain(parent, services)
+            .thenCompose(isEmpty -> link(parent, children, isEmpty))
         : link(parent, children, false);
   }
 
-  private CompletableFuture<RegionRequest.HandedDown> link(Region parent, List<Long> children, boolean isEmpty) {
+  private CompletableFuture<RegionRequest.HandedDown> link(
+      Region parent, List<Long> children, boolean isEmpty) {
     Placement placement = parent.spec().placement();
     List<ObjectName> objects = parent.store().liveObjects();
     ObjectName manifest = parent.folder().manifest();

@@ -1,14 +1,14 @@
 package io.tallow.storage;
 
-import io.tallow.storage.region.SpreadCorrections;
-import io.tallow.wire.RegionRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.memory.MemoryBudget;
 import io.tallow.storage.region.Region;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.storage.region.SpreadCorrections;
 import io.tallow.wire.Done;
+import io.tallow.wire.RegionRequest;
 import io.tallow.wire.SnapshotOrder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +119,11 @@ final class SnapshotKeeper {
 
     RegionRequest.FollowedOrder report() {
       return new RegionRequest.FollowedOrder(
-          corrections.stream().map(SpreadCorrections::staged).filter(id -> id != 0).distinct().toList(),
+          corrections.stream()
+              .map(SpreadCorrections::staged)
+              .filter(id -> id != 0)
+              .distinct()
+              .toList(),
           corrections.stream().map(each -> each.settled().latest()).distinct().toList());
     }
 

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * The corrections and the writes that have relied on a region's rows since a snapshot. A correction
  * of that snapshot comes before them, so it must change nothing that they have read or set (S20).
  *
- * @param missed corrections that the snapshot lacks, though it has writes that came after them. A correction of that snapshot must read nothing that they have changed.
+ * @param missed corrections that the snapshot lacks, though it has writes that came after them. A
+ *     correction of that snapshot must read nothing that they have changed.
  */
 public record LaterReaders(List<Reader> readers, List<Correction> missed) {
   /** One of them, and whether it found any row to change in this region. */
@@ -28,10 +29,11 @@ public record LaterReaders(List<Reader> readers, List<Correction> missed) {
     boolean addsRows = correction.addsRows();
     // Rows that have only a key are added without a mask.
     boolean addsBareKeys = survey.rows() > 0 && survey.masks().isEmpty();
-    if (missed.stream().anyMatch(earlier -> mayDependOn(correction, earlier)) || readers.stream()
-        .anyMatch(reader ->
-            addsBareKeys
-                || survey.masks().stream().anyMatch(mask -> affects(mask, addsRows, reader)))) {
+    if (missed.stream().anyMatch(earlier -> mayDependOn(correction, earlier))
+        || readers.stream()
+            .anyMatch(reader ->
+                addsBareKeys
+                    || survey.masks().stream().anyMatch(mask -> affects(mask, addsRows, reader)))) {
       throw conflict();
     }
   }
@@ -45,14 +47,19 @@ public record LaterReaders(List<Reader> readers, List<Correction> missed) {
   private static boolean mayDependOn(Correction correction, Correction earlier) {
     List<Integer> assigned =
         switch (earlier) {
-          case Correction.ByRule rule -> rule.assignments().stream().map(Correction.Assignment::columnId).toList();
-          case Correction.Listed listed -> listed.assigned().stream().map(Expression.Column::id).toList();
+          case Correction.ByRule rule ->
+              rule.assignments().stream().map(Correction.Assignment::columnId).toList();
+          case Correction.Listed listed ->
+              listed.assigned().stream().map(Expression.Column::id).toList();
         };
     Correction.Where changed = earlier.where();
     // A list does not tell which rows its statement read and left alone.
     return correction.readsOwnTable()
         || ((earlier.addsRows() || earlier.deletesRows() || usesAny(correction, assigned))
-            && (correction instanceof Correction.Listed || reaches(correction, Cover.of(changed.tagFilters(), changed.minTime(), changed.maxTime()))));
+            && (correction instanceof Correction.Listed
+                || reaches(
+                    correction,
+                    Cover.of(changed.tagFilters(), changed.minTime(), changed.maxTime()))));
   }
 
   private static boolean affects(Mask mask, boolean addsRows, Reader reader) {

@@ -394,7 +394,7 @@ public final class Manifest {
     byte[] flushMark = FlushMark.sectionIn(bytes);
     return decodeUpToMark(name, bytes, folder, cache)
         .withSection(Section.FLUSH_MARK, flushMark)
-.withSection(Section.SETTLED, SettledMark.sectionIn(bytes, flushMark.length));
+        .withSection(Section.SETTLED, SettledMark.sectionIn(bytes, flushMark.length));
   }
 
   private static Manifest decodeUpToMark(

@@ -138,7 +138,7 @@ final class ChangedTables {
   private boolean wasRefusedForItsRows(RegionBatch batch, TableSchema current) {
     boolean reliesOnRows =
         (batch.use() != null && batch.use().inMicroseconds())
- || leavesOutNulls(batch)
+            || leavesOutNulls(batch)
             || RowRules.of(current).filter(RowRules::tellsNewRowsApart).isPresent();
     return reliesOnRows && isAsPlanned(batch, current);
   }
@@ -163,7 +163,13 @@ final class ChangedTables {
 
   private List<RegionBatch> addressedTo(TableView table, RegionBatch batch) {
     var renewed =
-        new RegionBatch(batch.regionId(), batch.tableId(), table.schema().version(), batch.rows(), batch.rows().length, leavesOutNulls(batch) ? batch.use() : null);
+        new RegionBatch(
+            batch.regionId(),
+            batch.tableId(),
+            table.schema().version(),
+            batch.rows(),
+            batch.rows().length,
+            leavesOutNulls(batch) ? batch.use() : null);
     return hasItsRegion(batch) ? List.of(renewed) : renewed.dealTo(table);
   }
 

@@ -60,11 +60,11 @@ public record InsertEncoder(TableSchema planned, InsertedRows rows, Goal goal)
 
   @Override
   public int @Nullable [] nulledIds() {
- return rows.nulledIds();
-}
+    return rows.nulledIds();
+  }
 
-@Override
-public void takeBack(byte[] batch) {
+  @Override
+  public void takeBack(byte[] batch) {
     rows.takeBack(batch);
   }
 

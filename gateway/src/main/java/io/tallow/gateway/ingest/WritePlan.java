@@ -304,7 +304,10 @@ public final class WritePlan {
     source.encode(this);
     long ahead = Math.max(latestRow, nowNanos) - nowNanos;
     ColumnUse ofLimits =
-        new LimitUse(refusedByOption, ahead, rows).asNames().clearing(source.clearedIds()).nulling(source.nulledIds());
+        new LimitUse(refusedByOption, ahead, rows)
+            .asNames()
+            .clearing(source.clearedIds())
+            .nulling(source.nulledIds());
     for (TablePlan table : tables.values()) {
       table.drainTo(batches, source.isInMicroseconds() ? ofLimits.withMicroseconds() : ofLimits);
       samples += table.samples();

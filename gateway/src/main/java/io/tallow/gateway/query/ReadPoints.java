@@ -15,8 +15,8 @@ import java.util.Map;
  * every region can tell whether it has yet to settle it. A region that has settled a later one
  * refuses, and the scan begins again with that. So all its regions show the same corrections.
  *
- * <p>That suffices for one scan. An attempt with several reads a {@link TableSnapshot}. If it has none,
- * it fails when a region shows a correction that its first scan had not heard of.
+ * <p>That suffices for one scan. An attempt with several reads a {@link TableSnapshot}. If it has
+ * none, it fails when a region shows a correction that its first scan had not heard of.
  */
 final class ReadPoints {
   private static final class OfTable {

@@ -1,10 +1,5 @@
 package io.tallow.gateway.query;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.gateway.catalog.TableView;
@@ -18,11 +13,16 @@ import io.tallow.wire.SnapshotOrder;
 import io.tallow.wire.StorageRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some tables' rows at one moment, which their owners keep for one statement (S20).
@@ -46,7 +46,10 @@ final class TableSnapshot implements RowChanges.Snapshot {
   private final Set<Long> settled = new HashSet<>();
 
   private TableSnapshot(
-      Router router, RunningStatement statement, @Nullable TableSchema corrected,  List<TableSchema> tables) {
+      Router router,
+      RunningStatement statement,
+      @Nullable TableSchema corrected,
+      List<TableSchema> tables) {
     this.router = router;
     this.statement = statement;
     this.tables = tables;
@@ -56,7 +59,10 @@ final class TableSnapshot implements RowChanges.Snapshot {
   }
 
   static CompletableFuture<Optional<RowChanges.Snapshot>> take(
-      Router router, RunningStatement statement, @Nullable TableSchema corrected, List<TableSchema> tables) {
+      Router router,
+      RunningStatement statement,
+      @Nullable TableSchema corrected,
+      List<TableSchema> tables) {
     statement.renewPatience();
     return take(() -> new TableSnapshot(router, statement, corrected, tables), 1);
   }
@@ -64,7 +70,8 @@ final class TableSnapshot implements RowChanges.Snapshot {
   private static CompletableFuture<Optional<RowChanges.Snapshot>> take(
       Supplier<TableSnapshot> fresh, int waitMillis) {
     TableSnapshot snapshot = fresh.get();
-    return snapshot.statement
+    return snapshot
+        .statement
         .resume(snapshot.begin())
         .whenComplete((isTaken, failure) -> {
           if (failure != null || !isTaken || snapshot.hasHalfACorrection()) {
@@ -73,8 +80,14 @@ final class TableSnapshot implements RowChanges.Snapshot {
         })
         .thenCompose(isTaken ->
             isTaken && snapshot.hasHalfACorrection()
-                ? snapshot.statement
-                    .await(snapshot.router.loop().sleep(Duration.ofMillis(waitMillis)).thenApply(_ -> fresh))
+                ? snapshot
+                    .statement
+                    .await(
+                        snapshot
+                            .router
+                            .loop()
+                            .sleep(Duration.ofMillis(waitMillis))
+                            .thenApply(_ -> fresh))
                     .thenCompose(_ -> take(fresh, Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS)))
                 : completedFuture(Optional.<RowChanges.Snapshot>of(snapshot).filter(_ -> isTaken)));
   }

@@ -374,7 +374,9 @@ public final class Block {
     CompletableFuture<SchemaChange> ready =
         emptied.isEmpty()
             ? CompletableFuture.completedFuture(sent)
-            : emptied.copy(statement, database(), draft(), staged).thenApply(SchemaChange.Block.of(sent)::keeping);
+            : emptied
+                .copy(statement, database(), draft(), staged)
+                .thenApply(SchemaChange.Block.of(sent)::keeping);
     Runnable release = staged.handOver();
     clear();
     return checked

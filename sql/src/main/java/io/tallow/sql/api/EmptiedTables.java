@@ -6,11 +6,11 @@ import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.SeenTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.CatalogDraft;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.NetRows;
-import io.tallow.model.SeenTable;
 import io.tallow.model.expression.Expression.Constant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,7 +68,10 @@ final class EmptiedTables {
   /** Old rows need not meet the rules for new ones, and must get no defaults. */
   private static List<Column> undeclared(List<Column> columns) {
     return columns.stream()
-        .map(column -> column.role() == ColumnRole.FIELD ? new Column(column.id(), column.name(), column.type(), column.role()) : column)
+        .map(column ->
+            column.role() == ColumnRole.FIELD
+                ? new Column(column.id(), column.name(), column.type(), column.role())
+                : column)
         .toList();
   }
 
@@ -77,7 +80,9 @@ final class EmptiedTables {
     TableSchema definition =
         origin.redefined(name, rows.columns(), origin.nextColumnId()).withExpiry(0, Long.MIN_VALUE);
     return cluster
-        .changeSchema(new SchemaChange.StageTable(database.name(), definition, cluster.regionCount(origin)), null)
+        .changeSchema(
+            new SchemaChange.StageTable(database.name(), definition, cluster.regionCount(origin)),
+            null)
         .thenCompose(_ -> {
           TableSchema made = cluster.table(database, name);
           if (made == null) {
@@ -87,7 +92,8 @@ final class EmptiedTables {
         });
   }
 
-  private record FormerRows(List<Column> columns, List<Map<Integer, Constant>> rows) implements InsertedRows {
+  private record FormerRows(List<Column> columns, List<Map<Integer, Constant>> rows)
+      implements InsertedRows {
     @Override
     public int size() {
       return rows.size();
@@ -105,7 +111,10 @@ final class EmptiedTables {
 
     @Override
     public IntFunction<Constant> valuesOf(int row) {
-      return columnsOf(row).stream().map(column -> requireNonNull(rows.get(row).get(column.id()))).toList()::get;
+      return columnsOf(row).stream()
+              .map(column -> requireNonNull(rows.get(row).get(column.id())))
+              .toList()
+          ::get;
     }
   }
 }

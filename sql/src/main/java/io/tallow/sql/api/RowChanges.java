@@ -41,16 +41,20 @@ public interface RowChanges {
    */
   void setReadsToChange(boolean reads);
 
-  /** Has all scans of this reading agree. Without a snapshot, any correction between them fails it. */
+  /**
+   * Has all scans of this reading agree. Without a snapshot, any correction between them fails it.
+   */
   void expectSeveralScans();
 
   /** Whether a reading has failed because it expected one scan, and needed a second page. */
   boolean hasNeededPages();
 
   /**
-   * The tables that are read include the corrected one, which is null if no correction will rest on the snapshot. Gives none if an owner cannot take part.
+   * The tables that are read include the corrected one, which is null if no correction will rest on
+   * the snapshot. Gives none if an owner cannot take part.
    */
-  CompletableFuture<Optional<Snapshot>> snapshot(@Nullable TableSchema corrected, List<TableSchema> read);
+  CompletableFuture<Optional<Snapshot>> snapshot(
+      @Nullable TableSchema corrected, List<TableSchema> read);
 
   /** Gives the rows that a try under this key has changed, if one took effect. */
   CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey);

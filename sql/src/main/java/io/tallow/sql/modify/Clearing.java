@@ -293,11 +293,11 @@ final class Clearing {
 
     @Override
     public int @Nullable [] nulledIds() {
- return rows.nulledIds();
-}
+      return rows.nulledIds();
+    }
 
-@Override
-public void takeBack(byte[] batch) {
+    @Override
+    public void takeBack(byte[] batch) {
       RowLookup.forEachRow(table, batch, (key, _) -> refused.add(key));
     }
 

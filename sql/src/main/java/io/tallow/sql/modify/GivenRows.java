@@ -1,8 +1,7 @@
 package io.tallow.sql.modify;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.model.FieldDefault;
 import io.tallow.model.Column;
+import io.tallow.model.FieldDefault;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.bind.GivenRow;
@@ -11,10 +10,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Listed rows, as a write takes them. */
 record GivenRows(
-    Set<Column> columnsUsed, List<GivenRow> rows, long rowsBefore, boolean areFromTables, List<FieldDefault> nulled)
+    Set<Column> columnsUsed,
+    List<GivenRow> rows,
+    long rowsBefore,
+    boolean areFromTables,
+    List<FieldDefault> nulled)
     implements InsertedRows {
   GivenRows(Set<Column> columnsUsed, List<GivenRow> rows, long rowsBefore, boolean areFromTables) {
     this(columnsUsed, rows, rowsBefore, areFromTables, List.of());

@@ -9,7 +9,6 @@ import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A snapshot fails if another correction uses the same values meanwhile, or if an owner cannot
  * keep it. An attempt without one relies on a {@link SecondReading}, which other corrections cannot
- * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but only so that its scans agree.
+ * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but
+ * only so that its scans agree.
  */
 final class Isolation {
   private final Session session;
@@ -50,15 +50,18 @@ final class Isolation {
   /** The two ways take turns, since each ends beside some clients that would starve the other. */
   CompletableFuture<?> begin(List<TableSchema> read, int failedAttempts) {
     if (failedAttempts % 2 == 1) {
-      return hasLostSnapshot ? beginReading(read) : secondReading.watchWrites().thenCompose(_ -> beginReading(read));
+      return hasLostSnapshot
+          ? beginReading(read)
+          : secondReading.watchWrites().thenCompose(_ -> beginReading(read));
     }
     session.backend().rowChanges().expectSeveralScans();
-    return take(table, read).thenCompose(isTaken -> {
-      correctsSnapshot = isTaken;
-      return !isTaken && failedAttempts > 0
-          ? secondReading.watchWrites().thenApply(_ -> false)
-          : completedFuture(isTaken);
-    });
+    return take(table, read)
+        .thenCompose(isTaken -> {
+          correctsSnapshot = isTaken;
+          return !isTaken && failedAttempts > 0
+              ? secondReading.watchWrites().thenApply(_ -> false)
+              : completedFuture(isTaken);
+        });
   }
 
   /** Only has the scans agree. */
@@ -73,18 +76,24 @@ final class Isolation {
   }
 
   private CompletableFuture<Boolean> take(@Nullable TableSchema corrected, List<TableSchema> read) {
-    return session.backend().rowChanges().snapshot(corrected, read).thenApply(found -> {
-      snapshot = found.orElse(null);
-      if (isClosed) {
-        dropSnapshot();
-        throw overtaken();
-      }
-      setSnapshotRead(true);
-      return found.isPresent();
-    });
+    return session
+        .backend()
+        .rowChanges()
+        .snapshot(corrected, read)
+        .thenApply(found -> {
+          snapshot = found.orElse(null);
+          if (isClosed) {
+            dropSnapshot();
+            throw overtaken();
+          }
+          setSnapshotRead(true);
+          return found.isPresent();
+        });
   }
 
-  /** Later look-ups need not agree with the reading, unless the correction rests on its snapshot. */
+  /**
+   * Later look-ups need not agree with the reading, unless the correction rests on its snapshot.
+   */
   void endReading() {
     if (!correctsSnapshot) {
       dropSnapshot();
@@ -92,7 +101,9 @@ final class Isolation {
     }
   }
 
-  /** Call it when the attempt has failed. After one reading without a snapshot, the next has one. */
+  /**
+   * Call it when the attempt has failed. After one reading without a snapshot, the next has one.
+   */
   boolean hasLostSnapshot() {
     return correctsSnapshot ? hasLostSnapshot : snapshot != null;
   }
@@ -113,10 +124,14 @@ final class Isolation {
     Supplier<CompletableFuture<Boolean>> check =
         snapshot != null
             ? snapshot::hasSameOwners
-            : () -> secondReading.passes(() -> readAgain.apply(correction).thenApply(agrees -> {
- dropSnapshot();
- return agrees;
-}));
+            : () ->
+                secondReading.passes(() ->
+                    readAgain
+                        .apply(correction)
+                        .thenApply(agrees -> {
+                          dropSnapshot();
+                          return agrees;
+                        }));
     return effect
         .basedOn(
             new Correction.Basis(snapshot == null ? 0 : snapshot.id(), reading.readsOwnTable()))

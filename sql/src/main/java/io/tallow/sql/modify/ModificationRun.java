@@ -86,7 +86,9 @@ final class ModificationRun {
   }
 
   private Supplier<CompletableFuture<Result>> bind(Tables tables) {
-    if (judgesByOtherRows() || (statement instanceof Modification.Update && session.backend().rowChanges().hasNeededPages())) {
+    if (judgesByOtherRows()
+        || (statement instanceof Modification.Update
+            && session.backend().rowChanges().hasNeededPages())) {
       TableSchema table = tables.stored(statement.table(), access());
       tables.setFirstStep(read -> beginIsolation(table, read));
     }
@@ -123,7 +125,9 @@ final class ModificationRun {
       return completedFuture(table);
     }
     isolation = new Isolation(session, table, hasLostSnapshot);
-    return judgesByOtherRows() ? isolation.begin(read, failedAttempts) : isolation.beginReading(read);
+    return judgesByOtherRows()
+        ? isolation.begin(read, failedAttempts)
+        : isolation.beginReading(read);
   }
 
   private void endReading() {
@@ -138,7 +142,8 @@ final class ModificationRun {
     }
   }
 
-  private CompletableFuture<Boolean> readAgain(Isolation second, TableSchema table, Correction staged) {
+  private CompletableFuture<Boolean> readAgain(
+      Isolation second, TableSchema table, Correction staged) {
     return Replanning.run(
         session,
         tables -> {

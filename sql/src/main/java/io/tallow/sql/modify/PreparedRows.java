@@ -1,9 +1,9 @@
 package io.tallow.sql.modify;
 
-import io.tallow.model.FieldDefault;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Block;
@@ -121,7 +121,8 @@ public final class PreparedRows {
       return completedFuture(completed);
     }
     List<FieldDefault> nulled = completion.nulledIn(completed);
-    List<GivenRow> all = completed.stream().map(row -> completion.withDefaultsOf(nulled, row)).toList();
+    List<GivenRow> all =
+        completed.stream().map(row -> completion.withDefaultsOf(nulled, row)).toList();
     Set<RowKey> inDoubt = keysOf(all, completion::dependsOnBeingNew);
     // Under the table's turn nobody else can add these rows, but a DELETE takes no turn.
     Set<RowKey> neededIfStored =
@@ -143,7 +144,8 @@ public final class PreparedRows {
               spared.add(completion.withoutDefaults(row));
             }
           }
-          rows = GivenRows.replacing(rows, spared).nulling(foundStored.isEmpty() ? List.of() : nulled);
+          rows =
+              GivenRows.replacing(rows, spared).nulling(foundStored.isEmpty() ? List.of() : nulled);
           neededIfStored.removeAll(foundStored);
           inDoubt.removeAll(neededIfStored);
           lookedUp = inDoubt;

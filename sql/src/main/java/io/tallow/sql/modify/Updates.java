@@ -133,10 +133,12 @@ record Updates(
     boolean isPlain = update.returning().isEmpty() && update.others() == null && !changesKey();
     boolean deletesAll = isPlain && update.assignments().isEmpty() && update.where() == null;
     if (deletesAll && session.carries(table())) {
-      return listed().thenApply(effect -> effect.followedBy(() -> {
-        session.transaction().block().noteEmptied(table());
-        return completedFuture(effect);
-      }));
+      return listed()
+          .thenApply(effect ->
+              effect.followedBy(() -> {
+                session.transaction().block().noteEmptied(table());
+                return completedFuture(effect);
+              }));
     }
     if (isPlain && !session.defers(table())) {
       if (deletesAll) {

@@ -19,8 +19,7 @@ public final class Snapshots {
   private final List<CompletableFuture<?>> pauses = new ArrayList<>(0);
 
   private record Kept(
-      RegionStore.KeptSnapshot rows,
-      MemoryBudget.Reservation account, long overtaken) {}
+      RegionStore.KeptSnapshot rows, MemoryBudget.Reservation account, long overtaken) {}
 
   Snapshots(Region region) {
     this.region = region;
@@ -43,7 +42,8 @@ public final class Snapshots {
   /** Returns what drops the snapshot. */
   public Runnable take(long id, MemoryBudget.Reservation account, boolean isCorrected) {
     var kept =
-        new Kept(region.store().keep(account, isCorrected), account, region.deletions().overtaken());
+        new Kept(
+            region.store().keep(account, isCorrected), account, region.deletions().overtaken());
     byId.put(id, kept);
     return () -> {
       byId.remove(id);
@@ -72,7 +72,9 @@ public final class Snapshots {
 
   /** Call it once a correction has changed rows. */
   public void noteSettled(long id, Correction correction) {
-    byId.values().stream().filter(kept -> kept.overtaken == id).forEach(kept -> kept.rows.noteMissed(correction));
+    byId.values().stream()
+        .filter(kept -> kept.overtaken == id)
+        .forEach(kept -> kept.rows.noteMissed(correction));
   }
 
   /** See {@link RegionStore.KeptSnapshot#noteReader}. */

@@ -1,9 +1,9 @@
 package io.tallow.storage.region;
 
-import java.nio.ByteBuffer;
-import io.tallow.engine.object.Section;
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
 import io.tallow.wire.CorrectionCut;
+import java.nio.ByteBuffer;
 
 /**
  * Where a region stands among its table's corrections. Its manifest records both parts, so a new

@@ -1,12 +1,11 @@
 package io.tallow.storage.upkeep;
 
-import io.tallow.storage.region.SpreadCorrections;
-import io.tallow.engine.object.Section;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
 import io.tallow.model.TableSchema;
@@ -20,6 +19,7 @@ import io.tallow.storage.region.Region;
 import io.tallow.storage.region.RegionExpiry;
 import io.tallow.storage.region.Regions;
 import io.tallow.storage.region.Services;
+import io.tallow.storage.region.SpreadCorrections;
 import io.tallow.wire.Codec;
 import io.tallow.wire.Done;
 import io.tallow.wire.RegionRequest;
@@ -389,7 +389,9 @@ public final class Corrector {
       RegionStore.Rewrite rewrite = region.store().settle(id, takesEffect, nowNanos);
       if (rewrite != null && takesEffect) {
         // No scan sees a block's correction half done, since its table is held (S19).
-        rewrite.put(Section.SETTLED, SpreadCorrections.sectionAfter(region, id, isSpread && !region.isHeld()));
+        rewrite.put(
+            Section.SETTLED,
+            SpreadCorrections.sectionAfter(region, id, isSpread && !region.isHeld()));
       }
       return rewrite;
     }

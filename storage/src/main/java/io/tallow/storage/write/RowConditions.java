@@ -1,12 +1,9 @@
 package io.tallow.storage.write;
 
-import io.tallow.model.FieldDefault;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.BitSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.RegionStore;
+import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBuilder;
@@ -24,6 +21,7 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Batch;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.fair.Job;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row that leaves out a NOT NULL field, or a default that must be stored, must correct a
  * stored row. A row from a client that cannot see nanoseconds must have no stored row later in its
- * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}, and must not read as a default.
+ * microsecond. A NULL must have {@linkplain EmptyFields nothing to clear}, and must not read as a
+ * default.
  */
 final class RowConditions {
   private static final int HEAP_BYTES_PER_ROW = 256;
@@ -108,7 +109,10 @@ final class RowConditions {
     return row -> {
       BitSet given = row.fieldIds();
       return fields.stream()
-          .anyMatch(each -> each.defaults() != null && !given.get(each.defaults().id()) && !given.get(each.field().id()));
+          .anyMatch(each ->
+              each.defaults() != null
+                  && !given.get(each.defaults().id())
+                  && !given.get(each.field().id()));
     };
   }
 

@@ -35,11 +35,7 @@ final class SimulatedRig extends SqlStage implements Rig {
       stage.world.links().disturb(0, 0.5, 0.02, Duration.ofMillis(100));
     }
     if (seed % 3 == 0) {
-      Machine gateway = stage.cluster.machines(Role.GATEWAY).getFirst();
-      for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
-        Duration delay = Duration.ofMillis(stage.world.random().nextInt(50));
-        stage.world.links().impair(gateway.address(), owner.address(), delay, 0);
-      }
+      var _ = delayUnevenly(0);
     }
   }
 
@@ -101,6 +97,16 @@ final class SimulatedRig extends SqlStage implements Rig {
     List<Machine> alone = List.of(stage.cluster.machines(Role.GATEWAY).get(gateway));
     List.of(Role.values()).forEach(role -> stage.cut(alone, role));
     return stage.world.links()::heal;
+  }
+
+  @Override
+  public Closeable delayUnevenly(int gateway) {
+    Machine sender = stage.cluster.machines(Role.GATEWAY).get(gateway);
+    for (Machine owner : stage.cluster.machines(Role.STORAGE)) {
+      Duration delay = Duration.ofMillis(stage.world.random().nextInt(50));
+      stage.world.links().impair(sender.address(), owner.address(), delay, 0);
+    }
+    return stage.world.links()::repair;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -139,6 +140,25 @@ public final class NodeProcess {
     killAndEmptyDisk();
     Files.move(copy(), folder);
     note("old copy of the disk put in");
+  }
+
+  /**
+   * Runs the node on the copy of its disk, and returns whether it ended by itself within the limit.
+   * It is then left down, with its latest disk.
+   */
+  public synchronized boolean stopsOnOldDisk(Duration limit) throws IOException {
+    Path latest = Path.of(folder + ".latest");
+    kill();
+    Files.move(folder, latest);
+    killAndRollBackDisk();
+    start();
+    Process running = Objects.requireNonNull(process);
+    Programs.exitOf(running).completeOnTimeout(running, limit.toSeconds(), TimeUnit.SECONDS).join();
+    boolean hasStopped = !running.isAlive();
+    killAndEmptyDisk();
+    Files.move(latest, folder);
+    note("latest disk put back");
+    return hasStopped;
   }
 
   synchronized void limitFileSize(String limit) throws IOException {

@@ -43,7 +43,8 @@ final class BlockOverlaps {
         READ_ROW.at("commit"),
         UNCHECKED_ROW.at("plan"),
         UNCHECKED_ROW.at("commit"),
-        new Overlap("S19: a write after a failed COMMIT", BlockOverlaps::writeAfterAFailedCommit));
+        new Overlap("S19: a write after a failed COMMIT", BlockOverlaps::writeAfterAFailedCommit),
+        new Overlap("S19: a write after a failed reload", BlockOverlaps::writeAfterAFailedReload));
   }
 
   private static void renameBehindAWrite(Script script) throws IOException {
@@ -65,6 +66,20 @@ final class BlockOverlaps {
     }
   }
 
+  /** A reload's rows go to a hidden table first, which takes a procedure of its own. */
+  private static void writeAfterAFailedReload(Script script) throws IOException {
+    script.run(ASSETS);
+    try (Rig.Connection loader = script.rig.connect(0)) {
+      script.run(
+          loader, "BEGIN", "TRUNCATE assets", FIRST_ASSET, "SET LOCAL statement_timeout = '2s'");
+      try (Closeable _ = script.rig.hold("plan")) {
+        loader.send("COMMIT");
+        script.run("INSERT INTO assets VALUES (1, 500)");
+      }
+    }
+    expectTheLaterWrite(script);
+  }
+
   private static void writeAfterAFailedCommit(Script script) throws IOException {
     script.run(ASSETS);
     try (Closeable _ = script.rig.hold("plan")) {
@@ -72,6 +87,10 @@ final class BlockOverlaps {
       script.await(script.awaitStep("plan", commit));
       script.run("INSERT INTO assets VALUES (1, 500)");
     }
+    expectTheLaterWrite(script);
+  }
+
+  private static void expectTheLaterWrite(Script script) throws IOException {
     // This change waits for the block to end.
     script.run("ALTER TABLE assets ADD note TEXT");
     script.expect(script.rows(NUMBERS), "[[500]]");

@@ -62,6 +62,9 @@ final class CorrectionOverlaps {
             Stream.of(
                 new Overlap("S20: corrections since a snapshot", CorrectionOverlaps::increment),
                 new Overlap("S20: writes after a lost snapshot", CorrectionOverlaps::loseASnapshot),
+                new Overlap(
+                    "S20: a condition after a lost snapshot",
+                    CorrectionOverlaps::deleteAboveTheCap),
                 new Overlap("S20: a snapshot of several owners", CorrectionOverlaps::seekOrphans)))
         .toList();
   }
@@ -90,11 +93,28 @@ final class CorrectionOverlaps {
 
   /** Each new row follows a cap of its own size, so no row may be marked with a lower one. */
   private static void loseASnapshot(Script script) throws IOException {
+    runWithoutASnapshotAsTheCapRises(script, MARK);
+    script.expect(script.rows("SELECT kw, mark FROM t WHERE kw >= 1000 AND mark < kw"), "[]");
+    script.expect(script.rows("SELECT count(mark) FROM t WHERE kw = 800"), "[[8]]");
+  }
+
+  /** No new row is ever above the cap. The latest cap may have no row yet. */
+  private static void deleteAboveTheCap(Script script) throws IOException {
+    String cap = "(SELECT max(cap) FROM farms)";
+    runWithoutASnapshotAsTheCapRises(script, "DELETE FROM t WHERE kw > " + cap);
+    script.expect(
+        script.rows(
+            "SELECT %1$s - 1000 - count(*) FROM t WHERE kw >= 1000 AND kw < %1$s".formatted(cap)),
+        "[[0]]");
+  }
+
+  private static void runWithoutASnapshotAsTheCapRises(Script script, String statement)
+      throws IOException {
     script.run(tables("").toArray(String[]::new));
     CompletableFuture<Answer> update;
     Closeable writes;
     try (Closeable _ = script.rig.hold("plan")) {
-      update = script.startUpTo("plan", MARK);
+      update = script.startUpTo("plan", statement);
       script.rig.moveARegion("t");
       writes =
           script.stream(turn ->
@@ -106,8 +126,6 @@ final class CorrectionOverlaps {
     try (writes) {
       script.expect(Script.decided(script.await(update)).state(), Answer.OK);
     }
-    script.expect(script.rows("SELECT kw, mark FROM t WHERE kw >= 1000 AND mark < kw"), "[]");
-    script.expect(script.rows("SELECT count(mark) FROM t WHERE kw = 800"), "[[8]]");
   }
 
   /** Each row is written after its parent, so a snapshot of one moment has no orphan. */

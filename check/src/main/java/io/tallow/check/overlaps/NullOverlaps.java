@@ -1,6 +1,8 @@
 package io.tallow.check.overlaps;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** A NULL clears its field, whatever else is about to fill it (S23). */
@@ -44,11 +46,30 @@ final class NullOverlaps {
   static List<Overlap> all() {
     return List.of(
         new Overlap("S23: NULLs that race other writes", NullOverlaps::race),
+        new Overlap("S23: a query after a NULL has failed", NullOverlaps::queryAfterAFailure),
         WRITE.inTheLog(),
         UPDATE.at("plan"),
         UPDATE.at("commit"),
         UPSERT.at("plan"),
         UPSERT.at("commit"));
+  }
+
+  /** The NULL has a value to clear, so the row is stored by a correction. */
+  private static void queryAfterAFailure(Script script) throws IOException {
+    script.run(ORDERS, FILLING);
+    Rig.Answer seen;
+    try (Closeable _ = script.rig.hold("publish")) {
+      var clearing = script.startUpTo("publish", CLEARING);
+      try (Closeable _ = script.rig.isolate(0)) {
+        script.await(clearing);
+      }
+      seen = script.await(script.rig.start(1, ROW, Duration.ofSeconds(1)));
+    }
+    // This change waits for the correction to end.
+    script.run("ALTER TABLE orders ADD note TEXT");
+    if (seen.succeeded()) {
+      script.expect(script.rows(ROW), seen.rows().toString());
+    }
   }
 
   private static void race(Script script) throws IOException {

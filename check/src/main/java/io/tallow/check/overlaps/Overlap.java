@@ -31,8 +31,10 @@ public final class Overlap {
 
   public static List<Overlap> all() {
     return Stream.of(
+            List.of(QueueOverlaps.NEW_VIEW),
             BlockOverlaps.all(),
             CorrectionOverlaps.all(),
+            List.of(MomentOverlaps.LATE_OWNERS),
             NullOverlaps.all(),
             LockOverlaps.all(),
             List.of(SealOverlaps.BLOCK, SealOverlaps.CLOCKS))

@@ -54,6 +54,9 @@ public interface Rig {
   /** Cuts a gateway from the other nodes, but not from its clients. */
   Closeable isolate(int gateway) throws IOException;
 
+  /** Makes a gateway's messages reach some owners well after others. */
+  Closeable delayUnevenly(int gateway) throws IOException;
+
   /** Sets the clocks of all nodes back by five minutes. */
   Closeable setClocksBack() throws IOException;
 

@@ -14,6 +14,7 @@ import io.tallow.check.promises.load.LoadProfile;
 import io.tallow.check.scenario.Trial.Assessment;
 import io.tallow.client.Parallel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -50,7 +51,24 @@ final class LostDisks extends Scenario {
     // Only a failover reads the log back, so the busiest writer dies too.
     List<Node> disks = testbed.nodes(Role.DISK);
     forgetfulMajority(run, List.of(disks.get(0), run.busiestStorage()), disks.get(1), disks.get(2));
+    forgetfulCoordinators(run);
     return Assessment.NONE;
+  }
+
+  /** Only the disk nodes can tell them that they have all gone back, and they must then stop. */
+  private static void forgetfulCoordinators(Run run) throws IOException {
+    List<Node> all = run.testbed().nodes(Role.COORDINATOR);
+    Parallel.forEach(all, node -> run.testbed().process(node).copyDisk());
+    run.waitSeconds(10);
+    Active down = run.faults().begin(KILL, all);
+    Parallel.forEach(
+        all,
+        node ->
+            run.expect(
+                run.testbed().process(node).stopsOnOldDisk(Duration.ofMinutes(1)),
+                node.name() + " went on, although all coordinators had old disks"));
+    run.say(down.end().describe());
+    run.awaitHealth();
   }
 
   private static void restart(Run run, FaultKind kind, List<Node> victims) throws IOException {

@@ -117,6 +117,12 @@ final class ProcessRig implements Rig, Closeable {
   }
 
   @Override
+  public Closeable delayUnevenly(int gateway) throws IOException {
+    Node node = run.testbed().nodes(Role.GATEWAY).get(gateway);
+    return run.faults().begin(FaultKind.PACKET_LOSS, node)::end;
+  }
+
+  @Override
   public Closeable setClocksBack() throws IOException {
     return run.faults().begin(FaultKind.CLOCK_BEHIND, run.testbed().nodes())::end;
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.tallow.wire.AdminRequest;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After an accepted loss, a region replays just the records that its newest manifest lacks. */
@@ -97,6 +98,70 @@ final class LostFlushTest {
       withExceptions = AssertionError.class)
   void aManifestWithoutAMarkKeepsItsCorrectionsOfRowsWithoutAnId() throws IOException {
     aManifestWithoutAMarkKeepsItsCorrections(false, Also.NOTHING);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNullStaysNullThoughItsFieldsDefaultIsLost(Also also) throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (id INTEGER PRIMARY KEY, name TEXT, mw BIGINT)");
+    sql("INSERT INTO farms VALUES (1, 'north', 10), (2, 'south', 10)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    if (also == Also.SPLIT_BEFORE_THE_CORRECTIONS) {
+      split();
+    }
+    sql("ALTER TABLE farms ALTER name SET DEFAULT 'new', ALTER mw SET DEFAULT 5");
+    sql("UPDATE farms SET name = NULL, mw = NULL WHERE id = 1");
+    if (also == Also.SPLIT_AFTER_THEM) {
+      split();
+    }
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    sql("INSERT INTO farms (id) VALUES (3)");
+    assertThat(sql("SELECT * FROM farms ORDER BY id"))
+        .isEqualTo("[[1, null, null], [2, south, 10], [3, null, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id INTEGER PRIMARY KEY", "id INTEGER", "id SERIAL PRIMARY KEY"})
+  void soDoesOneThatWasInserted(String id) throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (%s, mw BIGINT)".formatted(id));
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    sql("ALTER TABLE farms ALTER mw SET DEFAULT 5");
+    sql("INSERT INTO farms VALUES (1, NULL)");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("SELECT * FROM farms")).isEqualTo("[[1, null]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"await_regions", "commit"})
+  void gatewaysLearnOfATableThatTheOlderFolderWasCreating(String step) throws IOException {
+    start(Duration.ofHours(1), 5);
+    stage.hold(step, true);
+    var _ = client.sql(DATABASE, "CREATE TABLE farms (id INTEGER PRIMARY KEY)");
+    stage.until("it is held", () -> stage.isAt("create_table", step));
+    long id = stage.running("create_table").id();
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, true)));
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(id, false)));
+    stage.hold(step, false);
+    stage.world.runFor(Duration.ofSeconds(5));
+    assertThat(stage.ledger().result(id).failure()).isNull();
+
+    sql("INSERT INTO farms VALUES (1)");
+    sql("CREATE TABLE other (id INTEGER PRIMARY KEY)");
+    assertThat(sql("SELECT * FROM farms UNION ALL SELECT * FROM other")).isEqualTo("[[1]]");
   }
 
   @Test

@@ -37,7 +37,7 @@ final class HeldFolder {
   private final NavigableMap<ObjectName, List<Address>> holders = new TreeMap<>();
   private final Map<ObjectName, Integer> hashes = new HashMap<>();
   private @Nullable ObjectName manifest;
-  private boolean isMarked;
+  private byte[] mark = new byte[0];
   private @Nullable SplitNote note;
 
   private boolean isUnread;
@@ -62,7 +62,12 @@ final class HeldFolder {
 
   /** Whether a split child's manifest has a {@link FlushMark}. */
   boolean isMarked() {
-    return isMarked;
+    return mark.length > 0;
+  }
+
+  /** Gives none if the state knows the manifest. */
+  List<Integer> fieldsWithDefaults() {
+    return FlushMark.of(mark).fieldsWithDefaults();
   }
 
   @Nullable SplitNote note() {
@@ -126,7 +131,7 @@ final class HeldFolder {
     }
     return read(manifest)
         .thenApply(bytes -> {
-          isMarked = FlushMark.sectionIn(bytes).length > 0;
+          mark = FlushMark.sectionIn(bytes);
           return Done.DONE;
         });
   }
@@ -144,6 +149,7 @@ final class HeldFolder {
             return findManifestBefore(next);
           }
           manifest = next;
+          mark = FlushMark.sectionIn(bytes);
           return completedFuture(Done.DONE);
         })
         .thenCompose(found -> found);

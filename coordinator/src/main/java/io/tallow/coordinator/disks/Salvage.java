@@ -36,6 +36,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.HashSet;
+import io.tallow.coordinator.state.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,21 @@ public final class Salvage {
       }
     }
     changes.addAll(new UnclaimedFolders(state, folders.keySet(), changes).keepFor(gone));
+    return changes;
+  }
+
+  /** What the tables need to read their salvaged rows. Call it after applying {@link #changes}. */
+  public List<Change> changesOfTables() {
+    List<Change> changes = new ArrayList<>();
+    for (Table table : state.catalog().tables()) {
+      Set<Integer> fields = new HashSet<>();
+      for (Region region : state.regions().ofTable(table.id())) {
+        fields.addAll(folder(region.id()).fieldsWithDefaults());
+      }
+      if (table.visible() && !fields.isEmpty() && state.version() >= LostDefaults.SINCE) {
+        changes.addAll(LostDefaults.repair(table, fields));
+      }
+    }
     return changes;
   }
 

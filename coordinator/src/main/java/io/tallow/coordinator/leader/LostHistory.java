@@ -97,6 +97,7 @@ public final class LostHistory {
               List<Change> salvaged = salvage.changes();
               raiseVersion(salvaged);
               salvaged.forEach(workspace::change);
+              salvage.changesOfTables().forEach(workspace::change);
               skip();
             }));
   }

@@ -155,6 +155,9 @@ public final class Catalog {
     }
     if (old != null && old.schema().version() != table.schema().version()) {
       lastRevisions.put(table.id(), TableRevision.between(old.schema(), table.schema()));
+    } else if (old != null && !old.visible() && table.visible()) {
+      // An accepted loss also revises hidden tables, but no gateway has their earlier version.
+      lastRevisions.remove(table.id());
     }
     if (table.dropped() != null) {
       droppedByDatabase.put(table.schema().databaseId(), table.id(), table);

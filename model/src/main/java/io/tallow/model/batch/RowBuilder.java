@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tallow.model.bytes.ByteSink;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
+import io.tallow.model.bytes.Bytes;
+import io.tallow.model.expression.NullMark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +195,30 @@ public final class RowBuilder {
   public void textField(int columnId, String value) {
     byte[] bytes = value.getBytes(UTF_8);
     textField(columnId, bytes, 0, bytes.length);
+  }
+
+  /** Leaves out those of the chosen fields that hold a {@link NullMark}. */
+  public void removeNullMarks(IntPredicate isChosen) {
+    int kept = 0;
+    for (int i = 0; i < fieldCount; i++) {
+      if (!isNullMark(fields[i], cells[i]) || !isChosen.test(FieldKind.columnId(fields[i]))) {
+        fields[kept] = fields[i];
+        cells[kept++] = cells[i];
+      }
+    }
+    fieldCount = kept;
+  }
+
+  private boolean isNullMark(int field, int cell) {
+    if ((cell & Cells.IN_TAIL) != Cells.IN_TAIL) {
+      return false;
+    }
+    byte[] bytes = tail.array();
+    int offset = cell >>> Cells.SCALE_BITS;
+    return FieldKind.of(field) == FieldKind.TEXT
+        ? new String(bytes, offset + Integer.BYTES, Bytes.getInt(bytes, offset), UTF_8)
+            .equals(NullMark.TEXT)
+        : Bytes.getLong(bytes, offset) == NullMark.BITS;
   }
 
   public BitSet fieldIds() {

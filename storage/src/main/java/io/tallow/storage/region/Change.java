@@ -11,6 +11,8 @@ import io.tallow.model.batch.RowBuilder;
 import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
+import io.tallow.model.TableSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,18 +136,33 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
    * count as its series.
    */
   Change within(KeyRange range) {
+    return withRows((row, firstTagId) -> range.contains(row.key(firstTagId)));
+  }
+
+  /** After an accepted loss, a table may lack the default under which a NULL was logged. */
+  Change withoutNullsUnknownTo(TableSchema table) {
+    return withRows((row, _) -> {
+      row.removeNullMarks(id ->
+          table.columns().stream()
+              .anyMatch(column -> column.id() == id && !column.isHidden() && column.declaration().fallback() == null));
+      return true;
+    });
+  }
+
+  /** {@code keeps} gets each row and the id of its first tag, and may change the row. */
+  private Change withRows(BiPredicate<RowBuilder, Integer> keeps) {
     return switch (kind) {
-      case ROWS -> new Change(kind, id, notAfter, rowsWithin(range));
+      case ROWS -> new Change(kind, id, notAfter, rows(keeps));
     };
   }
 
-  private byte[] rowsWithin(KeyRange range) {
+  private byte[] rows(BiPredicate<RowBuilder, Integer> keeps) {
     var reader = new RowBatchReader(body);
     var writer = new RowBatchWriter(reader.firstTagId(), body.length);
     var row = new RowBuilder();
     while (reader.next()) {
       reader.copyTo(row);
-      if (range.contains(row.key(reader.firstTagId()))) {
+      if (keeps.test(row, reader.firstTagId())) {
         writer.append(row, reader.time());
       }
     }

@@ -139,6 +139,9 @@ final class Replay {
       if (flushedRecords.skips(opened, change, logged.span())) {
         continue;
       }
+      if (logged.span().mayBeFlushed()) {
+        change = change.withoutNullsUnknownTo(spec.schema());
+      }
       (logged.span().ancestor() == 0 ? change : change.within(spec.range())).applyTo(opened);
       recent.replayed(change, logged.span().epoch());
     }

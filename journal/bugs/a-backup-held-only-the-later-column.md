@@ -9,5 +9,6 @@
 A pass cannot take in an earlier `DROP COLUMN` in that way. So a pass that takes in a column after any other change is repeated.
 
 **What remains.** From the ninth pass on, such a pass is kept (`aNewColumnIsInTheBackupOnlyWithAnEarlierDropThoughEveryPassHasBoth`). It has every row. Otherwise a backup under steady change would fail, or collectors' new fields would wait for it.
+Repeating all 16 passes was tried, and passes that test. It was not kept: every `UPDATE` counts as another change, so steady new fields beside steady updates would leave no backup at all.
 
 **Test.** `BackupsUnderChangeTest.aNewColumnIsInTheBackupOnlyWithTheEarlierOnes` and `aNewColumnIsInTheBackupOnlyWithAnEarlierDrop`.

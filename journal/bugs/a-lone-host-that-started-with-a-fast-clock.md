@@ -18,5 +18,6 @@ An `UPDATE` or `DELETE` by a plain condition now covers the hidden rows, so a lo
 - One whose rows a gateway lists, as for a join, `RETURNING` or an upsert. The gateway cannot tell that the regions doubt the clock.
 
 Not counting these was rejected, since after an ordinary outage a longer TTL would show rows that a `DELETE` had matched. A longer TTL is also final for a table whose last manifest is from before 0.5.1.
+Refusing the change of TTL was rejected too, since a table that was merely idle before a restart looks the same. Not tried: keeping those rows hidden but stored, and lowering the limit of expiry if the clock goes back.
 
 **Test.** `LoneHostClockTest` and `FastLoneHostTest`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
 import io.tallow.model.version.VersionRange;
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tallow.wire.AdminRequest;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After an accepted loss, a region replays just the records that its newest manifest lacks. */

@@ -9,6 +9,7 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Span;
+import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.disk.client.HedgedReads;
 import io.tallow.model.ObjectName;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,8 +38,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.HashSet;
-import io.tallow.coordinator.state.Table;
 import org.jspecify.annotations.Nullable;
 
 /**

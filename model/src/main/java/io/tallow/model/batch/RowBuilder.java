@@ -3,11 +3,11 @@ package io.tallow.model.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallow.model.bytes.ByteSink;
+import io.tallow.model.bytes.Bytes;
+import io.tallow.model.expression.NullMark;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import io.tallow.model.bytes.Bytes;
-import io.tallow.model.expression.NullMark;
 import org.jspecify.annotations.Nullable;
 
 /**

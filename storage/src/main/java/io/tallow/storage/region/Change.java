@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import io.tallow.engine.RegionStore;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.KeyRange;
+import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchReader;
 import io.tallow.model.batch.RowBatchWriter;
@@ -12,7 +13,6 @@ import io.tallow.wire.ChangeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
-import io.tallow.model.TableSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,10 @@ public record Change(Kind kind, @Nullable ChangeId id, long notAfter, byte[] bod
     return withRows((row, _) -> {
       row.removeNullMarks(id ->
           table.columns().stream()
-              .anyMatch(column -> column.id() == id && !column.isHidden() && column.declaration().fallback() == null));
+              .anyMatch(column ->
+                  column.id() == id
+                      && !column.isHidden()
+                      && column.declaration().fallback() == null));
       return true;
     });
   }

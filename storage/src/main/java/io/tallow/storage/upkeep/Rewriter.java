@@ -301,7 +301,8 @@ public final class Rewriter {
     // Until earlier owners' logs are flushed, the mark of the last manifest stays true.
     if (flushedBefore != null || !region.tail().isInherited()) {
       long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
-      rewrite.put(Section.FLUSH_MARK, new FlushMark(spec.epoch(), entry, region.schema()).toSection());
+      rewrite.put(
+          Section.FLUSH_MARK, new FlushMark(spec.epoch(), entry, region.schema()).toSection());
     }
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom());
     return services

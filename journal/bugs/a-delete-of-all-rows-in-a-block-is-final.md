@@ -13,4 +13,7 @@
 
 **Cost.** The commit makes one more table, which counts against the limits of kept tables. A leader of 0.5.0 keeps nothing.
 
+**What remains.** The copy has only rows. If the block has altered a table with a materialized view, the buckets of its expired rows do not come back (`known-issues/procedures/undrop_after_migration_lacks_old_buckets.py`).
+No write can store a bucket, and truncating such a table would fail beside its collectors.
+
 **Test.** `EmptiedInBlockTest`.

@@ -59,6 +59,13 @@ final class EmptiedInBlockTest extends SqlStage {
   }
 
   @Test
+  void aViewCountsThemAgain() {
+    run(tableWithTtl("none"), days(1, 100).replace("'a'", "'k' || g % 5"), viewWithTtl("none"));
+    run("BEGIN; ALTER TABLE t ADD m INT; DELETE FROM t; COMMIT", "UNDROP TABLE t");
+    assertThat(count("v")).isEqualTo(100);
+  }
+
+  @Test
   void noNewRowIsReplaced() {
     load("k TEXT PRIMARY KEY, n INT");
     run("BEGIN; DELETE FROM t; INSERT INTO t (k) VALUES ('k1'); COMMIT");

@@ -1,10 +1,13 @@
 package io.tallow.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tallow.engine.RegionStore;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
+import io.tallow.model.scan.RollupQuery;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ScanResult;
 import io.tallow.storage.region.Region;
@@ -17,17 +20,31 @@ import java.util.concurrent.CompletableFuture;
 final class Emptiness {
   private Emptiness() {}
 
-  /** Expired rows count as present, and a table with rollups may have buckets left. */
+  /** Expired rows count as present, and so do the buckets of rollups. */
   static CompletableFuture<Boolean> isCertain(Region region, Services services) {
-    TableSchema table = region.schema();
-    if (!region.store().hasMasks() || !table.allRollups().isEmpty()) {
-      return CompletableFuture.completedFuture(false);
+    if (!region.store().hasMasks()) {
+      return completedFuture(false);
     }
+    TableSchema table = region.schema();
+    CompletableFuture<Boolean> isEmpty = hasNoRow(region, table, services);
+    for (var view : table.allRollups()) {
+      isEmpty =
+          isEmpty.thenCompose(soFar ->
+              soFar
+                  ? hasNoRow(region, RollupQuery.tableOf(table, view), services)
+                  : completedFuture(false));
+    }
+    return isEmpty;
+  }
+
+  private static CompletableFuture<Boolean> hasNoRow(
+      Region region, TableSchema read, Services services) {
+    TableSchema table = region.schema();
     var time = new Expression.Column(table.timeColumn().id(), ValueType.of(table.timeColumn()));
     ScanPlan anyRow =
         Correction.deletingAll()
             .where()
-            .scanOf(table)
+            .scanOf(read)
             .giving(new ScanPlan.RawRows(List.of(time), List.of(), 1, 1));
     var job = new Job(services.loop(), "", 0, services.engine().scanMemory());
     RegionStore.Snapshot rows = region.store().pin();

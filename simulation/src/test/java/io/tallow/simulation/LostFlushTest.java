@@ -141,6 +141,45 @@ final class LostFlushTest {
     assertThat(sql("SELECT * FROM farms")).isEqualTo("[[1, null]]");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the salvage mends no field that a view reads",
+      withExceptions = AssertionError.class)
+  void aNullStaysNullThoughTheDropOfItsViewIsLostToo() throws IOException {
+    assertThat(
+            valueAfterLosing(
+                "DROP MATERIALIZED VIEW v",
+                "ALTER TABLE t ALTER n SET DEFAULT 5",
+                "UPDATE t SET n = NULL"))
+        .isIn("[[1]]", "[[null]]");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no manifest records a type", withExceptions = AssertionError.class)
+  void aValueFitsItsTypeThoughAWideningIsLost() throws IOException {
+    assertThat(
+            valueAfterLosing(
+                "DROP MATERIALIZED VIEW v",
+                "ALTER TABLE t ALTER n TYPE BIGINT",
+                "UPDATE t SET n = 5000000000"))
+        .isNotEqualTo("[[5000000000]]");
+  }
+
+  private String valueAfterLosing(String... statements) throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n INTEGER, PRIMARY KEY (k, time))");
+    sql(SqlStage.viewWithTtl("none"));
+    sql(SqlStage.days(1, 1));
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    for (String statement : statements) {
+      sql(statement);
+    }
+    stage.world.runFor(Duration.ofSeconds(5));
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+    return sql("SELECT n FROM t");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"await_regions", "commit"})
   void gatewaysLearnOfATableThatTheOlderFolderWasCreating(String step) throws IOException {

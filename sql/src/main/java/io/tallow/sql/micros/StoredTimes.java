@@ -3,6 +3,7 @@ package io.tallow.sql.micros;
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tallow.sql.api.ChangedValues;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
@@ -116,32 +117,7 @@ public final class StoredTimes {
       IntFunction<RowKey> keys,
       Map<RowKey, Long> times,
       boolean hasUnmatchedTimes)
-      implements InsertedRows {
-    @Override
-    public int size() {
-      return rows.size();
-    }
-
-    @Override
-    public Set<Column> columnsUsed() {
-      return rows.columnsUsed();
-    }
-
-    @Override
-    public long rowsBefore() {
-      return rows.rowsBefore();
-    }
-
-    @Override
-    public boolean areFromTables() {
-      return rows.areFromTables();
-    }
-
-    @Override
-    public List<Column> columnsOf(int row) {
-      return rows.columnsOf(row);
-    }
-
+      implements ChangedValues {
     @Override
     public IntFunction<Expression.Constant> valuesOf(int row) {
       Long time = times.isEmpty() ? null : times.get(keys.apply(row));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.tallow.sql.api.ChangedValues;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
@@ -278,7 +279,7 @@ final class Clearing {
   }
 
   /** The rows as a write takes them, without the values that a later row clears. */
-  private final class Values implements InsertedRows {
+  private final class Values implements ChangedValues {
     private final Set<RowLookup.Key> refused = new HashSet<>();
     private final int[] clearedIds =
         fields.stream()
@@ -317,28 +318,8 @@ final class Clearing {
     }
 
     @Override
-    public List<Column> columnsOf(int index) {
-      return rows.columnsOf(index);
-    }
-
-    @Override
-    public int size() {
-      return rows.size();
-    }
-
-    @Override
-    public Set<Column> columnsUsed() {
-      return rows.columnsUsed();
-    }
-
-    @Override
-    public long rowsBefore() {
-      return rows.rowsBefore();
-    }
-
-    @Override
-    public boolean areFromTables() {
-      return rows.areFromTables();
+    public InsertedRows rows() {
+      return rows;
     }
   }
 }

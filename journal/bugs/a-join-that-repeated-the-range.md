@@ -2,7 +2,7 @@
 
 **Found by.** A model-run outside test of the query fixes.
 
-**Symptom.** An integral gave 200 for 4,800 if its prices repeated the range under gap filling, an as-of join or a rounding of both times, or repeated a subquery's start by the hour.
+**Symptom.** An integral gave 200 for 4,800 if its prices repeated the range under gap filling, an as-of join or a rounding of both times, or repeated a subquery's start by the hour. A test of the tools got 2,000 for 2,400 from hourly prices that ended at `<= '23:00'`.
 
 **Cause.** The repeat left the sample before the range without a partner. Three pieces of code each took it out of one shape of join.
 

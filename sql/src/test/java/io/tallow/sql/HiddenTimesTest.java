@@ -278,6 +278,14 @@ class HiddenTimesTest {
         .containsExactly("1100");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"<= '2024-07-01 09:00Z'", "<= '2024-07-01 09:59:59Z'"})
+  void hourlyPricesMayRepeatTheRangeByTheirLastHour(String end) {
+    String source = "fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time)";
+    String sql = query("p.power", source, "r.time >= EIGHT AND r.time < TEN AND p.time " + end);
+    assertThat(client.run(sql.replace("locf", "linear"))).containsExactly("200");
+  }
+
   @Test
   void aJoinedRowMayEndItsSeriesOnlyAfterTheRange() {
     String sql =

@@ -100,7 +100,13 @@ final class Casts {
     return whole.longValue();
   }
 
-  static Vector cast(Operands operands) {
+  /** With a last operand of TRUE, a date beyond all times becomes the first or the last of them. */
+  static boolean saturates(Expression.Call conversion) {
+    return conversion.type().isTimestamp()
+        && conversion.arguments().getLast().equals(Expression.Constant.TRUE);
+  }
+
+  static Vector cast(Operands operands, boolean saturates) {
     ValueType from = operands.type(0);
     ValueType to = operands.resultType();
     boolean toDoubles = to.storage() == ValueType.Storage.DOUBLES;
@@ -119,7 +125,8 @@ final class Casts {
       long mask = from == ValueType.INTEGER || from == ValueType.SMALLINT ? 0xFFFF_FFFFL : -1;
       return operands.toLongs(row -> fit(to, values[row] & mask));
     }
-    LongUnaryOperator conversion = betweenLongs(from, to);
+    LongUnaryOperator conversion =
+        saturates && from == ValueType.DATE ? Casts::nearestTime : betweenLongs(from, to);
     return operands.toLongs(row -> conversion.applyAsLong(values[row]));
   }
 
@@ -140,6 +147,12 @@ final class Casts {
       }
     }
     return new Vector.Doubles(results, nanos.nulls(), results.length);
+  }
+
+  private static long nearestTime(long day) {
+    return day > Long.MAX_VALUE / DAY
+        ? Long.MAX_VALUE
+        : day < Long.MIN_VALUE / DAY ? Long.MIN_VALUE : day * DAY;
   }
 
   private static LongUnaryOperator betweenLongs(ValueType from, ValueType to) {

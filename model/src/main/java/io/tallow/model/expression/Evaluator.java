@@ -125,12 +125,12 @@ public final class Evaluator {
       case LIKE -> Patterns.like(new Operands(call, rows));
       case MATCHES -> Patterns.matches(new Operands(call, rows));
       case TO_LOCAL -> TimeFunctions.toLocal(new Operands(call, rows));
-      case FROM_LOCAL -> TimeFunctions.fromLocal(new Operands(call, rows));
+      case FROM_LOCAL -> TimeFunctions.fromLocal(new Operands(call, rows), Casts.saturates(call));
       case FIRST_AT_LOCAL -> TimeFunctions.firstAtLocal(new Operands(call, rows));
       case MONTH_BUCKET -> TimeFunctions.monthBucket(new Operands(call, rows));
       case EXTRACT -> TimeFunctions.extract(new Operands(call, rows));
       case FROM_NANOS -> Casts.fromNanos(call, rows);
-      case CAST -> Casts.cast(new Operands(call, rows));
+      case CAST -> Casts.cast(new Operands(call, rows), Casts.saturates(call));
       default -> throw new IllegalArgumentException(operation + " is a row function");
     };
   }

@@ -233,7 +233,10 @@ public enum Operation {
   ARRAY_TO_STRING(ARRAYS),
   STRING_TO_ARRAY(ARRAYS),
 
-  /** To the call's type, with a zone where text or arrays take part. */
+  /**
+   * To the call's type, with a zone where text or arrays take part. Like {@link #FROM_LOCAL}, it
+   * may take a last operand for {@link Casts#saturates}.
+   */
   CAST(CONVERSION);
 
   /** Says where to find an operation's code. */

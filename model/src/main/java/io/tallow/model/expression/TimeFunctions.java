@@ -41,9 +41,15 @@ final class TimeFunctions {
     return operands.toLongs(row -> Math.addExact(times[row], offsets.at(times[row])));
   }
 
-  static Vector fromLocal(Operands operands) {
+  static Vector fromLocal(Operands operands, boolean saturates) {
     ZoneId zone = Timestamps.zone(operands.constantText(1));
-    return map(operands, 1, local -> Timestamps.of(Timestamps.inUtc(local), zone));
+    return map(
+        operands,
+        1,
+        local ->
+            saturates && (local == Long.MAX_VALUE || local == Long.MIN_VALUE)
+                ? local
+                : Timestamps.of(Timestamps.inUtc(local), zone));
   }
 
   static Vector firstAtLocal(Operands operands) {

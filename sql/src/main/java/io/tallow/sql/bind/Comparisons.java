@@ -51,11 +51,29 @@ final class Comparisons {
     boolean exact = type == NUMERIC || type.isInteger();
     Expression one = exact ? left : Calls.cast(left, type, zone);
     Expression other = exact ? right : Calls.cast(right, type, zone);
+    if (type.isTimestamp() && Literals.farSide(one) == 0 && Literals.farSide(other) == 0) {
+      one = saturating(one, left);
+      other = saturating(other, right);
+    }
     boolean flip =
         Literals.farSide(other) == 0 && (one instanceof Constant || Literals.farSide(one) != 0);
     return flip
         ? ordered(mirrored(operation), other, one, type)
         : ordered(operation, one, other, type);
+  }
+
+  /** Lets a row's date lie beyond all times, as 9999-12-31 does, without failing its conversion. */
+  private static Expression saturating(Expression time, Expression date) {
+    Expression source = Calls.operand(date, Operation.CAST, 0);
+    if (date.type() != ValueType.DATE
+        || (source != null && source.type().isTimestamp())
+        || !(time instanceof Expression.Call call && call.type().isTimestamp())) {
+      return time;
+    }
+    List<Expression> operands = new ArrayList<>(call.arguments());
+    operands.set(0, saturating(operands.getFirst(), date));
+    operands.add(Constant.TRUE);
+    return new Expression.Call(call.operation(), operands, call.type());
   }
 
   /** Drivers send a UUID as a text too, in any of its spellings. */

@@ -3,8 +3,6 @@ package io.tallow.sql.micros;
 import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tallow.sql.api.ChangedValues;
-import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
@@ -12,6 +10,7 @@ import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.api.ChangedValues;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.bind.RowKey;

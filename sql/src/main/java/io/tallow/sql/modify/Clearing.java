@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.tallow.sql.api.ChangedValues;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.Database;
@@ -17,6 +16,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.RowLookup;
 import io.tallow.sql.api.Backend;
+import io.tallow.sql.api.ChangedValues;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;

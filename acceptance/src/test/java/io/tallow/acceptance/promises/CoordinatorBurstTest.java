@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class CoordinatorBurstTest extends TimedScenario {
   @Test
   void everyProcedureFinishesWithinSeconds() throws IOException {
+    assumeManyCores();
     assertPasses("coordinator-burst", "--history=20000");
   }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class SecondFailureTest extends TimedScenario {
   @Test
   void everythingServesWithoutAnOperator() throws IOException {
+    assumeManyCores();
     assertPasses("second-failure", "--short");
   }
 }

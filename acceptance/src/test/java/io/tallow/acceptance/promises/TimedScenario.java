@@ -18,9 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class TimedScenario {
   @TempDir Path folder;
 
+  static void assumeManyCores() {
+    assumeTrue(Runtime.getRuntime().availableProcessors() >= 8, "its load and time limits need 8 cores");
+  }
+
   void assertPasses(String scenario, String... options) throws IOException {
-    assumeTrue(
-        Runtime.getRuntime().availableProcessors() >= 8, "its load and time limits need 8 cores");
     var arguments = new ArrayList<>(List.of("check", scenario, "--dir=" + folder));
     arguments.addAll(List.of(options));
 

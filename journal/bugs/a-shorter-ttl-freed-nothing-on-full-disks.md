@@ -8,6 +8,8 @@
 
 If another program had taken that last megabyte too, nothing was ever freed. Such a manifest now has the disk node's `spare-room` deleted. A program that goes on writing can take that room from overdue log entries, which are then withdrawn.
 
-**What remains.** An object that also has live rows must be written again, which needs room. So do the buckets that a view has yet to store. They can be as large as the rows, so they may not take the room that is kept for a failover.
+A model-run outside test of the tools then found that one stale bucket of a view kept all later rows, since full disks refused it. A step for which an expired object waits now goes as deep too, and ahead of a compaction that has failed. Its buckets can take room that is kept for a failover, until the rows go.
 
-**Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject` and `ExpiryWithoutRoomTest`, whose case of a view that is behind is expected to fail.
+**What remains.** An object that also has live rows must be written again, which needs room. So must a view's buckets fit in what is left, and a shorter TTL on the view itself still waits for room.
+
+**Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject` and `ExpiryWithoutRoomTest`.

@@ -381,6 +381,11 @@ final class ColumnarRegion implements RegionStore {
           }
 
           @Override
+          public boolean holdsUpExpiry() {
+            return step.holdsUpExpiry();
+          }
+
+          @Override
           public void abandon() {
             super.abandon();
             readsOfBuckets.add(new Read(rollups.idle(), pinObjects()));

@@ -66,6 +66,11 @@ public interface RegionStore {
       return false;
     }
 
+    /** Whether it stores buckets for which an expired object waits. Full disks take it too. */
+    default boolean holdsUpExpiry() {
+      return false;
+    }
+
     /** Switches to the new manifest, once the coordinator has committed it. */
     void install();
 

@@ -63,7 +63,8 @@ final class RollupKeeper {
   private static final int SEALS_PER_TTL = 16;
 
   /** A step that is due, and gives the manifest after it. */
-  record Due(Supplier<CompletableFuture<Manifest>> start, boolean onlyFreesRoom) {}
+  record Due(
+      Supplier<CompletableFuture<Manifest>> start, boolean onlyFreesRoom, boolean holdsUpExpiry) {}
 
   private record Step(StoredRollup rollup, BucketWork work) {}
 
@@ -209,9 +210,9 @@ final class RollupKeeper {
                 .withRollups(all)
                 .withEachRollup(each -> each.sealedUpTo(sealable))
                 .withRollupOfMinutes(manifest.rollupOfMinutes());
-    // It comes first, since full disks take no other step.
+    // It comes first, since it needs the least room.
     if (sealingFreesAnObject(manifest, all, sealable)) {
-      return new Due(() -> completedFuture(outcome.get()), true);
+      return new Due(() -> completedFuture(outcome.get()), true, false);
     }
     for (int i = 0; i < all.size(); i++) {
       int position = i;
@@ -229,7 +230,8 @@ final class RollupKeeper {
                       all.set(position, changed);
                       return outcome.get();
                     }),
-            false);
+            false,
+            holdsUpExpiry(manifest, stored, sealable, nowNanos));
       }
     }
     boolean isDue =
@@ -241,7 +243,17 @@ final class RollupKeeper {
                       && (double) next - each.sealedBefore()
                           > (upkeep.full() ? 0 : (double) schema.ttlNanos() / SEALS_PER_TTL);
                 });
-    return isDue ? new Due(() -> completedFuture(outcome.get()), false) : null;
+    return isDue ? new Due(() -> completedFuture(outcome.get()), false, false) : null;
+  }
+
+  private boolean holdsUpExpiry(
+      Manifest manifest, StoredRollup rollup, long sealable, long nowNanos) {
+    TimeSet due = settledStaleTimes(rollup, nowNanos);
+    return !due.isEmpty()
+        && !failing.containsKey(rollup.contents().id())
+        && manifest.objects().stream()
+            .mapToLong(object -> object.extent().maxTime())
+            .anyMatch(newest -> due.first() <= newest && newest < sealable);
   }
 
   private static boolean sealingFreesAnObject(

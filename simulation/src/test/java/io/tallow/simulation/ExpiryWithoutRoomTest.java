@@ -4,16 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.Role;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another program has taken every free byte of the disks, and a TTL is shortened to make room. */
 final class ExpiryWithoutRoomTest extends SqlStage {
+  private List<String> history;
+
   @BeforeEach
   void storeHistory() {
     run("ALTER DATABASE south SET (undrop_window = 'none')", tableWithTtl("1 year"), days(51, 100));
     awaitUpkeep();
+    List<String> folders =
+        rows("SELECT region_id FROM system.regions WHERE database = 'south'").stream()
+            .map(row -> "objects/" + row.getFirst() + "/")
+            .toList();
+    history =
+        objects().stream().filter(path -> folders.stream().anyMatch(path::startsWith)).toList();
+    assertThat(history).isNotEmpty();
   }
 
   @Test
@@ -34,14 +43,13 @@ final class ExpiryWithoutRoomTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its buckets must be stored first, and may be as large as the rows",
-      withExceptions = AssertionError.class)
   void aViewThatHasYetToStoreItsBucketsIsNotInTheWay() {
     fillDisks();
     run(viewWithTtl("none"));
 
     assertThatAShorterTtlDeletesObjects();
+    awaitUpkeep();
+    assertThat(count("v")).isEqualTo(50);
   }
 
   private void fillDisks() {
@@ -54,16 +62,15 @@ final class ExpiryWithoutRoomTest extends SqlStage {
   }
 
   private void assertThatAShorterTtlDeletesObjects() {
-    long before = objects();
     run("ALTER TABLE t SET (ttl = '30 days')");
     stage.world.runFor(Duration.ofSeconds(5));
-    assertThat(objects()).isLessThan(before);
+    assertThat(objects()).doesNotContainAnyElementsOf(history);
   }
 
-  private long objects() {
+  private List<String> objects() {
     return stage.cluster.machines(Role.DISK).stream()
         .flatMap(disk -> disk.volume().paths().stream())
         .filter(path -> path.startsWith("objects"))
-        .count();
+        .toList();
   }
 }

@@ -19,7 +19,8 @@ abstract class TimedScenario {
   @TempDir Path folder;
 
   static void assumeManyCores() {
-    assumeTrue(Runtime.getRuntime().availableProcessors() >= 8, "its load and time limits need 8 cores");
+    assumeTrue(
+        Runtime.getRuntime().availableProcessors() >= 8, "its load and time limits need 8 cores");
   }
 
   void assertPasses(String scenario, String... options) throws IOException {

@@ -89,11 +89,6 @@ class FullDiskRecipeTest {
   @ParameterizedTest
   @ValueSource(longs = {236, 0})
   void aShorterTtlFreesSpaceAndTheViewKeepsItsBuckets(long freeMegabytes) throws Exception {
-    if (freeMegabytes == 0) {
-      // A view needs room to store its buckets: see ExpiryWithoutRoomTest.
-      TallowClient.retrying(() -> client.post("/admin/compact?db=north&wait=60", new byte[0]))
-          .orThrow();
-    }
     try (var collector = new Collector(client, DATABASE, "turbines")) {
       fillAndFollow(0, AT_ONCE, freeMegabytes, collector);
 

@@ -54,6 +54,9 @@ public final class Rewriter {
   /** Whether nothing waits for the rewrite under way, so that it can share others' Raft entries. */
   private boolean isUnhurried;
 
+  /** Since the last compaction that was written, or step of a view that failed. */
+  private boolean hasCompactionFailed;
+
   public Rewriter(
       Services services, long lease, Regions regions, Region region, Runnable installed) {
     this.installed = installed;
@@ -213,7 +216,11 @@ public final class Rewriter {
           RegionStore.Rewrite step = rollUp(false);
           // Full disks may refuse the compaction for as long as the expired rows are not sealed.
           boolean isStep =
-              step != null && (step.onlyFreesRoom() || (compaction == null && withViews));
+              step != null
+                  && (step.onlyFreesRoom()
+                      || (withViews
+                          && (compaction == null
+                              || (hasCompactionFailed && step.holdsUpExpiry()))));
           RegionStore.Rewrite due = isStep ? step : compaction;
           // A client may be waiting for a rollup.
           isUnhurried &= due != null && !isStep;
@@ -221,6 +228,9 @@ public final class Rewriter {
             return discardAbandonedCorrection();
           }
           var begun = interruptions.watch(ifPermitted(false, () -> run(due, null)));
+          begun.whenComplete((_, failure) ->
+              hasCompactionFailed =
+                  isStep ? hasCompactionFailed && failure == null : failure != null);
           return isStep && withViews ? rollupStep.watch(begun, whenSlow) : begun;
         },
         true);
@@ -304,7 +314,7 @@ public final class Rewriter {
       rewrite.put(
           Section.FLUSH_MARK, new FlushMark(spec.epoch(), entry, region.schema()).toSection());
     }
-    long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom());
+    long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom() || rewrite.holdsUpExpiry());
     return services
         .loop()
         .adopt(rewrite.write())

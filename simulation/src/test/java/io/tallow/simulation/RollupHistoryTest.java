@@ -53,6 +53,29 @@ final class RollupHistoryTest extends SqlStage {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "time < (SELECT min(time) FROM recent)",
+        "date_trunc('day', time) NOT IN (SELECT time FROM recent)",
+        "time < now() - INTERVAL '50 days' AND (SELECT count(*) FROM t WHERE n > 50) = 0",
+        "time < now() - INTERVAL '50 days' AND 0 IN (SELECT count(*) FROM t WHERE n > 50)",
+        "time < now() - INTERVAL '50 days' AND (SELECT max(n) IS NULL FROM t WHERE n > 50)",
+        "time < now() - INTERVAL '50 days' AND EXISTS (SELECT 1 FROM t WHERE n > 50 HAVING count(*) = 0)",
+        "time::date IN (SELECT day FROM calendar c WHERE 0 IN (SELECT count(*) FROM t WHERE time::date = c.day))",
+        "time::date IN (SELECT day FROM calendar ORDER BY day IN (SELECT time::date FROM t) LIMIT 1)",
+        "time::date IN (SELECT day FROM calendar, t GROUP BY day HAVING NOT bool_or(time::date = day))"
+      })
+  void neitherDoesOneOfAViewOrASummary(String condition) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
+    run(
+        "CREATE MATERIALIZED VIEW recent WITH (ttl = '40 days') AS"
+            + " SELECT date_trunc('day', time) AS time, k, max(n) FROM t GROUP BY 1, 2");
+    run("CREATE TABLE calendar AS SELECT time::date AS day FROM t", SHORTEN);
+    run("DELETE FROM t WHERE " + condition);
+    assertThat(count("v")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "= (SELECT k FROM t WHERE n = 1)",
         "= (SELECT k FROM t ORDER BY n LIMIT 1)",
         "IN (SELECT k FROM t UNION SELECT 'other')"

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subqueries of a statement that read tables whose rows expire.
+ * The subqueries of a statement that read tables or materialized views whose rows expire.
  *
  * <p>What such a subquery names, as in {@code turbine IN (SELECT ...)}, holds for all times. What
  * it leaves out, as in {@code time NOT IN (SELECT ...)}, may only have expired.
@@ -48,15 +48,22 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
         || (test != null && !onlyNames(test))
         || switch (join.kind()) {
           case INNER -> summarizes(join.left()) || summarizes(join.right());
-          case SEMI, MARK -> mayExpire(join.right()) && !isEquality(test);
+          case SEMI, MARK -> mayExpire(join.right()) && (!isEquality(test) || (summarizes(join.right()) && !testsOuterRow(join)));
           case SINGLE -> summarizes(join.right()) && !Nodes.any(join.left(), source::equals);
           case LEFT, NEAREST, ANTI -> mayExpire(join.right());
           case FULL -> true;
         };
   }
 
+  /** If not, as in {@code 0 IN (SELECT count(*) ...)}, the subquery names nothing. */
+  private static boolean testsOuterRow(Node.Join join) {
+    Expression test = join.test();
+    return test != null
+        && !Expressions.columns(List.of(test)).stream().allMatch(Nodes.of(join.right()));
+  }
+
   private static boolean mixesRows(Node node) {
-    return node instanceof Node.Union || node instanceof Node.Shared;
+    return node instanceof Node.Union || node instanceof Node.Shared || node instanceof Node.Join;
   }
 
   /** A count or a minimum changes as rows expire, and so can match more of another table. */
@@ -72,12 +79,16 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
   }
 
   private boolean onlyNames(Expression condition) {
+    if (condition instanceof Expression.Column verdict) {
+      return !isResult(verdict, Node.Kind.SINGLE);
+    }
     if (!(condition instanceof Expression.Call call) || !usesResult(call.arguments())) {
       return true;
     }
     return switch (call.operation()) {
       case AND, OR -> call.arguments().stream().allMatch(this::onlyNames);
-      case EQUAL, IN, ANY -> call.arguments().stream().allMatch(this::isPlainOperand);
+      // A result that is compared with a constant, as in count(*) = 0, names nothing.
+      case EQUAL, IN, ANY -> call.arguments().stream().allMatch(this::isPlainOperand) && !Expressions.columns(call.arguments()).stream().allMatch(this::isResult);
       default -> false;
     };
   }
@@ -95,13 +106,16 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
   }
 
   private boolean isResult(Expression.Column column) {
+    return isResult(column, Node.Kind.MARK) || isResult(column, Node.Kind.SINGLE);
+  }
+
+  private boolean isResult(Expression.Column column, Node.Kind kind) {
     return Nodes.any(
         rows,
         node ->
             node instanceof Node.Join join
-                && (join.kind() == Node.Kind.MARK
-                    ? column.equals(join.mark())
-                    : join.kind() == Node.Kind.SINGLE && givesAsValue(join.right(), column))
+                && join.kind() == kind
+                && (kind == Node.Kind.MARK ? column.equals(join.mark()) : givesAsValue(join.right(), column))
                 && mayExpire(join.right()));
   }
 
@@ -124,11 +138,7 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
   }
 
   private static boolean expires(Node node) {
-    if (!(node instanceof Node.Table read)) {
-      return false;
-    }
-    TableSchema table = read.schema();
-    return (table.ttlNanos() != 0 || table.expiredBefore() != Long.MIN_VALUE)
-        && ScanPlan.Table.of(table).rollup() == null;
+    return node instanceof Node.Table read
+        && (read.schema().ttlNanos() != 0 || read.schema().expiredBefore() != Long.MIN_VALUE);
   }
 }

@@ -152,6 +152,7 @@ class OneOutcomeTest extends InDatabase {
         "INSERT INTO t VALUES (1, 7)",
         "DELETE FROM t WHERE id = 1",
         "TRUNCATE t; INSERT INTO t VALUES (1, 7)",
+        "CREATE TABLE u (LIKE t INCLUDING ALL); INSERT INTO u VALUES (1, 7); ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
         "DROP TABLE t; CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES (1, 7)"
       })
   void aCommitThatTimedOutUndoesNoLaterWrite(String change) throws Exception {

@@ -165,9 +165,11 @@ final class BlockPlan {
         .toList();
   }
 
-  /** Whether the table's rows may be removed only while the block's client waits. */
+  /** Whether the table's rows may leave its name only while the block's client waits. */
   boolean removesForClient(DraftTable table) {
-    return needsClient && (table.isTruncated() || table.isDropped());
+    TableSchema origin = table.origin();
+    boolean isRenamed = origin != null && !origin.isView() && !origin.name().equals(table.schema().name());
+    return needsClient && (table.isTruncated() || table.isDropped() || isRenamed);
   }
 
   List<TableSchema> nextVersions() {

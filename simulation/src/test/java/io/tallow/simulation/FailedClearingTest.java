@@ -2,23 +2,69 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An INSERT whose NULL clears a value does not appear after a query has missed it. */
 final class FailedClearingTest extends SqlStage {
-  @Test
-  void aQueryWaitsForAnInsertThatMayStillCommit() {
+  private static final String CLEARING =
+      "INSERT INTO t VALUES (to_timestamp(0), 'k', NULL, 2) ON CONFLICT (k, time) DO UPDATE SET a = EXCLUDED.a, b = EXCLUDED.b";
+
+  @BeforeEach
+  void makeTable() {
     run(
         "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT, b BIGINT, PRIMARY KEY (k, time))",
         "INSERT INTO t VALUES (to_timestamp(0), 'k', 1, NULL), (to_timestamp(9), 'k', 9, 9)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"commit", "publish"})
+  void noHoldKeepsItsQueriesWaiting(String step) {
+    stage.hold(step, true);
+    var _ = client.sql(DATABASE, CLEARING);
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT * FROM t")).status()).isEqualTo(200);
+  }
+
+  @Test
+  void theNextOwnerDiscardsOneThatRolledBackThoughTheDatabaseIsBusy() {
+    run("CREATE TABLE other (k TEXT PRIMARY KEY, n BIGINT)", "INSERT INTO other VALUES ('k', 1)");
     stage.hold("publish", true);
-    var insert =
-        client.sql(
-            DATABASE,
-            "INSERT INTO t VALUES (to_timestamp(0), 'k', NULL, 2) ON CONFLICT (k, time) DO UPDATE SET a = EXCLUDED.a, b = EXCLUDED.b");
+    var _ = client.sql(DATABASE, "UPDATE other SET n = 2");
+    stage.until("the update is held", () -> stage.isAt("correct_rows", "publish"));
+    var _ = client.sql(DATABASE, CLEARING);
+    stage.until(
+        "it is staged",
+        () ->
+            stage.ledger().unfinished().stream()
+                .anyMatch(each -> each.step().name().equals("commit")));
+    for (Role role : List.of(Role.GATEWAY, Role.STORAGE)) {
+      stage
+          .cluster
+          .machines(role)
+          .forEach(node -> stage.killForAWhile(node, Duration.ofSeconds(15)));
+    }
+    stage.world.runFor(Duration.ofSeconds(25));
+
+    assertThat(stage.await(client.sql(DATABASE, "SELECT * FROM t")).status()).isEqualTo(200);
+    assertThat(count("t WHERE a = 1")).isOne();
+  }
+
+  @Test
+  void aQueryWaitsForAnInsertThatMayStillCommit() {
+    var insert = client.sql(DATABASE, CLEARING);
+    stage.until("it is staged", () -> stage.isAt("correct_rows", "commit"));
+    var settling =
+        stage.cluster.holdStorageCalls(
+            (_, call) -> call instanceof CoordinatorRequest.CommitManifest);
     stage.until("it has committed", () -> stage.isAt("correct_rows", "publish"));
     stage.world.runFor(Duration.ofMillis(100));
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
@@ -29,7 +75,7 @@ final class FailedClearingTest extends SqlStage {
     assertThat(stage.await(query).status()).isEqualTo(503);
 
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::resume);
-    stage.hold("publish", false);
+    settling.complete(null);
     assertThat(rows("SELECT a, b FROM t WHERE time = to_timestamp(0)")).hasToString("[[null, 2]]");
   }
 }

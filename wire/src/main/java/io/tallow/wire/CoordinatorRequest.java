@@ -133,12 +133,16 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
   }
 
   /**
-   * Asks whether a correction that a region has staged by now may be discarded. It may if its
-   * database has no unfinished procedure, because one that commits ends only after every region has
-   * settled (S20).
+   * Asks whether a correction that a region has staged by now may be discarded. It may if no
+   * unfinished procedure has it, because one that commits ends only after every region has settled
+   * (S20).
+   *
+   * @param correctionId null from an owner of 0.5.0, whose stage any procedure of the database may
+   *     have
    */
   @Since(5)
-  record DiscardStage(long databaseId) implements CoordinatorRequest<Permit> {}
+  record DiscardStage(long databaseId, @Since(value = 5, hint = true) @Nullable Long correctionId)
+      implements CoordinatorRequest<Permit> {}
 
   /** A rewrite is refused for a while once such work of that region has outlived several owners. */
   record Permit(boolean granted) {}

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys only regions that overlap these can hold its rows
  * @param correction an encoded {@code Correction}, or null to empty the table as TRUNCATE does
  * @param countedRows rows to report besides those that the regions count
+ * @param isWrite whether it stores a plain INSERT, for which queries wait while it is staged
  */
 @Since(5)
 public record CorrectionOrder(
@@ -22,7 +23,8 @@ public record CorrectionOrder(
     List<KeyRange> keys,
     byte @Nullable [] correction,
     long countedRows,
-    Sender sender) {
+    Sender sender,
+    @Since(value = 5, hint = true) boolean isWrite) {
 
   /** Where to ask whether the statement's client still waits. */
   @Since(5)

@@ -3,6 +3,7 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Withdrawals;
 import io.tallow.coordinator.procedures.Backup;
+import io.tallow.coordinator.procedures.CorrectRows;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -149,11 +150,15 @@ final class StorageRequests {
   CompletableFuture<CoordinatorRequest.Permit> discardStage(
       CoordinatorRequest.DiscardStage request) {
     Database database = state.catalog().findDatabase(request.databaseId());
-    boolean isIdle =
+    Long id = request.correctionId();
+    boolean isAbandoned =
         database != null
             && workspace.ledger().unfinished().stream()
-                .noneMatch(each -> database.name().equals(each.tenant()));
-    return workspace.answer(() -> new CoordinatorRequest.Permit(isIdle));
+                .noneMatch(each ->
+                    id == null
+                        ? database.name().equals(each.tenant())
+                        : CorrectRows.mayPublish(each.step(), id));
+    return workspace.answer(() -> new CoordinatorRequest.Permit(isAbandoned));
   }
 
   CompletableFuture<Done> noteMissedCopies(CoordinatorRequest.NoteMissedCopies request) {

@@ -168,7 +168,8 @@ final class BlockPlan {
   /** Whether the table's rows may leave its name only while the block's client waits. */
   boolean removesForClient(DraftTable table) {
     TableSchema origin = table.origin();
-    boolean isRenamed = origin != null && !origin.isView() && !origin.name().equals(table.schema().name());
+    boolean isRenamed =
+        origin != null && !origin.isView() && !origin.name().equals(table.schema().name());
     return needsClient && (table.isTruncated() || table.isDropped() || isRenamed);
   }
 

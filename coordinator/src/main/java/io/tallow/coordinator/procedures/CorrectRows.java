@@ -37,9 +37,18 @@ public sealed interface CorrectRows extends Task {
         new Plan(order));
   }
 
-  /** A later correction has a higher id. */
+  /**
+   * A later correction has a higher id.
+   *
+   * @param isWrite see {@link CorrectionOrder}
+   */
   @Since(5)
-  record Job(long id, long tableId, List<KeyRange> keys) {
+  record Job(
+      long id, long tableId, List<KeyRange> keys, @Since(value = 5, hint = true) boolean isWrite) {
+    Job(long id, long tableId, List<KeyRange> keys) {
+      this(id, tableId, keys, false);
+    }
+
     List<Region> regions(Context context) {
       return DroppedTables.visibleRegions(context, tableId).stream()
           .filter(region -> keys.stream().anyMatch(region.range()::overlaps))
@@ -52,6 +61,35 @@ public sealed interface CorrectRows extends Task {
           ? List.of()
           : List.of(new Change.CorrectionCounted(tableId));
     }
+  }
+
+  /** A step at which regions may have the correction staged. */
+  sealed interface Begun extends CorrectRows {
+    Job job();
+
+    @Override
+    default boolean interruptsService() {
+      return job().isWrite();
+    }
+  }
+
+  /** Whether a procedure at this step may yet put that correction into effect. */
+  static boolean mayPublish(Task step, long correctionId) {
+    List<Job> jobs =
+        switch (step) {
+          case Begun begun -> List.of(begun.job());
+          case ChangeTables block ->
+              switch (block) {
+                case ChangeTables.AwaitMarks each -> each.job().corrections();
+                case ChangeTables.CheckWrites each -> each.job().corrections();
+                case ChangeTables.Commit each -> each.job().corrections();
+                case ChangeTables.StoreRows each -> each.corrections();
+                case ChangeTables.Plan _, ChangeTables.Publish _, ChangeTables.Rollback _ ->
+                    List.of();
+              };
+          default -> List.of();
+        };
+    return jobs.stream().anyMatch(job -> job.id() == correctionId);
   }
 
   @Since(5)
@@ -71,13 +109,13 @@ public sealed interface CorrectRows extends Task {
       if (order.correction() == null) {
         return context.next(EmptyTable.of(order));
       }
-      var job = new Job(context.state().nextId(), table.id(), order.keys());
+      var job = new Job(context.state().nextId(), table.id(), order.keys(), order.isWrite());
       return context.next(new AwaitRegions(job, order), new Change.CorrectionBegun(job.id()));
     }
   }
 
   @Since(5)
-  record AwaitRegions(Job job, CorrectionOrder order) implements CorrectRows, Reversible {
+  record AwaitRegions(Job job, CorrectionOrder order) implements Begun, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new CorrectionRounds(context, job)
@@ -93,8 +131,7 @@ public sealed interface CorrectRows extends Task {
   }
 
   @Since(5)
-  record Commit(Job job, CorrectionOrder.Sender sender, long rows)
-      implements CorrectRows, Reversible {
+  record Commit(Job job, CorrectionOrder.Sender sender, long rows) implements Begun, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return Senders.ifAwaited(
@@ -119,7 +156,7 @@ public sealed interface CorrectRows extends Task {
   }
 
   @Since(5)
-  record Publish(Job job, long rows) implements CorrectRows, Final {
+  record Publish(Job job, long rows) implements Begun, Final {
     @Override
     public boolean storesRows() {
       return true;
@@ -133,7 +170,7 @@ public sealed interface CorrectRows extends Task {
   }
 
   @Since(5)
-  record Rollback(Job job) implements CorrectRows, Final {
+  record Rollback(Job job) implements Begun, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
       return new CorrectionRounds(context, job).settle(false, context::done);

@@ -62,7 +62,7 @@ public final class Corrections {
   }
 
   /** A correction as it is sent, and the keys that it may change. */
-  public record Encoded(byte @Nullable [] correction, List<KeyRange> keys) {}
+  public record Encoded(byte @Nullable [] correction, List<KeyRange> keys, boolean isWrite) {}
 
   /** A long list of rows takes a while, so call it off the loop. */
   public static Encoded encode(TableSchema table, @Nullable Correction correction) {
@@ -82,7 +82,8 @@ public final class Corrections {
         keys.stream()
             .gather(Gatherers.windowFixed(1 + keys.size() / MOST_KEY_RANGES))
             .map(some -> new KeyRange(some.getFirst().first(), some.getLast().last()))
-            .toList());
+            .toList(),
+        correction instanceof Correction.Listed listed && listed.isWrite());
   }
 
   /** See {@link CorrectionOrder}. The reply is a finished one. */
@@ -103,7 +104,8 @@ public final class Corrections {
             encoded.keys(),
             encoded.correction(),
             countedRows,
-            sender));
+            sender,
+            encoded.isWrite()));
   }
 
   /** Has a block commit only while its job waits, so that its rows undo no later write (S19). */

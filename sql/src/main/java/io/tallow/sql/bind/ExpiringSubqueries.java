@@ -1,10 +1,8 @@
 package io.tallow.sql.bind;
 
-import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
@@ -48,7 +46,9 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
         || (test != null && !onlyNames(test))
         || switch (join.kind()) {
           case INNER -> summarizes(join.left()) || summarizes(join.right());
-          case SEMI, MARK -> mayExpire(join.right()) && (!isEquality(test) || (summarizes(join.right()) && !testsOuterRow(join)));
+          case SEMI, MARK ->
+              mayExpire(join.right())
+                  && (!isEquality(test) || (summarizes(join.right()) && !testsOuterRow(join)));
           case SINGLE -> summarizes(join.right()) && !Nodes.any(join.left(), source::equals);
           case LEFT, NEAREST, ANTI -> mayExpire(join.right());
           case FULL -> true;
@@ -88,7 +88,9 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
     return switch (call.operation()) {
       case AND, OR -> call.arguments().stream().allMatch(this::onlyNames);
       // A result that is compared with a constant, as in count(*) = 0, names nothing.
-      case EQUAL, IN, ANY -> call.arguments().stream().allMatch(this::isPlainOperand) && !Expressions.columns(call.arguments()).stream().allMatch(this::isResult);
+      case EQUAL, IN, ANY ->
+          call.arguments().stream().allMatch(this::isPlainOperand)
+              && !Expressions.columns(call.arguments()).stream().allMatch(this::isResult);
       default -> false;
     };
   }
@@ -115,7 +117,9 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
         node ->
             node instanceof Node.Join join
                 && join.kind() == kind
-                && (kind == Node.Kind.MARK ? column.equals(join.mark()) : givesAsValue(join.right(), column))
+                && (kind == Node.Kind.MARK
+                    ? column.equals(join.mark())
+                    : givesAsValue(join.right(), column))
                 && mayExpire(join.right()));
   }
 

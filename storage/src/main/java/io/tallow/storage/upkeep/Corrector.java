@@ -30,7 +30,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
@@ -136,24 +135,6 @@ public final class Corrector {
         .rewriterOf(region)
         .compactUnlessHeld()
         .thenCompose(committed -> committed ? shedMasks(region) : completedFuture(Done.DONE));
-  }
-
-  /** Queries wait for a staged write, so one that a rollback has left behind must go soon. */
-  private void discardIfAbandoned(Region region, long id) {
-    services
-        .loop()
-        .schedule(
-            LONGEST_WAIT,
-            () -> {
-              if (region.state() == RegionState.SERVING
-                  && region.store().stagedCorrection().equals(OptionalLong.of(id))) {
-                var _ =
-                    housekeeper
-                        .rewriterOf(region)
-                        .compactUnlessHeld()
-                        .thenRun(() -> discardIfAbandoned(region, id));
-              }
-            });
   }
 
   private Work workOn(Region region, long id) {
@@ -316,13 +297,7 @@ public final class Corrector {
           })
           .thenCompose(_ -> services.loop().adopt(region.writesApplied()))
           .thenCompose(_ -> requireCommit(region, housekeeper.rewriterOf(region).flushUnlessHeld()))
-          .thenCompose(_ -> stageRestorable(correction.join(), job))
-          .thenApply(rows -> {
-            if (correction.join() instanceof Correction.Listed listed && listed.isWrite()) {
-              discardIfAbandoned(region, id);
-            }
-            return rows;
-          });
+          .thenCompose(_ -> stageRestorable(correction.join(), job));
     }
 
     /**

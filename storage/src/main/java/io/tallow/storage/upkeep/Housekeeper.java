@@ -30,6 +30,7 @@ public final class Housekeeper {
   private final Flusher flusher;
   private final Compactor compactor;
   private final Warmer warmer;
+  private final AbandonedStages stages;
   private Loop.Timer nextRound;
 
   public Housekeeper(
@@ -53,6 +54,7 @@ public final class Housekeeper {
             () -> !pace.isResting() && flusher.leavesRoomForCompaction(),
             this::rewriterOf);
     warmer = new Warmer(services.loop());
+    stages = new AbandonedStages(services.loop(), this::rewriterOf);
     regions.tell(this::changed);
     regions.tell(new RegionMemory(services.engine())::changed);
     nextRound = services.loop().scheduleOnTick(PERIOD, this::round);
@@ -92,7 +94,12 @@ public final class Housekeeper {
 
   public Rewriter rewriterOf(Region region) {
     return rewriters.computeIfAbsent(
-        region, _ -> new Rewriter(services, lease, regions, region, () -> compactor.wake(region)));
+        region, _ -> new Rewriter(services, lease, regions, region, () -> rewritten(region)));
+  }
+
+  private void rewritten(Region region) {
+    compactor.wake(region);
+    stages.watch(region);
   }
 
   /** A region has opened, closed or got new orders, which may have changed its TTL. */
@@ -106,6 +113,7 @@ public final class Housekeeper {
         warmer.add(region);
       }
       flusher.watch(region);
+      stages.watch(region);
     }
   }
 

@@ -225,7 +225,7 @@ public final class Rewriter {
           // A client may be waiting for a rollup.
           isUnhurried &= due != null && !isStep;
           if (due == null) {
-            return discardAbandonedCorrection();
+            return CompletableFuture.completedFuture(true);
           }
           var begun = interruptions.watch(ifPermitted(false, () -> run(due, null)));
           begun.whenComplete((_, failure) ->
@@ -236,18 +236,20 @@ public final class Rewriter {
         true);
   }
 
-  /**
-   * A correction that rolls back does not wait for a region that cannot open, and its stage holds
-   * up compaction.
-   */
-  private CompletableFuture<Boolean> discardAbandonedCorrection() {
+  CompletableFuture<Boolean> discardStageIfAbandoned() {
+    return inTurn(this::discardStageIfPermitted);
+  }
+
+  private CompletableFuture<Boolean> discardStageIfPermitted() {
     OptionalLong staged = region.store().stagedCorrection();
     if (staged.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
     return services
         .coordinator()
-        .call(new CoordinatorRequest.DiscardStage(region.schema().databaseId()), COMMIT_LIMIT)
+        .call(
+            new CoordinatorRequest.DiscardStage(region.schema().databaseId(), staged.getAsLong()),
+            COMMIT_LIMIT)
         .thenCompose(permit -> {
           RegionStore.Rewrite discard =
               permit.granted() && region.state() == RegionState.SERVING

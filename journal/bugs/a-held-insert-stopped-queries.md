@@ -1,0 +1,11 @@
+# A held INSERT stopped queries
+
+**Found by** a model-run outside check of clients' records.
+
+**Showed.** An operator held all changes at `commit`. One `INSERT` whose NULL cleared a value then made queries of its table fail for as long as the hold lasted.
+
+**Cause.** [Queries wait for such a write](an-insert-with-a-null-appeared-after-its-503.md) while it is staged, but its procedure could be stopped like any correction.
+
+**Fix.** The order says that it is a write, and after its first step no hold or suspension stops it.
+
+**Test.** `FailedClearingTest.noHoldKeepsItsQueriesWaiting`. `aQueryWaitsForAnInsertThatMayStillCommit` had used such a hold, and now holds up the owner's manifest.

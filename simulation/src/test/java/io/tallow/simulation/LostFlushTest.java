@@ -9,6 +9,7 @@ import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -201,6 +202,34 @@ final class LostFlushTest {
     sql("INSERT INTO farms VALUES (1)");
     sql("CREATE TABLE other (id INTEGER PRIMARY KEY)");
     assertThat(sql("SELECT * FROM farms UNION ALL SELECT * FROM other")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void anHeirShowsNoRowsThatTheNextOwnerWouldLack() throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, PRIMARY KEY (k, time)) WITH (regions = 4)");
+    String insert = "INSERT INTO farms SELECT now(), 'k' || g FROM generate_series(1, 100) g";
+    sql(insert);
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    for (Region each : List.copyOf(stage.state().regions().ofTable(region().tableId()))) {
+      assertThat(stage.run(new Operation.SplitRegion(each.id())).failure()).isNull();
+    }
+    for (int i = 0; i < 5; i++) {
+      sql(insert);
+      stage.world.runFor(Duration.ofSeconds(2));
+    }
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    client.decide(null, "CREATE DATABASE after_the_salvage");
+    sql(insert);
+    String seen = sql("SELECT count(*) FROM farms");
+    stage
+        .cluster
+        .machines(Role.STORAGE)
+        .forEach(each -> stage.killForAWhile(each, Duration.ofSeconds(1)));
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("SELECT count(*) FROM farms")).isEqualTo(seen);
   }
 
   @Test

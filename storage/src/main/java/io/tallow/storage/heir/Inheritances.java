@@ -99,7 +99,9 @@ public final class Inheritances {
   /** Reads as {@link SharedLog#read} does, but from the disks only what is not here. */
   public CompletableFuture<SharedLog.Page> read(long regionId, LogSpan span, int bytes) {
     Inheritance inheritance = byRegion.get(regionId);
-    return inheritance == null
+    // After an accepted loss, the copy may be of a log that the catalog does not know. The next
+    // owner would not find its rows.
+    return inheritance == null || span.mayBeFlushed()
         ? log.read(regionId, span, bytes)
         : inheritance.log.read(log, span, bytes);
   }

@@ -7,15 +7,11 @@ import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A correction stores no value that its subquery's table never had (S20). */
 final class TornSubqueryTest extends SqlStage {
   /** Each write replaces the lowest value by the next number, so the spread is always 11. */
   @Test
-  @ExpectedToFail(
-      value = "without a snapshot, each region is read at another moment",
-      withExceptions = AssertionError.class)
   void anOwnerThatIsTooFarForASnapshotIsReadAsOfTheSameMoment() {
     run(
         "CREATE TABLE ring (id BIGINT PRIMARY KEY, n BIGINT) WITH (regions = 6)",
@@ -31,13 +27,18 @@ final class TornSubqueryTest extends SqlStage {
         .links()
         .impair(gateways.getFirst().address(), far.address(), Duration.ofMillis(300), 0);
 
-    var update =
-        reader.sql(
-            DATABASE, "UPDATE readings SET spread = (SELECT least(max(n) - min(n), 12) FROM ring)");
-    for (int n = 12; !update.isDone(); n++) {
-      writer.decide(DATABASE, "INSERT INTO ring VALUES (%d, %d)".formatted(n % 12, n));
+    int n = 12;
+    for (int round = 0; round < 10; round++) {
+      var update = reader.sql(DATABASE, "UPDATE readings SET spread = (SELECT least(max(n) - min(n), 12) FROM ring)");
+      for (; !update.isDone(); n++) {
+        String write = "INSERT INTO ring VALUES (%d, %d)".formatted(n % 12, n);
+        assertThat(stage.await(writer.sql(DATABASE, write)).error()).isEmpty();
+      }
+      assertThat(rows("SELECT spread FROM readings WHERE spread <> 11")).isEmpty();
     }
 
-    assertThat(rows("SELECT spread FROM readings WHERE spread <> 11")).isEmpty();
+    String again = "UPDATE readings SET spread = (SELECT max(n) - min(n) FROM ring)";
+    assertThat(stage.await(reader.sql(DATABASE, again)).error()).isEmpty();
+    assertThat(count("readings WHERE spread = 11")).isOne();
   }
 }

@@ -29,6 +29,7 @@ final class ReadPoints {
   private final Map<Long, OfTable> byTable = new HashMap<>();
   private boolean expectsSeveralScans;
   private boolean hasNeededPages;
+  private boolean hasMetOldOwner;
 
   private OfTable of(TableSchema table) {
     return byTable.computeIfAbsent(table.id(), _ -> new OfTable());
@@ -72,6 +73,14 @@ final class ReadPoints {
   boolean hasNeededPages() {
     return hasNeededPages;
   }
+
+  void noteOldOwner() {
+ hasMetOldOwner = true;
+}
+
+ boolean hasMetOldOwner() {
+ return hasMetOldOwner;
+}
 
   void noteRead(TableSchema table) {
     of(table).wasRead = true;

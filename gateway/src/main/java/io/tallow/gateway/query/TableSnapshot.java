@@ -134,13 +134,18 @@ final class TableSnapshot implements RowChanges.Snapshot {
       all =
           router
               .call(owner.getKey().address(), new RegionRequest.ReportLoad(false, order), limit)
-              .handle((reply, failure) -> failure == null && note(reply.followedOrder()))
+              .handle((reply, failure) -> failure == null && note(reply))
               .thenCombine(all, Boolean::logicalAnd);
     }
     return all;
   }
 
-  private boolean note(RegionRequest.@Nullable FollowedOrder followed) {
+  private boolean note(RegionRequest.Load reply) {
+    // An owner of 0.5.0 does not see the order, and reports its load.
+    if (!reply.regions().isEmpty()) {
+      statement.readPoints().noteOldOwner();
+    }
+    RegionRequest.FollowedOrder followed = reply.followedOrder();
     if (followed != null) {
       staged.addAll(followed.staged());
       settled.addAll(followed.settled());

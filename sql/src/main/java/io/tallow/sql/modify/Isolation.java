@@ -1,5 +1,7 @@
 package io.tallow.sql.modify;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * keep it. An attempt without one relies on a {@link SecondReading}, which other corrections cannot
  * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but
  * only so that its scans agree.
+ *
+ * <p>If an owner answers too late for a snapshot, regions are read at different moments. The attempt then commits only if the tables of its subqueries have had no write meanwhile.
  */
 final class Isolation {
   private final Session session;
@@ -35,6 +39,7 @@ final class Isolation {
   private final boolean hasLostSnapshot;
   private RowChanges.@Nullable Snapshot snapshot;
   private boolean correctsSnapshot;
+  private final Map<TableSchema, List<Long>> writeCounts = new LinkedHashMap<>();
 
   /** A second reading can outlive its attempt, and must not disturb the next one. */
   private boolean isClosed;
@@ -88,7 +93,31 @@ final class Isolation {
           }
           setSnapshotRead(true);
           return found.isPresent();
-        });
+        })
+        .thenCompose(isTaken ->
+            isTaken || session.backend().rowChanges().hasMetOldOwner()
+                ? completedFuture(isTaken)
+                : countWrites(read).thenApply(_ -> false));
+  }
+
+  private CompletableFuture<?> countWrites(List<TableSchema> read) {
+    CompletableFuture<?> done = completedFuture(read);
+    for (TableSchema each : read) {
+      if (!session.transaction().block().stagesRowsOf(each)) {
+        done = done.thenCompose(_ -> session.backend().writeCounts(each)).thenAccept(counts -> writeCounts.put(each, counts));
+      }
+    }
+    return done;
+  }
+
+  private CompletableFuture<?> requireUnwritten(Reading reading) {
+    CompletableFuture<?> done = writeCounts.isEmpty() ? completedFuture(reading) : session.backend().refreshCatalog();
+    for (var each : writeCounts.entrySet()) {
+      if (each.getKey().id() != table.id() || reading.readsOwnTable()) {
+        done = done.thenCompose(_ -> session.backend().writeCounts(each.getKey()).handle((now, _) -> each.getValue().equals(now))).thenAccept(Isolation::require);
+      }
+    }
+    return done;
   }
 
   /**
@@ -125,13 +154,13 @@ final class Isolation {
         snapshot != null
             ? snapshot::hasSameOwners
             : () ->
-                secondReading.passes(() ->
+                requireUnwritten(reading).thenCompose(_ -> secondReading.passes(() ->
                     readAgain
                         .apply(correction)
                         .thenApply(agrees -> {
                           dropSnapshot();
                           return agrees;
-                        }));
+})));
     return effect
         .basedOn(
             new Correction.Basis(snapshot == null ? 0 : snapshot.id(), reading.readsOwnTable()))

@@ -29,6 +29,16 @@ class BlockConflictsTest extends InDatabase {
   }
 
   @Test
+  void aChangedRowStaysWholeWhenAnotherClientDeletesIt() throws Exception {
+    run("CREATE TABLE t (k TEXT PRIMARY KEY, a BIGINT NOT NULL, b BIGINT)");
+    run("INSERT INTO t VALUES ('old', 1, 1)");
+    run("BEGIN; UPDATE t SET b = 2");
+    cluster.http().execute(database, "DELETE FROM t WHERE k = 'old'");
+    expect("SELECT a, b FROM t", "[[1, 2]]");
+    refuse("COMMIT", "40001", "serialize");
+  }
+
+  @Test
   void manyRowsThatRelyOnBeingNewCommit() throws Exception {
     run(
         "CREATE TABLE t (k INTEGER PRIMARY KEY, a BIGINT NOT NULL, b BIGINT, at TIMESTAMPTZ DEFAULT now())");

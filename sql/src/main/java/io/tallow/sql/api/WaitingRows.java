@@ -142,15 +142,18 @@ public final class WaitingRows implements AutoCloseable {
     }
   }
 
-  private Row written(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
-    Row row =
-        requireNonNull(byTable.get(table.id()))
+  private Row rowAt(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
+    return requireNonNull(byTable.get(table.id()))
             .computeIfAbsent(
                 keyOf(columns, values),
                 _ -> {
                   memory.charge(BYTES_PER_ROW);
                   return new Row();
                 });
+  }
+
+  private Row written(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
+    Row row = rowAt(table, columns, values);
     row.removed = false;
     merge(row, columns, values, true);
     return row;
@@ -174,7 +177,17 @@ public final class WaitingRows implements AutoCloseable {
         row.stored = Stored.ROW;
         row.removed = true;
       }
+      case COMMITTED -> committed(table, columns, values);
       default -> {}
+    }
+  }
+
+  /** The commit requires the row to be as the block first found it, so the block reads it so. */
+  private void committed(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
+    Row row = rowAt(table, columns, values);
+    if (row.stored != Stored.ROW) {
+      merge(row, columns, values, false);
+      row.stored = Stored.ROW;
     }
   }
 

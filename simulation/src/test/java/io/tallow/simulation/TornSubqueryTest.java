@@ -29,7 +29,10 @@ final class TornSubqueryTest extends SqlStage {
 
     int n = 12;
     for (int round = 0; round < 10; round++) {
-      var update = reader.sql(DATABASE, "UPDATE readings SET spread = (SELECT least(max(n) - min(n), 12) FROM ring)");
+      var update =
+          reader.sql(
+              DATABASE,
+              "UPDATE readings SET spread = (SELECT least(max(n) - min(n), 12) FROM ring)");
       for (; !update.isDone(); n++) {
         String write = "INSERT INTO ring VALUES (%d, %d)".formatted(n % 12, n);
         assertThat(stage.await(writer.sql(DATABASE, write)).error()).isEmpty();

@@ -62,10 +62,10 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
 
   @Override
   public boolean hasMetOldOwner() {
- return statement.readPoints().hasMetOldOwner();
-}
+    return statement.readPoints().hasMetOldOwner();
+  }
 
-@Override
+  @Override
   public boolean hasNeededPages() {
     return statement.readPoints().hasNeededPages();
   }

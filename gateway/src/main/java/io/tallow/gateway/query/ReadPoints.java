@@ -75,12 +75,12 @@ final class ReadPoints {
   }
 
   void noteOldOwner() {
- hasMetOldOwner = true;
-}
+    hasMetOldOwner = true;
+  }
 
- boolean hasMetOldOwner() {
- return hasMetOldOwner;
-}
+  boolean hasMetOldOwner() {
+    return hasMetOldOwner;
+  }
 
   void noteRead(TableSchema table) {
     of(table).wasRead = true;

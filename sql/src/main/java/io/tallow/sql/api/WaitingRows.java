@@ -144,12 +144,12 @@ public final class WaitingRows implements AutoCloseable {
 
   private Row rowAt(TableSchema table, List<Column> columns, IntFunction<Constant> values) {
     return requireNonNull(byTable.get(table.id()))
-            .computeIfAbsent(
-                keyOf(columns, values),
-                _ -> {
-                  memory.charge(BYTES_PER_ROW);
-                  return new Row();
-                });
+        .computeIfAbsent(
+            keyOf(columns, values),
+            _ -> {
+              memory.charge(BYTES_PER_ROW);
+              return new Row();
+            });
   }
 
   private Row written(TableSchema table, List<Column> columns, IntFunction<Constant> values) {

@@ -1,7 +1,5 @@
 package io.tallow.sql.modify;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
@@ -10,7 +8,9 @@ import io.tallow.model.TallowException;
 import io.tallow.model.scan.Correction;
 import io.tallow.sql.api.RowChanges;
 import io.tallow.sql.api.Session;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but
  * only so that its scans agree.
  *
- * <p>If an owner answers too late for a snapshot, regions are read at different moments. The attempt then commits only if the tables of its subqueries have had no write meanwhile.
+ * <p>If an owner answers too late for a snapshot, regions are read at different moments. The
+ * attempt then commits only if the tables of its subqueries have had no write meanwhile.
  */
 final class Isolation {
   private final Session session;
@@ -104,17 +105,26 @@ final class Isolation {
     CompletableFuture<?> done = completedFuture(read);
     for (TableSchema each : read) {
       if (!session.transaction().block().stagesRowsOf(each)) {
-        done = done.thenCompose(_ -> session.backend().writeCounts(each)).thenAccept(counts -> writeCounts.put(each, counts));
+        done =
+            done.thenCompose(_ -> session.backend().writeCounts(each))
+                .thenAccept(counts -> writeCounts.put(each, counts));
       }
     }
     return done;
   }
 
   private CompletableFuture<?> requireUnwritten(Reading reading) {
-    CompletableFuture<?> done = writeCounts.isEmpty() ? completedFuture(reading) : session.backend().refreshCatalog();
+    CompletableFuture<?> done =
+        writeCounts.isEmpty() ? completedFuture(reading) : session.backend().refreshCatalog();
     for (var each : writeCounts.entrySet()) {
       if (each.getKey().id() != table.id() || reading.readsOwnTable()) {
-        done = done.thenCompose(_ -> session.backend().writeCounts(each.getKey()).handle((now, _) -> each.getValue().equals(now))).thenAccept(Isolation::require);
+        done =
+            done.thenCompose(_ ->
+                    session
+                        .backend()
+                        .writeCounts(each.getKey())
+                        .handle((now, _) -> each.getValue().equals(now)))
+                .thenAccept(Isolation::require);
       }
     }
     return done;
@@ -154,13 +164,15 @@ final class Isolation {
         snapshot != null
             ? snapshot::hasSameOwners
             : () ->
-                requireUnwritten(reading).thenCompose(_ -> secondReading.passes(() ->
-                    readAgain
-                        .apply(correction)
-                        .thenApply(agrees -> {
-                          dropSnapshot();
-                          return agrees;
-})));
+                requireUnwritten(reading)
+                    .thenCompose(_ ->
+                        secondReading.passes(() ->
+                            readAgain
+                                .apply(correction)
+                                .thenApply(agrees -> {
+                                  dropSnapshot();
+                                  return agrees;
+                                })));
     return effect
         .basedOn(
             new Correction.Basis(snapshot == null ? 0 : snapshot.id(), reading.readsOwnTable()))

@@ -1,5 +1,7 @@
 package io.tallow.acceptance.sql;
 
+import org.postgresql.PGConnection;
+import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -29,15 +31,40 @@ class CursorsTest extends InDatabase {
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM t WHERE n > 599000", "TRUNCATE t"})
   void aCursorKeepsTheRowsOfATableThatItsBlockHasMade(String change) throws SQLException {
-    run("BEGIN");
-    run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))");
-    run("INSERT INTO t SELECT to_timestamp(n), 'a', n FROM generate_series(1, 600000) n");
-    run("DECLARE c CURSOR FOR SELECT * FROM t");
+    declareOverNewTable();
     run(change);
     try (var move = connection.createStatement()) {
       assertThat(move.executeUpdate("MOVE ALL IN c")).isEqualTo(600_000);
     }
     expect("SELECT count(*) FROM t WHERE n > 599000", "[[0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (now(), 'a', 0)",
+        "INSERT INTO t SELECT now(), 'a', n FROM generate_series(0, 0) n",
+        "COPY t FROM STDIN"
+      })
+  void norDoesItSeeRowsThatAreAddedToThatTable(String change) throws Exception {
+    declareOverNewTable();
+    if (change.startsWith("COPY")) {
+      var row = new StringReader("2026-01-01\ta\t0\n");
+      connection.unwrap(PGConnection.class).getCopyAPI().copyIn(change, row);
+    } else {
+      run(change);
+    }
+    try (var move = connection.createStatement()) {
+      assertThat(move.executeUpdate("MOVE ALL IN c")).isEqualTo(600_000);
+    }
+    expect("SELECT count(*) FROM t", "[[600001]]");
+  }
+
+  private void declareOverNewTable() throws SQLException {
+    run("BEGIN");
+    run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))");
+    run("INSERT INTO t SELECT to_timestamp(n), 'a', n FROM generate_series(1, 600000) n");
+    run("DECLARE c CURSOR FOR SELECT * FROM t");
   }
 
   @Test

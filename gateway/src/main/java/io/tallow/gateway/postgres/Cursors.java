@@ -1,5 +1,6 @@
 package io.tallow.gateway.postgres;
 
+import io.tallow.sql.syntax.Statement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
@@ -51,15 +52,23 @@ final class Cursors implements Portal.Starter {
         prepared.statement() instanceof SessionCommand.Commit
                 && own.transaction().state() != Transaction.State.FAILED
             ? registry.keepHeldCursors(own.transaction().block())
-            : prepared.statement() instanceof Modification
-                ? registry.keepStagedRows(own.transaction().block())
-                : completedFuture(this);
+            : hideFromOpenResults(prepared.statement());
     return ready
         .thenCompose(_ -> run(own, prepared, arguments))
         .thenApply(result -> {
           kept.add(KeptMemory.ofColumns(result.columns().size()));
           return result;
         });
+  }
+
+  /** Call it before a statement, whose changes to the block's new tables are made at once. */
+  CompletableFuture<?> hideFromOpenResults(@Nullable Statement statement) {
+    return statement instanceof Modification
+            || statement instanceof Statement.Insert
+            || statement instanceof Statement.InsertQuery
+            || statement instanceof Statement.CopyIn
+        ? registry.keepStagedRows(session.transaction().block())
+        : completedFuture(this);
   }
 
   private CompletableFuture<Result> run(Session own, Prepared prepared, List<Argument> arguments) {

@@ -175,7 +175,7 @@ final class Registry {
     return done;
   }
 
-  /** Call it before an UPDATE or DELETE, which open results would see in the block's new tables. */
+  /** Reads to their ends the open results of the block's new tables. */
   CompletableFuture<?> keepStagedRows(Block block) {
     CompletableFuture<?> done = completedFuture(this);
     for (Portal portal : List.copyOf(portals.values())) {

@@ -1,5 +1,6 @@
 package io.tallow.sql.api;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -48,6 +49,10 @@ final class BlockBackend extends ForwardingBackend {
   private final Transaction transaction;
   private final Block block;
   private @Nullable WaitingRows overlay;
+
+  /** The tables by whose column ids the overlay holds its values. */
+  private final Set<TableSchema> overlaid = new HashSet<>();
+
 
   /** By id, the tables that the block had touched when a result of several pages began. */
   private @Nullable Map<Long, Contents> pinned;
@@ -138,16 +143,25 @@ final class BlockBackend extends ForwardingBackend {
         });
   }
 
-  /** A column that a collector has added meanwhile takes the id that a drafted one had. */
+  @Override
+  public @Nullable TableSchema readingAlike(TableSchema old) {
+    return block.touched(old) == null || hasSameIds(old) ? super.readingAlike(old) : null;
+  }
+
   private void requireSameIds(TableSchema planned) {
-    DraftTable now = block.touched(planned);
-    if (now == null
-        || !(now.schema().equals(planned)
-            || (ScanPlan.Table.of(planned).rollup() != null
-                ? now.schema().allRollups().containsAll(planned.allRollups())
-                : Set.copyOf(now.schema().columns()).containsAll(planned.columns())))) {
+    if (!hasSameIds(planned)) {
       throw new StaleSchemaException();
     }
+  }
+
+  /** A column that a collector has added meanwhile takes the id that a drafted one had. */
+  private boolean hasSameIds(TableSchema planned) {
+    DraftTable now = block.touched(planned);
+    return now != null
+        && (now.schema().equals(planned)
+            || (ScanPlan.Table.of(planned).rollup() != null
+                ? now.schema().allRollups().containsAll(planned.allRollups())
+                : Set.copyOf(now.schema().columns()).containsAll(planned.columns())));
   }
 
   /** The block's rows for a table, merged as they will be once stored, or null if it has none. */
@@ -155,6 +169,10 @@ final class BlockBackend extends ForwardingBackend {
     if (carriedRows(table).isEmpty()) {
       return null;
     }
+    if (!overlaid.stream().allMatch(this::hasSameIds)) {
+      closeOverlay();
+    }
+    overlaid.add(table);
     if (overlay == null) {
       overlay = new WaitingRows(Set.of(), this::carriedRows, reserve(block.database().name()));
     }
@@ -174,6 +192,7 @@ final class BlockBackend extends ForwardingBackend {
     if (overlay != null) {
       overlay.close();
       overlay = null;
+      overlaid.clear();
     }
   }
 

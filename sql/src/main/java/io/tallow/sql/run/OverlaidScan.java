@@ -151,8 +151,8 @@ final class OverlaidScan implements Pages {
     return found;
   }
 
+  /** Leaves out all their keys, since another client can store one after its look-up. */
   private CompletableFuture<Page> overRows(List<Row> rows) {
-    List<Row> replacing = having(Stored.ROW, rows);
     List<ScanResult> others = new ArrayList<>();
     return execution
         .work(
@@ -163,15 +163,15 @@ final class OverlaidScan implements Pages {
                       where(
                           plan.rowFilter(),
                           rows.stream().filter(row -> !row.isRemoved()).toList())));
-              return replacing.isEmpty() ? plan : without(replacing);
+              return without(rows);
             })
         .thenCompose(rest -> {
-          if (replacing.isEmpty() || !(plan.output() instanceof ScanPlan.Groups)) {
+          if (!(plan.output() instanceof ScanPlan.Groups)) {
             return begin(rest, others);
           }
           // A filter makes the nodes read every row, so it covers as little time as it can.
-          long first = timesOf(replacing).getMin();
-          long last = timesOf(replacing).getMax();
+          long first = timesOf(rows).getMin();
+          long last = timesOf(rows).getMax();
           return groupsIf(first > plan.minTime(), plan.within(plan.minTime(), first - 1))
               .thenAccept(others::addAll)
               .thenCompose(

@@ -35,6 +35,18 @@ final class PartialWritesTest {
     return IntStream.range(0, Integer.getInteger("tallow.seeds", 3));
   }
 
+  @Test
+  void aBatchWithAPartialRowCanBringANewTag() {
+    begin(1);
+    client.untilDecided(() -> client.write(DATABASE, "t,farm=f0 power=5 0"));
+
+    var write = client.write(DATABASE, "t,farm=f0 wind=8 0\nt,farm=f1,blade=b power=6 0");
+
+    assertThat(stage.await(write).error()).isEmpty();
+    assertThat(client.decide(DATABASE, "SELECT power, wind FROM t ORDER BY 1").rows().rows())
+        .hasToString("[[5.0, 8.0], [6.0, null]]");
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aWriteThatCrossesItsRowsRemovalIsRemovedOrRefused(int seed) {

@@ -45,6 +45,13 @@ final class PartialRows {
     OfTable(TableView table) {
       this.table = table;
     }
+
+    /** A key has a value for each tag, so a new tag outdates it. */
+    boolean holdsFor(TableSchema schema) {
+      return schema.holds(table.schema(), Reliance.ROWS, null)
+          && (schema.version() == table.schema().version()
+              || schema.rowKey().size() == table.schema().rowKey().size());
+    }
   }
 
   private final Map<Long, OfTable> byTable = new LinkedHashMap<>();
@@ -71,7 +78,7 @@ final class PartialRows {
     if (known == null && !isPartial) {
       return true;
     }
-    if (known == null || !schema.holds(known.table.schema(), Reliance.ROWS, null)) {
+    if (known == null || !known.holdsFor(schema)) {
       known = new OfTable(table);
       byTable.put(schema.id(), known);
     }
@@ -109,7 +116,7 @@ final class PartialRows {
       Set<RowLookup.Key> keys = new LinkedHashSet<>(known.unknown);
       known.unknown.clear();
       TableView table = router.mirror().table(id);
-      if (table != null && !keys.isEmpty()) {
+      if (table != null && known.holdsFor(table.schema()) && !keys.isEmpty()) {
         RowLookup lookup = RowLookup.of(table.schema(), keys);
         lookups.add(
             run(lookup, router, table, ReadContext.of(router.loop(), tenant, deadline.remaining()))

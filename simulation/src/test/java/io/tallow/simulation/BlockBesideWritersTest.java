@@ -39,7 +39,9 @@ final class BlockBesideWritersTest extends SqlStage {
     run("CREATE TABLE t (time TIMESTAMPTZ, k TEXT, PRIMARY KEY (k, time))");
     String often = String.join(" UNION ALL ", Collections.nCopies(20, "SELECT drafted FROM t"));
     for (int round = 0; round < ROUNDS; round++) {
-      begin("ALTER TABLE t ADD drafted BIGINT", "INSERT INTO t (time, k, drafted) VALUES (now(), 'own', 1)");
+      begin(
+          "ALTER TABLE t ADD drafted BIGINT",
+          "INSERT INTO t (time, k, drafted) VALUES (now(), 'own', 1)");
       String line = "t,k=other field" + round + "=7i 0";
       var other = soon(round, () -> client.write(DATABASE, line));
       while (!other.isDone()) {

@@ -75,6 +75,7 @@ final class TextClient {
   private int keys;
   private String token = ROOT;
   private boolean keysLiterals = true;
+  private Duration patience = TIMEOUT;
 
   TextClient(World world, SimulatedCluster cluster) {
     this.world = world;
@@ -177,6 +178,10 @@ final class TextClient {
         });
   }
 
+  void waitUpTo(Duration limit) {
+    patience = limit;
+  }
+
   /** Runs a statement as one step, in which time limits count. */
   CompletableFuture<Answer> timed(String database, String statement) {
     return timed(database, statement, null);
@@ -243,7 +248,7 @@ final class TextClient {
 
   private CompletableFuture<Answer> send(Function<Router, CompletableFuture<Answer>> request) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
-    world.schedule(TIMEOUT, () -> answer.complete(withoutRows(NO_REPLY, "no reply")));
+    world.schedule(patience, () -> answer.complete(withoutRows(NO_REPLY, "no reply")));
     onGateway.accept(router ->
         request.apply(router).exceptionally(TextClient::failed).thenAccept(answer::complete));
     return answer;

@@ -35,6 +35,39 @@ final class TimedOutRepeatTest {
     assertThat(stage.await(client.timed("south", statement, "key")).error()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t (time, n) VALUES (now(), 1)", "UPDATE t SET n = n + 1"})
+  void norIsOneThatIsStoppedWhileItsKeyIsLookedUp(String statement) {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    TextClient client = new TextClient(stage.world, stage.cluster);
+    client.decide("south", "CREATE DATABASE south");
+    client.decide("south", "CREATE TABLE t (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))");
+    assertThat(stage.await(client.timed("south", statement, "key")).error()).isEmpty();
+    List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
+    coordinators.forEach(Machine::pause);
+    stage.world.schedule(Duration.ofMillis(300), () -> coordinators.forEach(Machine::resume));
+
+    var repeat = client.timed("south", statement, "key", Duration.ofMillis(200));
+
+    assertThat(stage.await(repeat).status()).isIn(200, 503);
+  }
+
+  @Test
+  void norIsABlockWhoseCommitOutlastsTheLimitOnAllStatements() {
+    Stage stage = new Stage(1);
+    stage.stopLoad();
+    TextClient client = new TextClient(stage.world, stage.cluster);
+    client.decide("south", "CREATE DATABASE south");
+    client.decide("south", "CREATE TABLE t (time TIMESTAMP, n BIGINT, PRIMARY KEY (time))");
+    stage.hold("commit", true);
+    client.waitUpTo(Duration.ofMinutes(2));
+    var block = client.timed("south", "ALTER TABLE t ADD a BIGINT; ALTER TABLE t ADD b BIGINT");
+    stage.world.runFor(Duration.ofSeconds(61));
+
+    assertThat(stage.await(block).status()).isEqualTo(503);
+  }
+
   @Test
   void norIsARepeatedBlockWhoseStagedTableAnOperatorCancels() {
     Stage stage = new Stage(1);

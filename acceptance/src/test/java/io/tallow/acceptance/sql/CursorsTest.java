@@ -1,13 +1,13 @@
 package io.tallow.acceptance.sql;
 
-import org.postgresql.PGConnection;
-import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringReader;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class CursorsTest extends InDatabase {
   private static final String NUMBERS = " FOR SELECT n FROM generate_series(1, 3000000) n";

@@ -169,6 +169,42 @@ class OneOutcomeTest extends InDatabase {
     expect("SELECT n FROM t WHERE id = 1", "[[0]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO orders (n) SELECT * FROM generate_series(1, 3)",
+        "INSERT INTO orders VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = orders.n + 1"
+      })
+  void aRequestCannotBeCancelledDuringItsCommit(String sql) throws Exception {
+    run("CREATE TABLE orders (id BIGSERIAL PRIMARY KEY, n BIGINT UNIQUE)");
+    administer("steps/hold?step=commit");
+    var reply = new FutureTask<>(() -> cluster.http().sql(database, sql));
+    Thread.startVirtualThread(reply);
+    awaitProcedureAt("commit");
+    run("SELECT pg_cancel_backend(id) FROM system.queries WHERE statement = '" + sql + "'");
+    administer("steps/release?step=commit");
+
+    assertThat(reply.get().status()).isEqualTo(200);
+  }
+
+  @Test
+  void theRepeatOfACommittedBlockSucceedsThoughItTimesOut() throws Exception {
+    makeTable();
+    var keyed = cluster.http().withHeader("Idempotency-Key", "once");
+    String block =
+        "UPDATE t SET n = (SELECT count(*) FROM t a, t b WHERE md5(a.id::text || b.id::text) < '8')"
+            + " WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 2";
+    assertThat(keyed.sql(database, block).status()).isEqualTo(200);
+    run("INSERT INTO t SELECT id, 0 FROM generate_series(4, 50000) id");
+    cluster.http().execute(null, "ALTER DATABASE " + database + " SET (statement_timeout = '2 s')");
+
+    assertThat(keyed.sql(database, block).status()).isEqualTo(200);
+    cluster
+        .http()
+        .execute(null, "ALTER DATABASE " + database + " SET (statement_timeout = 'none')");
+    expect("SELECT n FROM t WHERE id = 2", "[[1]]");
+  }
+
   @Test
   void describingAChangeDoesNotMakeIt() throws Exception {
     makeTable();

@@ -521,7 +521,9 @@ final class Conversation implements Stage, Seniority.Sender {
       return storeBatch().thenCompose(_ -> execute(portal, mostRows));
     }
     if (portal.statement() instanceof Statement.Insert insert && portal.isOpen()) {
-      return cursors.hideFromOpenResults(insert).thenCompose(_ -> defer(portal, new ListedRows(insert, null)));
+      return cursors
+          .hideFromOpenResults(insert)
+          .thenCompose(_ -> defer(portal, new ListedRows(insert, null)));
     }
     if (!(portal.statement() instanceof Statement.InsertQuery insert) || !portal.isOpen()) {
       return storeBatch().thenCompose(_ -> execute(portal, mostRows));
@@ -597,7 +599,9 @@ final class Conversation implements Stage, Seniority.Sender {
       throw Session.cancelled();
     }
     if (portal.statement() instanceof Statement.CopyIn statement) {
-      return cursors.hideFromOpenResults(statement).thenCompose(_ -> copyIn(statement, portal.text()));
+      return cursors
+          .hideFromOpenResults(statement)
+          .thenCompose(_ -> copyIn(statement, portal.text()));
     }
     if (portal.statement() instanceof Definition.InBlock
         && transaction.state() == Transaction.State.IDLE) {

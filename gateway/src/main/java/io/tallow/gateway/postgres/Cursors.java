@@ -1,6 +1,5 @@
 package io.tallow.gateway.postgres;
 
-import io.tallow.sql.syntax.Statement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.ErrorCode;
@@ -17,6 +16,7 @@ import io.tallow.sql.run.Draining;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.SessionCommand;
+import io.tallow.sql.syntax.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -287,7 +287,21 @@ final class ClusterBackend implements Backend {
       return failedFuture(
           new TallowException(ErrorCode.NOT_SUPPORTED, "this needs cluster version 4"));
     }
+    if (!(change instanceof SchemaChange.StageTable)) {
+      statement().committing();
+    }
     Job job = statement().changing(Latencies.Kind.SCHEMA_CHANGE);
+    if (change instanceof SchemaChange.Refusal && job.isStopped()) {
+      // Its client still waits, and an earlier try under the key may have committed.
+      Runnable requireClient =
+          () -> {
+            if (job.isClosed()) {
+              job.check();
+            }
+          };
+      return new ChangeDelivery(router, requireClient)
+          .run(change, idempotencyKey, principal.token().databaseId(), author(), ticket);
+    }
     var delivery = new ChangeDelivery(router, statement().patience(), job::check);
     Function<SchemaChange, CompletableFuture<?>> send =
         sent ->

@@ -29,11 +29,12 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   public CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey) {
     return statement.counted(
         inTurn(
-            router
-                .corrections()
-                .earlier(
-                    new Corrections.Client(
-                        statement.job(), database, databaseId, idempotencyKey, author))));
+            RunningStatement.undecidedIfCancelled(
+                router
+                    .corrections()
+                    .earlier(
+                        new Corrections.Client(
+                            statement.job(), database, databaseId, idempotencyKey, author)))));
   }
 
   @Override

@@ -68,6 +68,7 @@ final class RunningStatement {
   private Latencies.Kind kind = Latencies.Kind.QUERY;
   private boolean failed;
   private boolean writesInPieces;
+  private boolean isCommitting;
   private boolean monitoring;
   private final Admission admission;
   private final Executor turns;
@@ -140,6 +141,13 @@ final class RunningStatement {
 
   void keepCancellable() {
     writesInPieces = true;
+    isCommitting = false;
+  }
+
+  /** Notes that its pieces now take effect together, which a cancel could no longer prevent. */
+  void committing() {
+    writesInPieces = false;
+    isCommitting = true;
   }
 
   boolean isCancellable() {
@@ -337,6 +345,13 @@ final class RunningStatement {
                             + " ms"));
                 return;
               }
+              if (!own && isCommitting) {
+                job.stop(
+                    new TallowException(
+                        ErrorCode.UNAVAILABLE,
+                        "the change was still under way after " + millis + " ms"));
+                return;
+              }
               passedLimitOfDatabase |= ofDatabase;
               job.stop(
                   new TallowException(
@@ -414,6 +429,19 @@ final class RunningStatement {
   <T> CompletableFuture<T> counted(CompletableFuture<T> wait) {
     waits++;
     return wait.whenComplete((_, _) -> waits--);
+  }
+
+  /** Until a key has been looked up, a final error could deny what an earlier try has done. */
+  static <T> CompletableFuture<T> undecidedIfCancelled(CompletableFuture<T> lookUp) {
+    return lookUp.exceptionallyCompose(failure -> {
+      TallowException error = TallowException.of(failure);
+      return CompletableFuture.failedFuture(
+          error.code() == ErrorCode.CANCELLED
+              ? new TallowException(
+                  ErrorCode.UNAVAILABLE,
+                  error.getMessage() + ", before its idempotency key had been looked up")
+              : failure);
+    });
   }
 
   <T> CompletableFuture<T> compute(Supplier<T> work) {

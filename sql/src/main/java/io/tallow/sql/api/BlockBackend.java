@@ -1,6 +1,5 @@
 package io.tallow.sql.api;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,6 +22,7 @@ import io.tallow.model.scan.ScanResults;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +52,6 @@ final class BlockBackend extends ForwardingBackend {
 
   /** The tables by whose column ids the overlay holds its values. */
   private final Set<TableSchema> overlaid = new HashSet<>();
-
 
   /** By id, the tables that the block had touched when a result of several pages began. */
   private @Nullable Map<Long, Contents> pinned;

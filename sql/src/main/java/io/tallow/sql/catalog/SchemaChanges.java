@@ -99,7 +99,7 @@ public final class SchemaChanges {
 
   /**
    * Ends a request that failed before it reached the coordinator. An earlier try under its key may
-   * have had another outcome, and a later one must have this one. A statement that has been stopped
+   * have had another outcome, and a later one must have this one. A statement whose client has left
    * sends nothing, so its key stays free.
    */
   public static CompletableFuture<Result> refuse(

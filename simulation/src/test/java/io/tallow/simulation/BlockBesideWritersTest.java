@@ -30,7 +30,7 @@ final class BlockBesideWritersTest extends SqlStage {
         Answer count = connection.apply("SELECT count(*) FROM t WHERE id >= " + round);
         assertThat(count.rows().rows()).hasToString("[[1]]");
       }
-      connection.apply("ROLLBACK");
+      var _ = connection.apply("ROLLBACK");
     }
   }
 
@@ -53,12 +53,12 @@ final class BlockBesideWritersTest extends SqlStage {
           assertThat(most.rows().rows()).hasToString("[[1]]");
         }
       }
-      connection.apply("ROLLBACK");
+      var _ = connection.apply("ROLLBACK");
     }
   }
 
   private void begin(String... statements) {
-    connection.apply("BEGIN");
+    var _ = connection.apply("BEGIN");
     for (String statement : statements) {
       assertThat(connection.apply(statement).error()).isEmpty();
     }

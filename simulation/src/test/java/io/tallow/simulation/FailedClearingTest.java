@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.CoordinatorRequest;
@@ -56,6 +58,31 @@ final class FailedClearingTest extends SqlStage {
 
     assertThat(stage.await(client.sql(DATABASE, "SELECT * FROM t")).status()).isEqualTo(200);
     assertThat(count("t WHERE a = 1")).isOne();
+  }
+
+  @Test
+  void aQueryWaitsOnlyForTheInsertsThatItMetFirst() {
+    run("CREATE TABLE wide (k BIGINT PRIMARY KEY, a BIGINT, b BIGINT) WITH (regions = 64)");
+    for (int writer = 0; writer < 3; writer++) {
+      keepClearing(1000 * writer, true);
+    }
+    stage.world.runFor(Duration.ofSeconds(1));
+
+    for (int query = 0; query < 8; query++) {
+      int before = stage.results("correct_rows").size();
+      assertThat(stage.await(client.sql(DATABASE, "SELECT count(*) FROM wide")).error()).isEmpty();
+      assertThat(stage.results("correct_rows").size() - before).isLessThanOrEqualTo(2);
+    }
+  }
+
+  private void keepClearing(int firstKey, boolean isEven) {
+    String rows =
+        IntStream.range(firstKey, firstKey + 300)
+            .mapToObj(key -> "(" + key + (isEven ? ", 1, NULL)" : ", NULL, 1)"))
+            .collect(joining(", "));
+    client
+        .sql(DATABASE, "INSERT INTO wide VALUES " + rows)
+        .thenRun(() -> keepClearing(firstKey, !isEven));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tallow.storage.read;
 
+import io.tallow.wire.StorageRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class Scans {
   /** A scan's plan and snapshots. Charging them also bounds how many scans can wait. */
   private static final long BYTES_PER_SCAN = 16 << 10;
+
+  private static final int MILLIS_BETWEEN_LOOKS = 10;
 
   private final Services services;
   private final LogWriter log;
@@ -101,6 +104,9 @@ public final class Scans {
     Stage stage = Stage.PIN;
     Loop.Timer timer = () -> {};
     long pinnedAt;
+
+    /** The latest write that was staged when the scan arrived, or 0. */
+    long awaitedWrite;
 
     /** What to answer if the caller's patience ends now. It is DONE once nothing is waited for. */
     Outcome checked = Outcome.NOT_SERVING;
@@ -180,13 +186,34 @@ public final class Scans {
       }
     }
 
+    /**
+     * A staged write's client may have had an error already, so no query may miss it (S9). The
+     * client of one that is staged after the scan's arrival still waited then, or it never commits.
+     */
+    boolean awaitsStagedWrite() {
+      boolean isFirstLook = awaitedWrite == 0;
+      boolean awaits = false;
+      for (StorageRequest.Target target : request.targets()) {
+        Region region = regions.serving(target);
+        if (region != null && region.store().hasStagedWriteIn(region.schema(), request.plan())) {
+          long id = region.store().stagedCorrection().orElseThrow();
+          awaitedWrite = isFirstLook ? Math.max(awaitedWrite, id) : awaitedWrite;
+          awaits |= id <= awaitedWrite;
+        }
+      }
+      return awaits;
+    }
+
     void pin() {
       job.check();
+      if (awaitsStagedWrite()) {
+        after(MILLIS_BETWEEN_LOOKS, () -> turns.execute(this));
+        return;
+      }
       int[] fields = services.engine().fieldsOf(request.plan());
       for (int i = 0; i < request.targets().size(); i++) {
         Region region = regions.serving(request.targets().get(i));
-        // Its client may have had an error already, so no query may miss a staged write (S9).
-        if (region == null || region.store().hasStagedWriteIn(region.schema(), request.plan())) {
+        if (region == null) {
           stopWork();
           answer(refusal(Outcome.NOT_SERVING));
           return;

@@ -24,7 +24,7 @@ final class SqlShell {
 
   private static final Pattern BEGIN = Pattern.compile("(?i)(begin|start)\\b");
   private static final Pattern NO_AUTOCOMMIT =
-      Pattern.compile("(?i)\\\\(un)?set\\s+autocommit\\b(?!\\s+'?on\\b)");
+      Pattern.compile("(?i)\\\\?(un)?set\\s+autocommit\\b(?!.*\\bon\\b)");
   private static final Pattern END =
       Pattern.compile("(?is)(commit|end|rollback|abort)\\b(?!.*\\b(to|and\\s+chain)\\b)");
 
@@ -75,7 +75,7 @@ final class SqlShell {
         if (unfinished.isEmpty() && line.strip().matches("\\\\q|quit;?|exit;?")) {
           return;
         }
-        if (unfinished.isEmpty() && line.startsWith("\\")) {
+        if (unfinished.isEmpty() && line.strip().startsWith("\\")) {
           shortcut(line.strip());
         } else {
           Script typed = Script.split(unfinished + line + "\n");
@@ -128,7 +128,7 @@ final class SqlShell {
       show(rows, output);
       output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));
     } catch (IOException failure) {
-      inRefusedTransaction = BEGIN.matcher(statement).lookingAt();
+      inRefusedTransaction = BEGIN.matcher(statement).lookingAt() || NO_AUTOCOMMIT.matcher(statement).lookingAt();
       output.out().println("error: " + failure.getMessage());
     }
   }

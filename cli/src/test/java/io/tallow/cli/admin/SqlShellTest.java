@@ -42,11 +42,14 @@ class SqlShellTest {
       var shell = new SqlShell(client, "d", command.output);
       shell.shortcut("\\set AUTOCOMMIT off");
       shell.execute("TRUNCATE c");
+      Script.split("SET autocommit = off; TRUNCATE d")
+          .all()
+          .forEach(new SqlShell(client, "d", command.output)::execute);
     } finally {
       gateway.stop(0);
     }
 
-    assertThat(sent).containsExactly("begin", "SELECT 1");
+    assertThat(sent).containsExactly("begin", "SELECT 1", "SET autocommit = off");
     assertThat(shown.toString()).contains("nothing has run since");
   }
 }

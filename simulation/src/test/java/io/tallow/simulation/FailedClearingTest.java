@@ -1,7 +1,6 @@
 package io.tallow.simulation;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.CoordinatorRequest;
@@ -9,6 +8,7 @@ import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

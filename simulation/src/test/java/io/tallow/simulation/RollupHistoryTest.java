@@ -60,6 +60,9 @@ final class RollupHistoryTest extends SqlStage {
         "time < now() - INTERVAL '50 days' AND (SELECT max(n) IS NULL FROM t WHERE n > 50)",
         "time < now() - INTERVAL '50 days' AND EXISTS (SELECT 1 FROM t WHERE n > 50 HAVING count(*) = 0)",
         "time::date IN (SELECT day FROM calendar c WHERE 0 IN (SELECT count(*) FROM t WHERE time::date = c.day))",
+        "time < now() - INTERVAL '50 days' AND (SELECT max(n) FROM t) = (SELECT count(*) - 70 FROM calendar)",
+        "time < now() - INTERVAL '50 days' AND (SELECT max(n) FROM t) IN (SELECT count(*) - 70 FROM calendar)",
+        "time < now() - INTERVAL '50 days' AND (k, 30) IN (SELECT k, count(*) FROM t GROUP BY k)",
         "time::date IN (SELECT day FROM calendar ORDER BY day IN (SELECT time::date FROM t) LIMIT 1)",
         "time::date IN (SELECT day FROM calendar, t GROUP BY day HAVING NOT bool_or(time::date = day))"
       })

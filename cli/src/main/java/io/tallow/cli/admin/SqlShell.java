@@ -128,7 +128,8 @@ final class SqlShell {
       show(rows, output);
       output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));
     } catch (IOException failure) {
-      inRefusedTransaction = BEGIN.matcher(statement).lookingAt() || NO_AUTOCOMMIT.matcher(statement).lookingAt();
+      inRefusedTransaction =
+          BEGIN.matcher(statement).lookingAt() || NO_AUTOCOMMIT.matcher(statement).lookingAt();
       output.out().println("error: " + failure.getMessage());
     }
   }

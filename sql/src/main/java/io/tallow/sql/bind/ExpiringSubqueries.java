@@ -7,6 +7,7 @@ import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,22 +45,30 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
     Expression test = join.test();
     return !join.conditions().stream().allMatch(this::onlyNames)
         || (test != null && !onlyNames(test))
+        || (test != null && usesResult(List.of(test)) && !testsRows(test, Nodes.of(join.right())))
         || switch (join.kind()) {
           case INNER -> summarizes(join.left()) || summarizes(join.right());
           case SEMI, MARK ->
               mayExpire(join.right())
-                  && (!isEquality(test) || (summarizes(join.right()) && !testsOuterRow(join)));
+                  && (!isEquality(test)
+                      || (summarizes(join.right()) && !testsRows(test, Nodes.of(join.right()))));
           case SINGLE -> summarizes(join.right()) && !Nodes.any(join.left(), source::equals);
           case LEFT, NEAREST, ANTI -> mayExpire(join.right());
           case FULL -> true;
         };
   }
 
-  /** If not, as in {@code 0 IN (SELECT count(*) ...)}, the subquery names nothing. */
-  private static boolean testsOuterRow(Node.Join join) {
-    Expression test = join.test();
+  /**
+   * Whether each comparison has a column of the tested rows. If not, as in {@code 0 IN (SELECT
+   * count(*) ...)}, it names nothing.
+   */
+  private boolean testsRows(@Nullable Expression test, Predicate<Expression.Column> isOfSubquery) {
+    if (test instanceof Expression.Call both && both.operation() == Operation.AND) {
+      return both.arguments().stream().allMatch(part -> testsRows(part, isOfSubquery));
+    }
     return test != null
-        && !Expressions.columns(List.of(test)).stream().allMatch(Nodes.of(join.right()));
+        && Expressions.columns(List.of(test)).stream()
+            .anyMatch(column -> !isOfSubquery.test(column) && !isResultOf(column, _ -> true));
   }
 
   private static boolean mixesRows(Node node) {
@@ -80,17 +89,16 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
 
   private boolean onlyNames(Expression condition) {
     if (condition instanceof Expression.Column verdict) {
-      return !isResult(verdict, Node.Kind.SINGLE);
+      return !isResultOf(
+          verdict, join -> join.kind() == Node.Kind.SINGLE && mayExpire(join.right()));
     }
     if (!(condition instanceof Expression.Call call) || !usesResult(call.arguments())) {
       return true;
     }
     return switch (call.operation()) {
       case AND, OR -> call.arguments().stream().allMatch(this::onlyNames);
-      // A result that is compared with a constant, as in count(*) = 0, names nothing.
       case EQUAL, IN, ANY ->
-          call.arguments().stream().allMatch(this::isPlainOperand)
-              && !Expressions.columns(call.arguments()).stream().allMatch(this::isResult);
+          call.arguments().stream().allMatch(this::isPlainOperand) && testsRows(call, _ -> false);
       default -> false;
     };
   }
@@ -104,23 +112,19 @@ record ExpiringSubqueries(Node rows, Node.Table source) {
   }
 
   boolean usesResult(List<Expression> values) {
-    return Expressions.columns(values).stream().anyMatch(this::isResult);
+    return Expressions.columns(values).stream()
+        .anyMatch(column -> isResultOf(column, join -> mayExpire(join.right())));
   }
 
-  private boolean isResult(Expression.Column column) {
-    return isResult(column, Node.Kind.MARK) || isResult(column, Node.Kind.SINGLE);
-  }
-
-  private boolean isResult(Expression.Column column, Node.Kind kind) {
+  private boolean isResultOf(Expression.Column column, Predicate<Node.Join> subquery) {
     return Nodes.any(
         rows,
         node ->
             node instanceof Node.Join join
-                && join.kind() == kind
-                && (kind == Node.Kind.MARK
+                && (join.kind() == Node.Kind.MARK
                     ? column.equals(join.mark())
-                    : givesAsValue(join.right(), column))
-                && mayExpire(join.right()));
+                    : join.kind() == Node.Kind.SINGLE && givesAsValue(join.right(), column))
+                && subquery.test(join));
   }
 
   private static boolean givesAsValue(Node subquery, Expression.Column column) {

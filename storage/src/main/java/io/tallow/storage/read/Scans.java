@@ -1,6 +1,5 @@
 package io.tallow.storage.read;
 
-import io.tallow.wire.StorageRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,6 +23,7 @@ import io.tallow.wire.Caller;
 import io.tallow.wire.CorrectionCut;
 import io.tallow.wire.Done;
 import io.tallow.wire.OpenLog;
+import io.tallow.wire.StorageRequest;
 import io.tallow.wire.StorageRequest.Outcome;
 import io.tallow.wire.StorageRequest.Scan;
 import io.tallow.wire.StorageRequest.Scanned;

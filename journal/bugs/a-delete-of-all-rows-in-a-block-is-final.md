@@ -1,19 +1,22 @@
-# A DELETE of all rows in a block was final
+# A DELETE of all rows in a block is final
 
-**Found by** a model-run outside check of clients' histories.
+**Found by** a model-run outside check of clients' histories. It is still open.
 
-**How it showed.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` found nothing.
+**How it shows.** After `BEGIN; DELETE FROM assets; COMMIT` on a table without a time, `UNDROP` finds nothing.
 
-**Cause.** Such a block lists the rows that it deletes. Only a truncation kept a table's regions.
+**Cause.** Such a block lists the rows that it deletes. Only a truncation keeps a table's regions.
 
-**Fix.** The commit first writes the listed rows to a staged table, and names it in a hint. The leader keeps its regions as those of a truncation, in the entry that commits the block.
-`UNDROP` no longer takes deleted rows that await compaction for new ones.
+**Tried.** We ran the same transactions with `TRUNCATE` in its place, which is what the statement would have to become. A block then fails with 40001 if another client adds any row before its commit, where with `DELETE` it commits and that row stays.
+So reloads that work today would be refused.
 
-**What failed.** With `TRUNCATE` in its place, a block fails with 40001 if another client adds any row before its commit. So reloads that work today would be refused.
+**Built and undone.** The commit wrote the deleted rows to a staged table, which the leader kept as if it had been truncated. A model-run outside test found that worse than the bug:
 
-**Cost.** The commit makes one more table, which counts against the limits of kept tables. A leader of 0.5.0 keeps nothing.
+- The copy was a client's write, so it used up the quotas of series and samples, and some reloads could no longer commit.
+- If the block had dropped a column first, the copy lacked its values, and `UNDROP` brought back rows that nobody had written.
 
-**What remains.** The copy has only rows. If the block has altered a table with a materialized view, the buckets of its expired rows do not come back (`known-issues/procedures/undrop_after_migration_lacks_old_buckets.py`).
-No write can store a bucket, and truncating such a table would fail beside its collectors.
+The copy also lacked the buckets of expired rows. A right fix has the owners keep their objects, in place of a write.
 
-**Test.** `EmptiedInBlockTest`.
+**Not built.** The commit could truncate only if the table had no other write, and list the rows otherwise. But then the promise would still fail on a busy table.
+Keeping a copy of the regions beside the live ones needs a new kind of dropped table, and so a new cluster version.
+
+**Test.** `known-issues/procedures/delete_of_all_rows_in_transaction_is_final.py`.

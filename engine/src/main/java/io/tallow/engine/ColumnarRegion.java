@@ -514,11 +514,6 @@ final class ColumnarRegion implements RegionStore {
   }
 
   @Override
-  public boolean hasMasks() {
-    return !versions.current().manifest.corrections().masks().isEmpty();
-  }
-
-  @Override
   public boolean hasForeignStage(TableSchema schema) {
     Corrections.Staged staged = versions.current().manifest.corrections().staged();
     return staged != null && staged.tableId() != schema.id();

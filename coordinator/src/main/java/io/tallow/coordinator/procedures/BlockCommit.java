@@ -28,7 +28,6 @@ final class BlockCommit {
     dropped = new DroppedTables(context, plan.draft().databaseId());
     nextId = context.state().nextId();
     plan.ended().forEach(this::end);
-    plan.copies().forEach(this::keep);
     prepared.forEach(this::show);
     plan.nextVersions().forEach(next -> changes.add(new Change.TableAltered(next)));
     plan.tablesWithRows()
@@ -50,17 +49,6 @@ final class BlockCommit {
     TableSchema staged = plan.stagedFor(table);
     takeRegions(table, staged == null ? 0 : staged.id());
     changes.add(new Change.TableRemoved(table.schema().id()));
-  }
-
-  /** The copy's regions are kept as if a truncation had taken them from the table. */
-  private void keep(SchemaChange.Block.Copy copy) {
-    DraftTable table = requireNonNull(plan.draft().touched(copy.tableId()));
-    long stagedId = plan.staged(copy.staged(), table).id();
-    TableSchema former =
-        SchemaEditor.heirOf(requireNonNull(table.origin()), stagedId, table.schema().name())
-            .withRollups(List.of());
-    changes.addAll(dropped.takeRegions(former, copy.tableId(), false, nextId++));
-    changes.add(new Change.TableRemoved(stagedId));
   }
 
   /** The rows are kept under the name by which the block last knew them. */

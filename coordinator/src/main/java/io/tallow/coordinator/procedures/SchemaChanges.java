@@ -80,13 +80,9 @@ public final class SchemaChanges {
     var plan = new ChangeTables.Plan(block);
     Task first = clusterVersion < ChangeTables.SINCE ? Version4Steps.of(plan) : plan;
     String type = typeOf(changes.size() == 1 ? changes.getFirst() : block);
-    Stream<String> names =
-        Stream.concat(
-            changes.stream().flatMap(SchemaChanges::namesIn),
-            block.allCopies().stream().map(SchemaChange.Block.Copy::staged));
     return changes.stream().anyMatch(SchemaChanges::changesView)
         ? onDatabase(type, block, first)
-        : onTables(type, block, names.toList(), first);
+        : onTables(type, block, changes.stream().flatMap(SchemaChanges::namesIn).toList(), first);
   }
 
   private static boolean changesView(SchemaChange change) {

@@ -73,7 +73,6 @@ public final class Block {
   private final List<Entry> entries = new ArrayList<>();
   private final StagedTables staged = new StagedTables();
   private final RemovedRows removed = new RemovedRows();
-  private final EmptiedTables emptied = new EmptiedTables();
 
   /** The tables whose rows were copied after the block had altered them. */
   private final Set<Long> copied = new HashSet<>();
@@ -314,13 +313,6 @@ public final class Block {
     }
   }
 
-  /** Call it once the block has the rows of a DELETE that UNDROP must be able to undo. */
-  public void noteEmptied(TableSchema table) {
-    if (changes(table)) {
-      emptied.note(table, entries.size());
-    }
-  }
-
   /** Notes that a statement stores rows which it reads from these tables. */
   public void noteCopyOf(List<TableSchema> sources) {
     for (TableSchema source : sources) {
@@ -370,21 +362,11 @@ public final class Block {
     SchemaChange sent =
         reportedRows == null ? whole : SchemaChange.Block.of(whole).reporting(reportedRows);
     CompletableFuture<?> checked = removed.requireUnwritten(statement);
-    List<String> texts = List.copyOf(statements.keySet());
-    CompletableFuture<SchemaChange> ready =
-        emptied.isEmpty()
-            ? CompletableFuture.completedFuture(sent)
-            : emptied
-                .copy(statement, database(), draft(), staged)
-                .thenApply(SchemaChange.Block.of(sent)::keeping);
+    statement.recordAs(List.copyOf(statements.keySet()));
     Runnable release = staged.handOver();
     clear();
     return checked
-        .thenCombine(ready, (_, change) -> change)
-        .thenCompose(change -> {
-          statement.recordAs(texts);
-          return statement.changeSchema(change, key);
-        })
+        .thenCompose(_ -> statement.changeSchema(sent, key))
         .whenComplete((_, _) -> release.run());
   }
 
@@ -428,7 +410,6 @@ public final class Block {
     }
     entries.subList(position.changes(), entries.size()).clear();
     seen = List.copyOf(seen.subList(0, position.seenNames()));
-    emptied.rollBackTo(position.changes());
     statements.values().removeIf(changes -> changes > position.changes());
     draft = null;
     if (isEmpty()) {
@@ -443,7 +424,6 @@ public final class Block {
     staged.handOver().run();
     entries.clear();
     copied.clear();
-    emptied.rollBackTo(0);
     mustBeAsDrafted = false;
     reportedRows = null;
     statements.clear();

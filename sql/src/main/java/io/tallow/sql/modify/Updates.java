@@ -129,19 +129,11 @@ record Updates(
   }
 
   private CompletableFuture<Effect> cheapestEffect() {
-    Session session = context.session();
-    boolean isPlain = update.returning().isEmpty() && update.others() == null && !changesKey();
-    boolean deletesAll = isPlain && update.assignments().isEmpty() && update.where() == null;
-    if (deletesAll && session.carries(table())) {
-      return listed()
-          .thenApply(effect ->
-              effect.followedBy(() -> {
-                session.transaction().block().noteEmptied(table());
-                return completedFuture(effect);
-              }));
-    }
-    if (isPlain && !session.defers(table())) {
-      if (deletesAll) {
+    if (update.returning().isEmpty()
+        && update.others() == null
+        && !changesKey()
+        && !context.session().defers(bound.table())) {
+      if (update.assignments().isEmpty() && update.where() == null) {
         return lockRows().thenCompose(_ -> emptying());
       }
       Correction rule = asRule();

@@ -105,6 +105,22 @@ final class HiddenRowsTest extends SqlStage {
     assertThat(count("t")).isEqualTo(left);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET n = 0 / (%d - n)",
+        "UPDATE t SET n = 0 / (%d - n) WHERE time > now() - INTERVAL '43170 minutes'",
+        "UPDATE t SET n = 0 / (%d - n) RETURNING n",
+        "DELETE FROM t WHERE 100 / (%d - n) <> 0 AND k IN (SELECT k FROM t)",
+        "BEGIN; ALTER TABLE t ADD m INT; UPDATE t SET n = 0 / (%d - n); COMMIT"
+      })
+  void onlyAVisibleRowFailsAStatement(String statement) {
+    run(SHORTEN);
+    assertThat(errorOf(statement.formatted(3))).contains("division by zero");
+    run(statement.formatted(40), RESTORE);
+    assertThat(count("t WHERE n > 0")).isEqualTo(70);
+  }
+
   @Test
   void aHiddenRowGetsItsValueFromAHiddenPartner() {
     run("ALTER TABLE t ALTER n SET NOT NULL", SHORTEN);

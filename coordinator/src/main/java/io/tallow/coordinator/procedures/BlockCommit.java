@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.procedures.ChangeTables.Prepared;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
-import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.SchemaEditor;

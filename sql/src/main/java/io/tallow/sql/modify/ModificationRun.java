@@ -38,6 +38,13 @@ final class ModificationRun {
   private int failedAttempts;
   private boolean hasLostSnapshot;
 
+  /**
+   * Whether the present attempt covers rows that a shorter TTL hides, and has had no effect yet.
+   */
+  private boolean reachesHiddenRows;
+
+  private boolean sparesHiddenRows;
+
   ModificationRun(Context context, SqlLimits limits, Modification statement, @Nullable String key) {
     this.context = context;
     this.session = context.session();
@@ -66,7 +73,9 @@ final class ModificationRun {
             hasLostSnapshot = isolation != null && isolation.hasLostSnapshot();
           }
           endReading();
-        });
+        })
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(unlessOfHiddenRow(failure)));
   }
 
   private Backend.Access access() {
@@ -95,8 +104,14 @@ final class ModificationRun {
     Supplier<CompletableFuture<Result>> work =
         switch (statement) {
           case Modification.Update update -> {
-            Updates first = Updates.bind(context.again(), limits, tables, update);
-            yield () -> first.effect().thenCompose(effect -> finish(first, effect));
+            Updates first = bindUpdate(tables, update);
+            reachesHiddenRows = first.reachesHiddenRows();
+            yield () ->
+                first
+                    .effect()
+                    .thenCompose(effect ->
+                        key == null ? completedFuture(effect) : first.tryOnHiddenRows(effect))
+                    .thenCompose(effect -> finish(first, effect));
           }
           case Modification.Upsert upsert -> {
             var bound = new Upserts(context.again(), limits, tables, upsert);
@@ -110,6 +125,20 @@ final class ModificationRun {
     }
     // A statement that has made itself a block may have waited for its turn behind its own repeat.
     return session.transaction().defersDefinitions() ? () -> unlessRepeat(work) : work;
+  }
+
+  private Updates bindUpdate(Tables tables, Modification.Update update) {
+    Updates bound = Updates.bind(context.again(), limits, tables, update);
+    return sparesHiddenRows ? bound.sparingHiddenRows() : bound;
+  }
+
+  /** The error may be that of a row which the client cannot see, so it tries without those. */
+  private Throwable unlessOfHiddenRow(Throwable failure) {
+    if (sparesHiddenRows || !reachesHiddenRows || !Updates.isAboutValues(failure)) {
+      return failure;
+    }
+    sparesHiddenRows = true;
+    return Isolation.overtaken();
   }
 
   private boolean judgesByOtherRows() {
@@ -150,8 +179,7 @@ final class ModificationRun {
           tables.setFirstStep(second::beginReading);
           Reading later =
               switch (statement) {
-                case Modification.Update update ->
-                    Updates.bind(context.again(), limits, tables, update);
+                case Modification.Update update -> bindUpdate(tables, update);
                 case Modification.Upsert upsert ->
                     new Upserts(context.again(), limits, tables, upsert);
               };
@@ -179,6 +207,7 @@ final class ModificationRun {
         .thenCompose(_ -> effect.carryOut(session, key))
         .thenCompose(count -> {
           endReading();
+          reachesHiddenRows = false;
           return effect.afterwards().get().thenApply(_ -> resultOf(effect, count));
         });
   }

@@ -7,6 +7,7 @@ import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.plan.Expressions;
@@ -39,6 +40,19 @@ final class Rules {
     Stream.ofNullable(where.seriesFilter()).forEach(all::add);
     Stream.ofNullable(where.rowFilter()).forEach(all::add);
     return requireNonNullElse(Expressions.all(all), Constant.TRUE);
+  }
+
+  /** A scan that evaluates all of a rule on the rows before a time, and gives only counts. */
+  static ScanPlan trialBefore(long time, Correction.ByRule rule, TableSchema table) {
+    List<Aggregate> counts = new ArrayList<>();
+    counts.add(new Aggregate(Aggregate.Function.COUNT, null, null));
+    rule.assignments()
+        .forEach(each -> counts.add(new Aggregate(Aggregate.Function.COUNT, each.value(), null)));
+    Correction.Where where = rule.where();
+    return where
+        .scanOf(table)
+        .within(where.minTime(), Math.min(where.maxTime(), time - 1))
+        .giving(new ScanPlan.Groups(List.of(), counts, 1));
   }
 
   static Correction.ByRule from(long time, Correction.ByRule rule) {

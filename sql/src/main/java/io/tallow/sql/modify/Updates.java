@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * bound a second time, and a hidden row is changed only if both bindings choose it.
  *
  * @param ofHiddenRows that second binding, whose subqueries see hidden rows, or null
+ * @param sparesHiddenRows whether it changes only the visible rows
  */
 record Updates(
     Context context,
@@ -56,7 +57,8 @@ record Updates(
     ColumnIds ids,
     Modification.Update update,
     BoundUpdate bound,
-    @Nullable BoundUpdate ofHiddenRows)
+    @Nullable BoundUpdate ofHiddenRows,
+    boolean sparesHiddenRows)
     implements Reading {
 
   static Updates bind(
@@ -75,7 +77,31 @@ record Updates(
         ids,
         update,
         bound,
-        differs ? BoundUpdate.bind(context, tables, ids, update, true) : null);
+        differs ? BoundUpdate.bind(context, tables, ids, update, true) : null,
+        false);
+  }
+
+  boolean reachesHiddenRows() {
+    return !sparesHiddenRows && hidesRows(context.session(), table());
+  }
+
+  /** Meets a rule's errors before its procedure would spend an idempotency key on them. */
+  CompletableFuture<Effect> tryOnHiddenRows(Effect effect) {
+    if (!reachesHiddenRows()
+        || !(effect.correction() instanceof Correction.ByRule rule)
+        || (rule.deletesRows() && rule.where().rowFilter() == null)) {
+      return completedFuture(effect);
+    }
+    TableSchema all = table().withHiddenRows();
+    return Edits.rowsOf(
+            context.session(),
+            new Plan.Scan(all, Rules.trialBefore(visibleFrom(), rule, all)),
+            List.of(table()))
+        .thenApply(_ -> effect);
+  }
+
+  Updates sparingHiddenRows() {
+    return new Updates(context, limits, tables, ids, update, bound, null, true);
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
@@ -243,6 +269,9 @@ record Updates(
 
   @Nullable Correction asRule() {
     Correction.ByRule visible = ruleOf(bound);
+    if (visible != null && sparesHiddenRows) {
+      return Rules.from(visibleFrom(), visible);
+    }
     if (visible == null || ofHiddenRows == null) {
       return visible;
     }
@@ -255,7 +284,7 @@ record Updates(
   }
 
   /** Rows that the client cannot see must not fail its statement, so such an error spares them. */
-  private static boolean isAboutValues(Throwable failure) {
+  static boolean isAboutValues(Throwable failure) {
     return Stream.of("21", "22", "23")
         .anyMatch(TallowException.of(failure).code().sqlState()::startsWith);
   }
@@ -333,7 +362,8 @@ record Updates(
     BoundUpdate other = ofHiddenRows;
     if (other == null) {
       long from = visibleFrom();
-      return rowsOf(bound.restorableRows(), outputsOf(bound, stored))
+      return rowsOf(
+              sparesHiddenRows ? bound.rows() : bound.restorableRows(), outputsOf(bound, stored))
           .thenApply(rows -> new Read(rows, from));
     }
     return rowsOf(bound.rows(), outputsOf(bound, stored))

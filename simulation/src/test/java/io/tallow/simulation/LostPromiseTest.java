@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.state.Region;
 import io.tallow.wire.Operation;
+import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A lone coordinator loses all or part of a move or a split, and the operator accepts that. */
+/** The coordinators lose all or part of a move or a split, and the operator accepts that. */
 final class LostPromiseTest {
   private static final String DATABASE = "south";
 
@@ -39,6 +41,7 @@ final class LostPromiseTest {
   private Runnable loseLaterEntries;
   private boolean writing = true;
   private boolean omitsMarks;
+  private Consumer<SimulatedCluster> layout = SimulatedCluster::keepOneCoordinator;
 
   @ParameterizedTest
   @CsvSource({
@@ -58,7 +61,7 @@ final class LostPromiseTest {
   void allRowsThatTheFirstOwnerTookStay(boolean split, Copied copied, Lost lost)
       throws IOException {
     Region region = startWriting();
-    Machine coordinator = stage.leader();
+    List<Machine> coordinators = stage.cluster.machines(Role.COORDINATOR);
     loseLaterEntries = stage.consensus.rollBackLater();
     stage.atCommit(
         () ->
@@ -71,7 +74,7 @@ final class LostPromiseTest {
     stage.atRelease(() -> {
       ofTheFirstOwner = List.copyOf(acknowledged);
       if (lost == Lost.AT_THE_RELEASE) {
-        coordinator.kill();
+        coordinators.forEach(Machine::kill);
       }
     });
     stage.await(
@@ -89,7 +92,7 @@ final class LostPromiseTest {
     // Time for the disk nodes to delete a parent's objects.
     stage.world.runFor(Duration.ofSeconds(50));
 
-    stage.acceptLoss(coordinator, loseLaterEntries);
+    stage.acceptLoss(coordinators, loseLaterEntries);
     stage.world.runFor(Duration.ofSeconds(15));
 
     var rows = client.decide(DATABASE, "SELECT v FROM t").rows();
@@ -108,8 +111,15 @@ final class LostPromiseTest {
     allRowsThatTheFirstOwnerTookStay(true, Copied.BEFORE, lost);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soDoTheyUnderThreeCoordinators(Lost lost) throws IOException {
+    layout = _ -> {};
+    allRowsThatTheFirstOwnerTookStay(true, Copied.BEFORE, lost);
+  }
+
   private Region startWriting() {
-    stage = new Stage(1, Duration.ofHours(1), SimulatedCluster::keepOneCoordinator);
+    stage = new Stage(1, Duration.ofHours(1), layout);
     if (omitsMarks) {
       stage.cluster.omitFlushMarks();
     }

@@ -2,6 +2,7 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
@@ -61,12 +62,7 @@ final class SalvageTest {
 
   @Test
   void anOwnerUnderLostOrdersAcknowledgesNothingWhileADiskIsAwaited() throws IOException {
-    var catalog = stage.state().catalog();
-    long table = catalog.findTable(catalog.database(DATABASE).id(), "t").id();
-    long region = stage.state().regions().ofTable(table).getFirst().id();
-    assertThat(stage.run(new Operation.MoveRegion(region, null)).failure()).isNull();
-    write("t v=2i 2");
-    stage.world.runFor(Duration.ofSeconds(5));
+    moveTheRegionAndWrite();
     stage.world.machine("disk-4").kill();
 
     acceptTheLoss();
@@ -75,6 +71,23 @@ final class SalvageTest {
 
     stage.world.runFor(Duration.ofSeconds(40));
     write("t v=3i 3");
+    assertThat(sql("SELECT v FROM t WHERE v = 3")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void aWriteIsSafeOnceAllRegionsAreListedAsOpen() throws IOException {
+    moveTheRegionAndWrite();
+
+    acceptTheLoss();
+    long deadline = stage.world.nanoTime() + Stage.LIMIT.toNanos();
+    while (!stage.await(stage.ask(new AdminRequest.ListRegions(null))).regions().stream()
+        .allMatch(region -> region.state().equals("open"))) {
+      assertThat(stage.world.nanoTime()).isLessThan(deadline);
+      stage.world.runFor(Duration.ofMillis(10));
+    }
+    assertThat(stage.await(client.write(DATABASE, "t v=3i 3")).error()).isEmpty();
+
+    stage.world.runFor(Duration.ofSeconds(15));
     assertThat(sql("SELECT v FROM t WHERE v = 3")).isEqualTo("[[3]]");
   }
 
@@ -110,6 +123,15 @@ final class SalvageTest {
     stage.world.runFor(Duration.ofSeconds(15));
 
     assertThat(sql("INSERT INTO young (name) VALUES ('new') RETURNING id")).isNotEqualTo(given);
+  }
+
+  private void moveTheRegionAndWrite() {
+    var catalog = stage.state().catalog();
+    long table = catalog.findTable(catalog.database(DATABASE).id(), "t").id();
+    long region = stage.state().regions().ofTable(table).getFirst().id();
+    assertThat(stage.run(new Operation.MoveRegion(region, null)).failure()).isNull();
+    write("t v=2i 2");
+    stage.world.runFor(Duration.ofSeconds(5));
   }
 
   private void acceptTheLoss() throws IOException {

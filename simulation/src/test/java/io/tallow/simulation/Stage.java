@@ -257,12 +257,18 @@ final class Stage {
 
   /** Restarts a lone coordinator from {@link IdealConsensus#rollBackLater}. */
   void acceptLoss(Machine coordinator, Runnable loseLaterEntries) throws IOException {
-    coordinator.kill();
+    acceptLoss(List.of(coordinator), loseLaterEntries);
+  }
+
+  void acceptLoss(List<Machine> coordinators, Runnable loseLaterEntries) throws IOException {
+    coordinators.forEach(Machine::kill);
     // The catalog goes back, which the usual checks would report.
     consensus.afterEachCommit(() -> {});
     loseLaterEntries.run();
-    coordinator.volume().create(Consensus.ACCEPT_LOSS).close();
-    cluster.bootIfDown(coordinator);
+    for (Machine coordinator : coordinators) {
+      coordinator.volume().create(Consensus.ACCEPT_LOSS).close();
+      cluster.bootIfDown(coordinator);
+    }
   }
 
   void killForAWhile(Machine machine, Duration time) {

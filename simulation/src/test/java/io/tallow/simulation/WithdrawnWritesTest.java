@@ -98,6 +98,29 @@ final class WithdrawnWritesTest {
     assertThatTheSumIs(1);
   }
 
+  @Test
+  void norDoThreeCoordinatorsOnOlderFolders() throws IOException {
+    startWithOneRow(_ -> {});
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    failAWriteThatOneDiskStores();
+    assertThatTheSumIs(1);
+
+    stage.cluster.machines().forEach(Machine::losePower);
+    makeRoom();
+    stage.acceptLoss(stage.cluster.machines(Role.COORDINATOR), loseLaterEntries);
+    stage.cluster.machines().forEach(stage.cluster::bootIfDown);
+    stage.world.runFor(Duration.ofSeconds(15));
+    assertThatTheSumIs(1);
+  }
+
+  @Test
+  void queriesGoOnUnderThreeCoordinatorsThoughNoDiskCanSync() {
+    startWithOneRow(_ -> {});
+    disks().forEach(WithdrawnWritesTest::fill);
+    assertThat(stage.await(client.write(DATABASE, "t v=10i 2")).status()).isEqualTo(503);
+    assertThatTheSumIs(1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void everyAnswerIsRightWhileDisksFillAndNodesFail(int seed) {
@@ -196,16 +219,16 @@ final class WithdrawnWritesTest {
   }
 
   private void fillAllBut(Machine roomy) {
-    for (Machine disk : disks()) {
-      if (!disk.equals(roomy)) {
-        disk.volume().setFreeBytes(1);
-        // What a disk takes from its reserve then fails too, but may be found after a restart.
-        disk.volume()
-            .beforeEachSync(() -> {
-              throw new IOException("Input/output error");
-            });
-      }
-    }
+    disks().stream().filter(disk -> !disk.equals(roomy)).forEach(WithdrawnWritesTest::fill);
+  }
+
+  private static void fill(Machine disk) {
+    disk.volume().setFreeBytes(1);
+    // What a disk takes from its reserve then fails too, but may be found after a restart.
+    disk.volume()
+        .beforeEachSync(() -> {
+          throw new IOException("Input/output error");
+        });
   }
 
   private void makeRoom() {

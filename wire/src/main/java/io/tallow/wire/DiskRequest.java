@@ -235,7 +235,7 @@ public sealed interface DiskRequest<R> extends Request<R> {
       List<Listing> folders,
       @Since(value = 5, hint = true) @Nullable List<Withdrawal> withdrawals) {}
 
-  /** Makes the node remember, for its {@link Stock}, that a lone coordinator withdrew entries. */
+  /** Makes the node remember, for its {@link Stock}, that a coordinator withdrew entries. */
   @Since(Segment.WITHDRAWAL_SINCE)
   record NoteWithdrawal(Withdrawal withdrawal, @Nullable String to)
       implements DiskRequest<Done>, Addressed {}

@@ -63,6 +63,13 @@ public final class Reports {
           : RegionCount.sums(
               regions.stream().map(region -> new RegionCount(region.node(), region.state(), 1)));
     }
+
+    /** The same regions, with the open ones as unavailable. */
+    public Regions withNoneOpen() {
+      return new Regions(
+          regions.stream().map(Region::closed).toList(),
+          counts == null ? null : RegionCount.sums(counts.stream().map(RegionCount::closed)));
+    }
   }
 
   /** How many regions have this node and state. */
@@ -77,6 +84,10 @@ public final class Reports {
 
     private RegionCount with(int count) {
       return new RegionCount(node, state, count);
+    }
+
+    private RegionCount closed() {
+      return new RegionCount(node, closedState(state), regions);
     }
   }
 
@@ -97,7 +108,15 @@ public final class Reports {
       KeyRange range,
       long schemaVersion,
       boolean changePending,
-      List<String> disks) {}
+      List<String> disks) {
+    private Region closed() {
+      return new Region(database, table, regionId, node, epoch, closedState(state), range, schemaVersion, changePending, disks);
+    }
+  }
+
+  private static String closedState(String state) {
+    return state.equals("open") ? "unavailable" : state;
+  }
 
   /** {@code nowMillis} is on the leader's clock, like the procedures' times. */
   public record Procedures(

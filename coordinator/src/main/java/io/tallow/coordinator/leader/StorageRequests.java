@@ -40,9 +40,7 @@ final class StorageRequests {
 
   CompletableFuture<CoordinatorRequest.Rolled> roll(CoordinatorRequest.RollSegment request) {
     Segment withdrawn = request.withdrawn();
-    if (withdrawn == null
-        || workspace.config().coordinators().size() > 1
-        || !isNew(request.next())) {
+    if (withdrawn == null || !isNew(request.next())) {
       return open(request);
     }
     Term term = workspace.term();
@@ -51,7 +49,8 @@ final class StorageRequests {
             term.environment().network(), withdrawn, state.readdressed(request.next()).replicas())
         .thenAccept(isNoted -> term.soon(() -> noted.complete(isNoted)));
     return noted.thenCompose(isNoted -> {
-      if (!isNoted) {
+      // Queries wait for the withdrawal, and a group needs the note only if it loses every folder.
+      if (!isNoted && workspace.config().coordinators().size() == 1) {
         throw new TallowException(ErrorCode.UNAVAILABLE, "no disk node could note a withdrawal");
       }
       return open(request);

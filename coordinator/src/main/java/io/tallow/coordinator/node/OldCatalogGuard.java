@@ -13,6 +13,7 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.FetchDuties;
 import io.tallow.wire.DiskDuties;
 import io.tallow.wire.Done;
+import io.tallow.wire.Reports;
 import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Environment;
 import java.io.IOException;
@@ -168,10 +169,10 @@ final class OldCatalogGuard {
           default -> awaitsDisk;
         };
     if (held || standing == Standing.OUTDATED) {
-      return CompletableFuture.failedFuture(
-          new TallowException(
-              ErrorCode.NOT_LEADER,
-              "no disk node has confirmed that the coordinator's folder is current"));
+      return CompletableFuture.failedFuture(unconfirmed());
+    }
+    if (request instanceof AdminRequest.ListRegions && awaitsDisk && standing != Standing.UNPROVEN) {
+      return leader.get().thenApply(listing -> beforeSalvage((Reports.Regions) listing));
     }
     if (!(request instanceof FetchDuties disk)) {
       return leader.get();
@@ -191,6 +192,22 @@ final class OldCatalogGuard {
           diskAnswered();
           return ((DiskDuties) duties).stamped(stamp);
         });
+  }
+
+  /**
+   * Owners under lost orders may still take writes that the salvage will drop, so the cluster must
+   * not seem to serve. A listing without regions cannot show that.
+   */
+  private static Reports.Regions beforeSalvage(Reports.Regions listing) {
+    if (listing.counted().isEmpty()) {
+      throw unconfirmed();
+    }
+    return listing.withNoneOpen();
+  }
+
+  private static TallowException unconfirmed() {
+    return new TallowException(
+        ErrorCode.NOT_LEADER, "no disk node has confirmed that the coordinator's folder is current");
   }
 
   /** An acceptance lasts until the skip has committed. One that outlasts it only causes another. */

@@ -6,7 +6,7 @@ import io.tallow.model.version.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a child of a split is, kept among its objects. A lone coordinator may go back to a folder
+ * What a child of a split is, kept among its objects. The coordinators may go back to a catalog
  * that knows only the parent, whose objects are gone by then.
  *
  * @param truncations the table's; each gives it other regions

@@ -150,9 +150,6 @@ public sealed interface SplitRegion extends Task {
 
     /** Comes after the links, so that a child with a note is whole. */
     private CompletableFuture<?> noteChildren(Context context, RegionRequest.HandedDown handed) {
-      if (context.config().coordinators().size() > 1) {
-        return CompletableFuture.completedFuture(handed);
-      }
       Region parent = family.parent(context);
       Table table = context.catalog().table(parent.tableId());
       Loop loop = context.environment().loop();

@@ -143,6 +143,24 @@ final class LostFlushTest {
   }
 
   @Test
+  void aMendedFieldShowsNoValueOfALostColumn() throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (id SERIAL PRIMARY KEY, mw BIGINT)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    sql("ALTER TABLE farms ADD rpm BIGINT");
+    sql("INSERT INTO farms (rpm) VALUES (1800), (1900)");
+    sql("ALTER TABLE farms ALTER mw SET DEFAULT 5");
+    sql("UPDATE farms SET mw = 7 WHERE id = 2");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    sql("INSERT INTO farms (mw) VALUES (8)");
+    assertThat(sql("SELECT mw FROM farms ORDER BY id")).isEqualTo("[[null], [7], [8]]");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the salvage mends no field that a view reads",
       withExceptions = AssertionError.class)

@@ -97,8 +97,9 @@ public final class LostHistory {
               List<Change> salvaged = salvage.changes();
               raiseVersion(salvaged);
               salvaged.forEach(workspace::change);
-              salvage.changesOfTables().forEach(workspace::change);
               skip();
+              // These add hidden columns, which must not take the ids of lost ones.
+              salvage.changesOfTables().forEach(workspace::change);
             }));
   }
 

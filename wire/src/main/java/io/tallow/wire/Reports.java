@@ -110,7 +110,17 @@ public final class Reports {
       boolean changePending,
       List<String> disks) {
     private Region closed() {
-      return new Region(database, table, regionId, node, epoch, closedState(state), range, schemaVersion, changePending, disks);
+      return new Region(
+          database,
+          table,
+          regionId,
+          node,
+          epoch,
+          closedState(state),
+          range,
+          schemaVersion,
+          changePending,
+          disks);
     }
   }
 

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Keeps withdrawn log entries withdrawn when the coordinators go on from older folders (S11).
- * A disk may still hold such an entry, so the coordinator leaves a note on the disks before it
+ * Keeps withdrawn log entries withdrawn when the coordinators go on from older folders (S11). A
+ * disk may still hold such an entry, so the coordinator leaves a note on the disks before it
  * commits a withdrawal, and a {@link Salvage} reads the notes back.
  */
 public final class Withdrawals {

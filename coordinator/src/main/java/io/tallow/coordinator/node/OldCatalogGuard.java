@@ -171,7 +171,9 @@ final class OldCatalogGuard {
     if (held || standing == Standing.OUTDATED) {
       return CompletableFuture.failedFuture(unconfirmed());
     }
-    if (request instanceof AdminRequest.ListRegions && awaitsDisk && standing != Standing.UNPROVEN) {
+    if (request instanceof AdminRequest.ListRegions
+        && awaitsDisk
+        && standing != Standing.UNPROVEN) {
       return leader.get().thenApply(listing -> beforeSalvage((Reports.Regions) listing));
     }
     if (!(request instanceof FetchDuties disk)) {
@@ -207,7 +209,8 @@ final class OldCatalogGuard {
 
   private static TallowException unconfirmed() {
     return new TallowException(
-        ErrorCode.NOT_LEADER, "no disk node has confirmed that the coordinator's folder is current");
+        ErrorCode.NOT_LEADER,
+        "no disk node has confirmed that the coordinator's folder is current");
   }
 
   /** An acceptance lasts until the skip has committed. One that outlasts it only causes another. */

@@ -13,9 +13,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The log entries that a coordinator has recorded as withdrawn (S11), kept where an older copy
- * of its folder does not reach. Each note is the name of an empty file, since the disk is likely to
- * be full. Notes are rare and are never deleted, because a restart finds trimmed entries again.
+ * The log entries that a coordinator has recorded as withdrawn (S11), kept where an older copy of
+ * its folder does not reach. Each note is the name of an empty file, since the disk is likely to be
+ * full. Notes are rare and are never deleted, because a restart finds trimmed entries again.
  */
 public final class WithdrawalNotes {
   private static final Pattern NAME =

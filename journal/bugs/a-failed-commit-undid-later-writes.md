@@ -7,7 +7,7 @@
 **Cause.** Only corrections asked whether their client still waited. A block compares the rows that it changes by value, and those that it merges not at all.
 
 **Fix.** A block with rows names its gateway, which the leader asks under the hold, just before the commit (S19).
-A model-run outside test of that fix found that it missed a reload, whose rows are staged. Such a block now holds the tables that it empties or drops, and asks too. A later test found the same for a swap by renaming, so it also holds the tables that it renames.
+A model-run outside test of that fix found that it missed a reload, whose rows are staged. Such a block now holds the tables that it empties or drops, and asks too. Later tests found the same for a swap by renaming and for a dropped column, so it holds every table that loses a name.
 
 **Test.** `OneOutcomeTest.aCommitThatTimedOutUndoesNoLaterWrite`.
 

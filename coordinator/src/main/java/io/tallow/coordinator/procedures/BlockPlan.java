@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.Column;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
@@ -155,12 +156,23 @@ final class BlockPlan {
         .toList();
   }
 
-  /** Whether the table's rows may leave its name only while the block's client waits. */
+  /** Whether values leave their names, which they may only while the block's client waits. */
   boolean removesForClient(DraftTable table) {
-    TableSchema origin = table.origin();
-    boolean isRenamed =
-        origin != null && !origin.isView() && !origin.name().equals(table.schema().name());
-    return needsClient && (table.isTruncated() || table.isDropped() || isRenamed);
+    return needsClient && (table.isTruncated() || table.isDropped() || losesAName(table));
+  }
+
+  private static boolean losesAName(DraftTable table) {
+    TableSchema old = table.origin();
+    TableSchema now = table.schema();
+    if (old == null || old.isView()) {
+      return false;
+    }
+    return !old.name().equals(now.name())
+        || old.visibleColumns().stream()
+            .anyMatch(column -> {
+              Column named = now.column(column.name());
+              return named == null || named.id() != column.id();
+            });
   }
 
   List<TableSchema> nextVersions() {

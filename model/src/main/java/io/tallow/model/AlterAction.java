@@ -59,6 +59,11 @@ public sealed interface AlterAction {
   /**
    * Opens the times before {@link TableSchema#expiredBefore} to writes, once every region has
    * deleted its rows there. It does nothing if the table has since had more than columns added.
+   *
+   * @param newLimit if given, it replaces a refuted {@link ProvisionalExpiry}, whose rows show
+   *     again
    */
-  record ForgetExpired(long tableId, long additiveSince) implements AlterAction {}
+  record ForgetExpired(
+      long tableId, long additiveSince, @Since(value = 5, hint = true) @Nullable Long newLimit)
+      implements AlterAction {}
 }

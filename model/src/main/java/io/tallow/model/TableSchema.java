@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param rollups null if it has none
  * @param declared null if it declares nothing beyond its columns
  * @param owed null unless its expiry, or that of a rollup, has changed during a backup
+ * @param provisional null unless a doubtful clock has set this very {@code expiredBefore}
  */
 public record TableSchema(
     long id,
@@ -53,7 +54,8 @@ public record TableSchema(
     @Since(TtlCut.SINCE) @Nullable TtlCut ttlCut,
     @Since(Rollup.SINCE) @Nullable List<Rollup> rollups,
     @Since(5) @Nullable TableDeclaration declared,
-    @Since(value = 5, hint = true) @Nullable List<OwedRows> owed) {
+    @Since(value = 5, hint = true) @Nullable List<OwedRows> owed,
+    @Since(value = 5, hint = true) @Nullable ProvisionalExpiry provisional) {
   public static final int NO_TAG = -1;
 
   public static final String STAGED_PREFIX = "tallow:staged:";
@@ -102,6 +104,7 @@ public record TableSchema(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -124,6 +127,7 @@ public record TableSchema(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -132,6 +136,7 @@ public record TableSchema(
     rollups = rollups == null || rollups.isEmpty() ? null : List.copyOf(rollups);
     declared = TableDeclaration.NONE.equals(declared) ? null : declared;
     owed = owed == null || owed.isEmpty() ? null : List.copyOf(owed);
+    provisional = provisional != null && provisional.limit() == expiredBefore ? provisional : null;
   }
 
   public TableDeclaration declaration() {
@@ -159,7 +164,8 @@ public record TableSchema(
             ttlCut,
             rollups,
             other,
-            owed);
+            owed,
+            provisional);
   }
 
   public List<Rollup> allRollups() {
@@ -193,7 +199,8 @@ public record TableSchema(
         ttlCut,
         others,
         declared,
-        owed);
+        owed,
+        provisional);
   }
 
   public List<OwedRows> allOwed() {
@@ -221,7 +228,41 @@ public record TableSchema(
             ttlCut,
             rollups,
             declared,
-            others);
+            others,
+            provisional);
+  }
+
+  public TableSchema withProvisional(@Nullable ProvisionalExpiry other) {
+    return new TableSchema(
+        id,
+        databaseId,
+        name,
+        version,
+        additiveSince,
+        columns,
+        firstTagId,
+        nextColumnId,
+        ttlNanos,
+        expiredBefore,
+        view,
+        rowsSince,
+        alteredSince,
+        changes,
+        ttlCut,
+        rollups,
+        declared,
+        owed,
+        other);
+  }
+
+  /** Returns this version with the {@link #expiredBefore} that is right if this is the time. */
+  public TableSchema withLimitAt(long nanos) {
+    return provisional == null ? this : withExpiry(ttlNanos, provisional.limitAt(nanos), ttlCut);
+  }
+
+  /** Whether the clock that set {@link #expiredBefore} has turned out to be ahead. */
+  public boolean hasRefutedLimitAt(long nowNanos) {
+    return provisional != null && provisional.isRefutedAt(nowNanos);
   }
 
   /** Makes the same change to the expiry of the rows and to that of each rollup. */
@@ -270,7 +311,8 @@ public record TableSchema(
         newCut,
         rollups,
         declared,
-        owed);
+        owed,
+        provisional);
   }
 
   /** Returns this if it is a table, and else refuses the statement. */
@@ -452,7 +494,8 @@ public record TableSchema(
         ttlCut,
         rollups,
         declared,
-        owed);
+        owed,
+        provisional);
   }
 
   /** Returns this version with other columns, as when only some of them are sent. */
@@ -483,7 +526,8 @@ public record TableSchema(
         ttlCut,
         rollups,
         serialColumn() == null ? declared : declaration().withSerialInDoubt(),
-        owed);
+        owed,
+        provisional);
   }
 
   /** Returns the next version, for a change that leaves the definition as it is. */
@@ -583,7 +627,8 @@ public record TableSchema(
         ttlCut,
         rollups,
         declared,
-        owed);
+        owed,
+        provisional);
   }
 
   /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */

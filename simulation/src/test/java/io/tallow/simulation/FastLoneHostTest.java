@@ -46,24 +46,132 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "the DELETE has spared the view's expired buckets, as it must after a year switched off",
-      withExceptions = AssertionError.class)
   void aLongerTtlLosesNoLiveRowAfterADeleteBesideAView() {
     run(viewWithTtl("none"));
     aLongerTtlLosesNoLiveRowAfterACorrection("DELETE FROM t WHERE n < 0", 29);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gateway lists only the visible rows, so the DELETE passes over the others",
-      withExceptions = AssertionError.class)
   void aLongerTtlLosesNoLiveRowAfterAListedDelete() {
-    restartAhead(YEAR);
-    run(days(0, 0), "DELETE FROM t WHERE n = 0 RETURNING n", RAISE);
+    passOverHiddenRows();
+    run(RAISE);
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 90 days", "true, 90 days", "false, none", "true, 40 days"})
+  void rowsUnderAProvisionalLimitOutlastUpkeepAndASecondChange(boolean hasView, String ttl) {
+    if (hasView) {
+      run(viewWithTtl("none"));
+    }
+    passOverHiddenRows();
+    run(RAISE);
+    stage.world.runFor(Duration.ofMinutes(5));
+    run("ALTER TABLE t SET (ttl = '" + ttl + "')", "ALTER TABLE t ADD m BIGINT");
+    stage.world.runFor(Duration.ofMinutes(5));
+    restartAhead(Duration.ZERO);
+    run(days(0, 0));
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(30);
+    assertThat(count(hasView ? "v" : "t WHERE n >= 0")).isEqualTo(30);
+  }
+
+  @Test
+  void aWriteJustAfterTheClockIsMendedPurgesNoLiveRow() {
+    passOverHiddenRows();
+    run(RAISE);
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ZERO));
+    run(days(0, 0));
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void aLongerTtlLosesNoLiveRowAfterTheClockIsMendedWithoutARestart() {
+    run(days(0, 0));
+    restartAhead(YEAR);
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ZERO));
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(30);
+    run(RAISE);
+    assertThat(count("t")).isEqualTo(30);
+    awaitUpkeep();
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void aLongerTtlOnAClockThatFellBehindBringsNoDeletedRowBack() {
+    run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '5 seconds', 'a', 30)");
+    awaitUpkeep();
+    run("DELETE FROM t WHERE n > 20");
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ofDays(-10)));
+    run(RAISE);
+    awaitUpkeep();
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k = 'a', 0", "n > 20, 20"})
+  void aPlainDeleteCoversTheRowsUnderAProvisionalLimit(String condition, long left) {
+    passOverHiddenRows();
+    run(RAISE, "DELETE FROM t WHERE " + condition);
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(left);
+  }
+
+  @Test
+  void rowsThatHaveReallyExpiredStayGoneAndGiveWayToABackfill() {
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE n > 10 RETURNING n", RAISE, "ALTER TABLE t SET (ttl = '90 days')");
+    restartAhead(YEAR.negated());
+    restartAhead(Duration.ofDays(10).minusMinutes(20));
+    assertThat(count("t")).isEqualTo(10);
+    run(days(45, 45));
+    assertThat(count("t")).isEqualTo(11);
+  }
+
+  @Test
+  void aBackfillDoesNotWaitForAProvisionalLimit() {
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE n > 10 RETURNING n", RAISE, days(45, 45));
+    assertThat(count("t")).isEqualTo(11);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the write purges the hidden rows, as it must after a year switched off",
+      withExceptions = AssertionError.class)
+  void aBackfillBeforeTheClockIsMendedLosesNoLiveRow() {
+    passOverHiddenRows();
+    run(RAISE, days(45, 45));
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the longer TTL counts only from when the clock is mended",
+      withExceptions = AssertionError.class)
+  void aRowOutlivesItsEarlierTtlWhileTheClockIsAhead() {
+    run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '3 minutes', 'a', 30)");
+    passOverHiddenRows();
+    run(RAISE);
+    stage.world.runFor(Duration.ofMinutes(3));
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the view starts where the correction did",
+      withExceptions = AssertionError.class)
+  void aNewViewCountsTheLiveRowsAfterAListedDelete() {
+    passOverHiddenRows();
+    run(viewWithTtl("none"));
+    restartAhead(Duration.ZERO);
+    assertThat(count("v")).isEqualTo(29);
   }
 
   @Test
@@ -96,6 +204,11 @@ final class FastLoneHostTest extends SqlStage {
     restartAhead(Duration.ZERO);
     assertThat(count("t WHERE n = 30")).isZero();
     assertThat(count("t")).isEqualTo(30);
+  }
+
+  private void passOverHiddenRows() {
+    restartAhead(YEAR);
+    run(days(0, 0), "DELETE FROM t WHERE n = 0 RETURNING n");
   }
 
   private void restartAhead(Duration lead) {

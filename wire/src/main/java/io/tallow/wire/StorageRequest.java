@@ -101,8 +101,14 @@ public sealed interface StorageRequest<R> extends Request<R> {
     }
   }
 
-  /** A region has all the rows that were live at this time, and no proof that it is any later. */
-  record ClockDoubt(long regionId, long provenNanos) {}
+  /**
+   * A region has no proof that it is as late as its clock says.
+   *
+   * @param provenNanos the time by which it deletes
+   * @param correctedNanos all rows that were live at this time are stored and up to date. It is
+   *     {@code Long.MAX_VALUE} if that holds only for the clock's time.
+   */
+  record ClockDoubt(long regionId, long provenNanos, long correctedNanos) {}
 
   /**
    * Confirms a command (S7).

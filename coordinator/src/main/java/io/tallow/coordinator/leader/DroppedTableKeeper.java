@@ -46,6 +46,7 @@ final class DroppedTableKeeper {
 
   /** Other chores share its timer, so that an idle leader wakes no more often. */
   void start(Runnable alongside) {
+    var limits = new RefutedLimits(workspace);
     var periods = new RegainedPeriods(workspace);
     workspace
         .term()
@@ -55,6 +56,7 @@ final class DroppedTableKeeper {
               alongside.run();
               workspace.version().recordUpgrades();
               periods.advance();
+              limits.advance();
               sweep();
             });
   }

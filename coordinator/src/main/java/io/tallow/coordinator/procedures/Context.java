@@ -138,8 +138,17 @@ public final class Context {
   public boolean isClockSettledFor(long tableId, Duration undropWindow) {
     return tableId >= firstOwnId
         || environment.loop().nanoTime() - startedAt >= SettledClock.delayFor(undropWindow)
-        || state.nodes().stream()
-            .anyMatch(node -> !node.identity().host().equals(config.self().host()));
+        || !isOnOneHost();
+  }
+
+  /** A lone host's regions follow its clock back at once, though {@link #expiryTime} does not. */
+  public long timeOfRegions() {
+    return isOnOneHost() ? Math.min(expiryTime(), wallNanos()) : expiryTime();
+  }
+
+  private boolean isOnOneHost() {
+    return state.nodes().stream()
+        .allMatch(node -> node.identity().host().equals(config.self().host()));
   }
 
   /** Prepares to place regions on any storage nodes, or returns null if none is usable. */

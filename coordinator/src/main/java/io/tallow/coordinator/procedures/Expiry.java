@@ -1,23 +1,27 @@
 package io.tallow.coordinator.procedures;
 
 import io.tallow.model.OwedRows;
+import io.tallow.model.ProvisionalExpiry;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TtlCut;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.scan.ViewExpiry;
 import io.tallow.wire.Probe;
+import io.tallow.wire.StorageRequest.ClockDoubt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What decides which of a table's hidden rows are gone for good.
  *
  * @param latestNanos the latest that it may be by the hosts' clocks. The time to take a shorter TTL
  *     back counts from it.
- * @param provenNanos no row has gone by a later time: see {@link ClockDoubts}
+ * @param provenNanos the regions delete by no later time: see {@link ClockDoubts}
+ * @param correctedNanos no row has gone, or missed a correction, by a later time
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
  * @param canRegain false while a node of 0.5.0 runs, which never computes an expired bucket again
  * @param backups those that are running, and cover the table
@@ -26,6 +30,7 @@ record Expiry(
     long nowNanos,
     long latestNanos,
     long provenNanos,
+    long correctedNanos,
     Duration undropWindow,
     boolean isClockSettled,
     boolean canRegain,
@@ -33,10 +38,12 @@ record Expiry(
     implements SchemaEditor.TtlRule {
   static Expiry of(Context context, TableSchema table, long nowNanos) {
     Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
+    var regions = context.regions().ofTable(table.id());
     return new Expiry(
         nowNanos,
         Math.max(nowNanos, context.liveness().time().latest()),
-        context.clockDoubts().provenTime(context.regions().ofTable(table.id())),
+        context.clockDoubts().latest(regions, ClockDoubt::provenNanos),
+        context.clockDoubts().latest(regions, ClockDoubt::correctedNanos),
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window),
         !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease(),
@@ -46,6 +53,7 @@ record Expiry(
   /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */
   static Expiry ofBackup(Context context) {
     return new Expiry(
+        Probe.UNKNOWN_TIME,
         Probe.UNKNOWN_TIME,
         Probe.UNKNOWN_TIME,
         Probe.UNKNOWN_TIME,
@@ -62,7 +70,7 @@ record Expiry(
 
   @Override
   public long completeFrom(TableSchema table) {
-    return table.keptAt(nowNanos, undropWindow).oldestLiveTime(Math.min(nowNanos, provenNanos));
+    return table.keptAt(nowNanos, undropWindow).oldestLiveTime(Math.min(nowNanos, correctedNanos));
   }
 
   @Override
@@ -116,9 +124,24 @@ record Expiry(
     TtlCut cut = table.settledAt(nowNanos, undropWindow).ttlCut();
     long keptTtl = cut == null ? table.ttlNanos() : cut.earlierTtlNanos();
     boolean isCut = ttlNanos != 0 && (keptTtl == 0 || ttlNanos < keptTtl);
-    return table.withExpiry(
-        ttlNanos,
-        goneBefore(table),
-        isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null);
+    return table
+        .withExpiry(
+            ttlNanos,
+            goneBefore(table),
+            isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null)
+        .withProvisional(provisionalFor(table));
+  }
+
+  private @Nullable ProvisionalExpiry provisionalFor(TableSchema table) {
+    long limit = goneBefore(table);
+    long proven = Math.min(nowNanos, provenNanos);
+    TableSchema kept = table.withLimitAt(proven).keptAt(nowNanos, undropWindow);
+    long lowest = kept.oldestLiveTime(proven);
+    if (lowest >= limit) {
+      return null;
+    }
+    var next = new ProvisionalExpiry(limit, nowNanos, kept.ttlNanos(), lowest);
+    ProvisionalExpiry earlier = table.provisional();
+    return earlier != null && lowest < earlier.limit() ? next.after(earlier) : next;
   }
 }

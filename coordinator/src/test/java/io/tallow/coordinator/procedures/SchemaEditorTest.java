@@ -46,7 +46,7 @@ class SchemaEditorTest {
     return SchemaEditor.successor(
         old,
         SchemaEditor.edit(old, actions),
-        new Expiry(now, now, now, Duration.ZERO, true, true, List::of),
+        new Expiry(now, now, now, now, Duration.ZERO, true, true, List::of),
         Set.of());
   }
 

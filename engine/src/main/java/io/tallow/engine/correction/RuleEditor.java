@@ -87,7 +87,8 @@ final class RuleEditor implements Editor {
   public CompletableFuture<Survey> survey() {
     // One mask takes the rows that only await their removal too, so no clock can show them again.
     boolean takesAll = assignments.isEmpty() && isByFiltersAlone() && table.allRollups().isEmpty();
-    matching = matching.notBefore(takesAll ? table.expiredBefore() : reach.from());
+    matching =
+        matching.notBefore(takesAll ? Math.min(table.expiredBefore(), reach.from()) : reach.from());
     return reader
         .read(spansBy(List.of()), this::narrowTimes)
         .thenCompose(count ->

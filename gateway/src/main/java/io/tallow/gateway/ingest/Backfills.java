@@ -45,7 +45,7 @@ final class Backfills {
     if (view == null) {
       return router.mirror().confirmed();
     }
-    var lift = new AlterAction.ForgetExpired(table.id(), table.since(Reliance.WRITE));
+    var lift = new AlterAction.ForgetExpired(table.id(), table.since(Reliance.WRITE), null);
     var change = new SchemaChange.AlterTable(database, table.name(), List.of(lift), true);
     return router
         .purge(table, view.routes(), PURGE_LIMIT)

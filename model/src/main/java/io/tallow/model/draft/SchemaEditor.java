@@ -28,7 +28,7 @@ public final class SchemaEditor {
   private String name;
   private int firstTagId;
   private long ttlNanos;
-  private boolean forgetsExpired;
+  private long expiredBefore;
 
   private SchemaEditor(TableSchema old) {
     columns = new ColumnEditor(old.name(), old.columns(), old.nextColumnId());
@@ -36,6 +36,7 @@ public final class SchemaEditor {
     name = old.name();
     firstTagId = old.firstTagId();
     ttlNanos = old.ttlNanos();
+    expiredBefore = old.expiredBefore();
   }
 
   public static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
@@ -168,6 +169,7 @@ public final class SchemaEditor {
         null,
         source.rollups(),
         source.declared(),
+        null,
         null);
   }
 
@@ -189,7 +191,8 @@ public final class SchemaEditor {
         .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut())
         .withRollups(old.allRollups())
         .withDeclaration(old.declaration())
-        .withOwed(old.allOwed());
+        .withOwed(old.allOwed())
+        .withProvisional(old.provisional());
   }
 
   private void define(List<ColumnDefinition> definitions, @Nullable String firstTag) {
@@ -237,8 +240,7 @@ public final class SchemaEditor {
                 Long.MIN_VALUE);
     TableSchema edited =
         base.redefined(name, columns.columns(), columns.nextId())
-            .withExpiry(
-                ttlNanos, forgetsExpired ? Long.MIN_VALUE : old.expiredBefore(), old.ttlCut())
+            .withExpiry(ttlNanos, expiredBefore, old.ttlCut())
             .withDeclaration(declared);
     if (columns.hasTime() && !edited.uniqueIndexes().isEmpty()) {
       throw new TallowException(
@@ -250,9 +252,9 @@ public final class SchemaEditor {
 
   private void apply(AlterAction action, TableSchema table) {
     switch (action) {
-      case AlterAction.ForgetExpired(long tableId, long additiveSince) -> {
+      case AlterAction.ForgetExpired(long tableId, long additiveSince, Long newLimit) -> {
         if (table.id() == tableId && table.since(Reliance.WRITE) == additiveSince) {
-          forgetsExpired = true;
+          expiredBefore = newLimit == null ? Long.MIN_VALUE : Math.min(expiredBefore, newLimit);
         }
       }
       case AlterAction.AddColumn(ColumnDefinition column, _) -> {

@@ -44,6 +44,7 @@ public final class Region {
   private long writtenBytes;
   private long scans;
   private long newestAtOpening = Long.MIN_VALUE;
+  private long purgedLimit = Long.MIN_VALUE;
   private long passedOverAt = Long.MIN_VALUE;
   private @Nullable RowRules rulesOfNewRows;
   private long versionOfRules = -1;
@@ -127,6 +128,15 @@ public final class Region {
 
   void passOverRowsExpiredAt(long nanos) {
     passedOverAt = Math.max(passedOverAt, nanos);
+  }
+
+  /** The limit of expiry whose rows must go at once, since a write waits for their times. */
+  long purgedLimit() {
+    return purgedLimit;
+  }
+
+  void purgeBegan() {
+    purgedLimit = schema().expiredBefore();
   }
 
   public boolean hasOpened() {

@@ -2,18 +2,20 @@ package io.tallow.storage.region;
 
 import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
+import io.tallow.model.ProvisionalExpiry;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.scan.Correction;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
+import io.tallow.wire.StorageRequest.ClockDoubt;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.node.ConfirmedClock;
 import io.tallow.wire.node.SettledClock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
@@ -44,7 +46,7 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
     boolean hasNoView = region.schema().allRollups().isEmpty();
     long settled = clock.settledNanos(window(), isInherited() && hasNoView);
     if (hasNoView && correction instanceof Correction.ByRule) {
-      settled = Math.min(settled, timeInPlaceOfClock().orElse(settled));
+      settled = Math.min(settled, doubt().map(ClockDoubt::correctedNanos).orElse(settled));
       return Math.min(
           restorableAt(settled).oldestLiveTime(nowNanos),
           keptSchema().oldestLiveTime(clock.wallNanos()));
@@ -62,13 +64,36 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
     long deletable = clock.deletableNanos(region.schema().databaseId());
     long settled = Math.min(clock.settledNanos(window(), isInherited()), deletable);
     TableSchema table =
-        region
-            .schema()
+        withProvenLimit(settled)
             .withEachExpiry(each -> {
               TableSchema kept = each.withTtlAsOf(deletable).keptAt(settled, window());
               return sparingSince(kept, Math.min(settled, provenTime(kept.ttlNanos())));
             });
     return new BackupHold(clock).sparingOwedRows(table);
+  }
+
+  /** Keeps the rows under a provisional limit that the leader may yet show again. */
+  private TableSchema withProvenLimit(long settled) {
+    TableSchema table = region.schema();
+    ProvisionalExpiry provisional = table.provisional();
+    if (provisional == null || region.purgedLimit() == provisional.limit()) {
+      return table;
+    }
+    return table.withLimitAt(
+        provisional.isRefutedAt(clock.agreedNanos())
+            ? Probe.UNKNOWN_TIME
+            : Math.min(settled, provenTime(provisional.earlierTtlNanos())));
+  }
+
+  /** Gives up the rows under a provisional limit too, or returns false if they may be live. */
+  public boolean beginPurge() {
+    TableSchema table = region.schema();
+    long now = clock.agreedNanos();
+    if (now == Probe.UNKNOWN_TIME ? table.provisional() != null : table.hasRefutedLimitAt(now)) {
+      return false;
+    }
+    region.purgeBegan();
+    return true;
   }
 
   /**
@@ -89,20 +114,28 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
   }
 
   /**
-   * If a lone host's clock is far ahead of the proven time, returns a time by which a change of TTL
-   * or a new view should go instead. All rows that were live then are stored and up to date.
+   * If a lone host's clock is or was far ahead of the proven time, returns the times by which a
+   * change of TTL or a new view should go instead.
    */
-  OptionalLong timeInPlaceOfClock() {
+  Optional<ClockDoubt> doubt() {
+    boolean mayBeAhead = isInherited() && !window().isZero();
+    boolean wasSetBack =
+        clock.leadersNanos() - clock.wallNanos() > ProvisionalExpiry.LEAST_SETBACK.toNanos();
     if (!clock.isOnOneHost()
-        || window().isZero()
-        || !isInherited()
+        || !(mayBeAhead || wasSetBack)
         || region.state() != RegionState.SERVING) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
-    long time = Math.max(expiredBy(), provenTimeOfStoredRows());
-    return time < clock.wallNanos() - SettledClock.delayFor(window())
-        ? OptionalLong.of(time)
-        : OptionalLong.empty();
+    long recent =
+        (wasSetBack ? clock.leadersNanos() : clock.wallNanos()) - SettledClock.delayFor(window());
+    long byRows = mayBeAhead ? provenTimeOfStoredRows() : Long.MAX_VALUE;
+    long corrected = Math.max(expiredBy(), Math.min(byRows, clock.wallNanos()));
+    long proven = Math.min(byRows, corrected);
+    return proven < recent
+        ? Optional.of(
+            new ClockDoubt(
+                region.spec().regionId(), proven, corrected < recent ? corrected : Long.MAX_VALUE))
+        : Optional.empty();
   }
 
   /** Has a rewrite's manifest tell a later process which of its expired rows are still whole. */

@@ -147,9 +147,7 @@ public final class Regions {
     for (long id : named) {
       Region region = held.get(id);
       if (region != null) {
-        new RegionExpiry(region, services.clock())
-            .timeInPlaceOfClock()
-            .ifPresent(time -> doubts.add(new ClockDoubt(id, time)));
+        new RegionExpiry(region, services.clock()).doubt().ifPresent(doubts::add);
       }
     }
     return doubts.isEmpty() ? null : doubts;

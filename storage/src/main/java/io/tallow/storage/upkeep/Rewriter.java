@@ -131,6 +131,10 @@ public final class Rewriter {
                 : CompletableFuture.completedFuture(true));
   }
 
+  boolean beginPurge() {
+    return expiry.beginPurge();
+  }
+
   TableSchema keptSchema() {
     return expiry.keptSchema();
   }

@@ -60,9 +60,12 @@ public final class ConfirmedClock {
 
   /** Returns the time by which rows are hidden, and writes refused. */
   public long agreedNanos() {
-    return retention == null || retention.isOnOneHost() || reading == Probe.UNKNOWN_TIME
-        ? wallNanos()
-        : reading + (loop.nanoTime() - readAt);
+    return retention == null || retention.isOnOneHost() ? wallNanos() : leadersNanos();
+  }
+
+  /** Returns the leader's time, which stays ahead for a day if a lone host's clock is set back. */
+  public long leadersNanos() {
+    return reading == Probe.UNKNOWN_TIME ? reading : reading + (loop.nanoTime() - readAt);
   }
 
   /** Returns a time from which on a backup may need every row that was live. */
@@ -91,6 +94,6 @@ public final class ConfirmedClock {
   public long wallNanos() {
     return reading == Probe.UNKNOWN_TIME
         ? Probe.UNKNOWN_TIME
-        : Math.min(loop.wallNanos(), reading + (loop.nanoTime() - readAt));
+        : Math.min(loop.wallNanos(), leadersNanos());
   }
 }

@@ -77,6 +77,9 @@ final class Preparer implements RegionStore.Preparation {
     manifest = view.manifest();
     TableSchema table = request.table();
     ScanPlan scan = request.correction().where().scanOf(table).withoutSeriesOfLostTags(table);
+    if (request.correction() instanceof Correction.ByRule rule && rule.mayMissPartners()) {
+      scan = scan.notBefore(request.restorableFrom());
+    }
 
     keys = request.correction().keysIn(table, view.range());
     memory = request.accounts().get();

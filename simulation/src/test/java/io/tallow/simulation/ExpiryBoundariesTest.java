@@ -348,8 +348,26 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(client.decide("copy", "SELECT n FROM t WHERE n > 0").rows().rows()).hasSize(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE n NOT IN (SELECT n FROM t)",
+        "DELETE FROM t WHERE time < (SELECT min(time) FROM t)",
+        "UPDATE t SET n = CASE WHEN n IN (SELECT n FROM t) THEN n ELSE 0 END",
+        "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.n >= t.n) RETURNING n",
+        "BEGIN; ALTER TABLE t ADD m BIGINT; DELETE FROM t WHERE n NOT IN (SELECT n FROM t); COMMIT"
+      })
+  void aBackupKeepsTheRowsWhosePartnersHaveExpiredToo(String statement, @TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    shortenWithWindow();
+    run(statement);
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t WHERE n > 0").rows().rows()).hasSize(100);
+  }
+
   @Test
-  void soDoesItIfTheyExpiredWithoutAChangeOfTtl(@TempDir Path folder) {
+  void aCorrectionCoversABackupsRowsThatExpiredWithoutAChangeOfTtl(@TempDir Path folder) {
     run(NO_WINDOW, tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
     suspendBackupOf(DATABASE, folder);
     awaitUpkeep();

@@ -36,6 +36,7 @@ final class FastLoneHostTest extends SqlStage {
   @CsvSource({
     "DELETE FROM t WHERE n < 0, 29",
     "DELETE FROM t WHERE n > 20, 20",
+    "DELETE FROM t WHERE n NOT IN (SELECT n FROM t), 29",
     "UPDATE t SET n = 0 WHERE n > 25, 25"
   })
   void aLongerTtlLosesNoLiveRowAfterACorrection(String correction, long left) {

@@ -73,8 +73,9 @@ public sealed interface Correction {
    *
    * @param snapshot 0 if there is none
    * @param readsOwnTable whether a subquery or a join has read the corrected table
+   * @param mayMissPartners whether it could misjudge a row because other rows have expired
    */
-  record Basis(long snapshot, boolean readsOwnTable) {}
+  record Basis(long snapshot, boolean readsOwnTable, boolean mayMissPartners) {}
 
   /** The conditions of a {@link ScanPlan}. */
   record Where(
@@ -121,6 +122,13 @@ public sealed interface Correction {
       implements Correction {
     public ByRule(Where where, List<Assignment> assignments) {
       this(where, assignments, null);
+    }
+
+    /**
+     * Such a rule must spare the rows that its subqueries could not see, which look like orphans.
+     */
+    public boolean mayMissPartners() {
+      return basis != null && basis.mayMissPartners();
     }
 
     @Override

@@ -175,7 +175,10 @@ final class Isolation {
                                 })));
     return effect
         .basedOn(
-            new Correction.Basis(snapshot == null ? 0 : snapshot.id(), reading.readsOwnTable()))
+            new Correction.Basis(
+                snapshot == null ? 0 : snapshot.id(),
+                reading.readsOwnTable(),
+                reading.mayMissPartners()))
         .checkedBy(() -> check.get().thenAccept(Isolation::require));
   }
 

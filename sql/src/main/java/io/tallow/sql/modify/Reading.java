@@ -11,6 +11,11 @@ interface Reading {
   /** Whether a subquery, a join or the source of its rows reads the table that it changes. */
   boolean readsOwnTable();
 
+  /** Whether it could misjudge an expired row, because its subqueries see only live ones. */
+  default boolean mayMissPartners() {
+    return false;
+  }
+
   /**
    * Whether it would do the same to each stored row that an earlier reading's correction changes.
    */

@@ -137,6 +137,11 @@ record Updates(
   }
 
   @Override
+  public boolean mayMissPartners() {
+    return bound.mayMissPartners();
+  }
+
+  @Override
   public boolean readsOwnTable() {
     return bound.otherReads().stream().anyMatch(other -> other.id() == table().id());
   }

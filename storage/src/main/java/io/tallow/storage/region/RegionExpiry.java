@@ -43,6 +43,9 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
    * stay gone.
    */
   public long restorableFrom(Correction correction, long nowNanos) {
+    if (correction instanceof Correction.ByRule rule && rule.mayMissPartners()) {
+      return restorableAt(clock.wallNanos()).oldestLiveTime(nowNanos);
+    }
     boolean hasNoView = region.schema().allRollups().isEmpty();
     long settled = clock.settledNanos(window(), isInherited() && hasNoView);
     if (hasNoView && correction instanceof Correction.ByRule) {

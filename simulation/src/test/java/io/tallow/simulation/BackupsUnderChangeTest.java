@@ -132,6 +132,23 @@ final class BackupsUnderChangeTest {
   }
 
   @Test
+  void aQueryDoesNotWaitBehindAnInsertThatWaitsForASlowCopy() {
+    Scene scene = new Scene(-2);
+    Stage stage = scene.stage;
+    scene.holdInSecondPass("east");
+    scene.sql("INSERT INTO t3 (time, k, v) VALUES (to_timestamp(7), 'z', 1)");
+    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofSeconds(20)));
+    var _ =
+        scene.client.sql(
+            "east",
+            "INSERT INTO t3 (time, k, v) VALUES (to_timestamp(7), 'z', NULL) ON CONFLICT (k, time) DO UPDATE SET v = EXCLUDED.v");
+    stage.world.runFor(Duration.ofSeconds(1));
+    assertThat(stage.running("correct_rows")).isNotNull();
+
+    assertThat(stage.await(scene.client.sql("east", "SELECT * FROM t3")).error()).isEmpty();
+  }
+
+  @Test
   void aNewFieldDoesNotWaitBehindAChangeThatWaitsForASlowCopy() {
     Scene scene = new Scene(-2);
     Stage stage = scene.stage;

@@ -161,6 +161,7 @@ final class BackupCuts {
 
   private static boolean isQueuedForAWrite(Task step) {
     return step instanceof EnsureTable.Plan
+        || (step instanceof CorrectRows.Commit commit && commit.job().isWrite())
         || (step instanceof ChangeTables.Plan(SchemaChange.Block block)
             && block.changes().size() == 1
             && block.changes().getFirst() instanceof SchemaChange.AlterTable alter

@@ -109,7 +109,14 @@ public sealed interface CorrectRows extends Task {
       if (order.correction() == null) {
         return context.next(EmptyTable.of(order));
       }
-      var job = new Job(context.state().nextId(), table.id(), order.keys(), order.isWrite());
+      // Queries wait for a staged write, so it lets a backup copy its table before it is staged.
+      return order.isWrite()
+          ? context.cuts().beforeChanging(List.of(table.id()), () -> begin(context))
+          : begin(context);
+    }
+
+    private Outcome<Task, Change> begin(Context context) {
+      var job = new Job(context.state().nextId(), order.tableId(), order.keys(), order.isWrite());
       return context.next(new AwaitRegions(job, order), new Change.CorrectionBegun(job.id()));
     }
   }

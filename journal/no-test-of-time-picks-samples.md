@@ -8,7 +8,6 @@
 |---|---|
 | `TimeTests` | What depends on the time: all that reads it, except a distance to another time of the row |
 | `TimeMatch` | Which times of joined rows go with the samples' time, and what a test of them says of that time |
-| `RepeatedRange` | Which tests of joined rows only repeat the range, and can go |
 | `Blanks` | Where the time or a lookup may turn a value to null |
 | `KnownRange`, `Cases` | Whether that can happen in the range, by trying each hour, weekday or side of a bound |
 

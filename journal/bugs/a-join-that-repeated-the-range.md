@@ -4,12 +4,21 @@
 
 **Symptom.** An integral gave 200 for 4,800 if its prices repeated the range under gap filling, an as-of join or a rounding of both times, or repeated a subquery's start by the hour. A test of the tools got 2,000 for 2,400 from hourly prices that ended at `<= '23:00'`.
 
-**Cause.** The repeat left the sample before the range without a partner. Three pieces of code each took it out of one shape of join.
+**Cause.** The repeat leaves the sample before the range without a partner. It is taken out only of a join on the time itself or on its bucket, and from below groups by that bucket.
 
-**Fix.** `RepeatedRange` replaces them, and follows the partners' time through every kind of step. Totals stay as they were: a group that the range cuts is split, and a running sum keeps its condition. Gap filling, `lag` and `lead` get a range that reaches the nearest samples, from `WiderRange`. Other aggregates in the same query see the rows as they were written.
+**Fixed.** Hourly prices may end with their last hour: `HiddenTimesTest.hourlyPricesMayRepeatTheRangeByTheirLastHour`.
 
-**Tried first.** Dropping the range below `lag` ran out of memory on 1.3 million rows. Keeping it within a cut group lost that hour's only price.
+**Tried and undone.** One walk followed the partners' time through every kind of step, split the groups that the range cut, and widened gap filling to the nearest samples. The next outside test found queries that it broke, and that 0.5.0 answers rightly:
 
-**Cost.** A join that cannot pass its times on reads the joined table's history, as it does without the repeat. With 1.3 million joined rows, one day took 0.2 to 0.8 s instead of under 0.1 s (single runs on a busy machine). A wider bound limits that.
+| Query | Result | Why |
+|---|---|---|
+| A shift, joined by date | 200 for 800 | Samples within the range got partners from outside it |
+| A joined count of a shift's alarms | 2 for 0 | A group's outer part stood in for an empty inner one |
+| Joined gap filling | Out of memory | One retired series widened it by a year |
+| A joined `DISTINCT` | Out of memory | It grouped the table's whole history |
 
-**Test.** `HiddenTimesTest.anyJoinMayRepeatTheRange` and the three tests after it.
+A repeat cannot go for the outer samples alone, and nothing else bounds the joined rows. A sound fix would look up those samples' partners separately. `aJoinByDayTakesNoRowsOutsideItsRange` guards against the first two.
+
+**Why it is not refused.** The same queries are right whenever the edge needs no partner from outside, as with `'locf'` and a sample at the start. Only the rows can tell.
+
+**Still open.** See `repeated_range_*.py` among the known issues. So is `joined_groups_read_whole_history.py`: groups by a bucket lose their repeat, and may then pass the memory limit. That error was kept, since 0.5.0 lost the edge in silence. A wider bound avoids both.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -180,74 +179,19 @@ class HiddenTimesTest {
     assertThat(client.run(query("p.power", source, range))).containsExactly(expected);
   }
 
-  /** Each join is tried as an inner and an outer one, with a constant start and a subquery. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "JOIN SAME p ON p.time = date_trunc('hour', r.time)",
-        "JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time >= START AND p.time < END",
-        "JOIN fleet p ON p.time = date_trunc('hour', r.time) AND r.time >= START",
-        "JOIN SAME p ON date_trunc('hour', p.time) = date_trunc('hour', r.time)",
-        "JOIN fleet p ON date_trunc('hour', p.time) = date_trunc('hour', r.time) AND START <= p.time",
-        "ASOF JOIN SAME p ON p.time <= r.time",
-        "ASOF JOIN SAME p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 hour'",
-        "ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= START",
-        "JOIN LATERAL (SELECT power FROM SAME s WHERE time <= r.time ORDER BY time DESC LIMIT 1) p ON true",
-        "JOIN LATERAL (SELECT avg(power) AS power FROM SAME s WHERE date_trunc('hour', time) = date_trunc('hour', r.time)) p ON true",
-        "JOIN LATERAL (SELECT (SELECT last(power, time) FROM SAME s WHERE time <= r.time) AS power) p ON true",
-        "JOIN (SAME UNION ALL SELECT * FROM SAME s WHERE power < 0) p ON p.time = date_trunc('hour', r.time)",
-        "JOIN (SELECT DISTINCT time, power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
-        "JOIN (SELECT DISTINCT ON (time) * FROM SAME s ORDER BY time, power) p ON p.time = r.time",
-        "JOIN (SELECT DISTINCT ON (1) date_trunc('hour', time) AS h, power FROM SAME s ORDER BY 1, time) p ON h = date_trunc('hour', r.time)",
-        "JOIN (SELECT time, avg(power) OVER (PARTITION BY time::date) AS power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
-        "JOIN (SELECT time, lead(power) OVER (ORDER BY time) AS power FROM SAME s) p ON p.time = date_trunc('hour', r.time)",
-        "JOIN (SELECT date_trunc('hour', time) AS h, avg(power) AS power FROM SAME s GROUP BY 1) p ON h = date_trunc('hour', r.time)",
-        "JOIN (SELECT time_bucket_gapfill('10 min', time) AS m, locf(avg(power)) AS power FROM SAME s GROUP BY 1) p ON m = time_bucket('10 min', r.time)",
-        "JOIN (SELECT time_bucket_gapfill('10 min', time) AS m, time_weighted_avg(power, time, 'locf') AS power FROM SAME s GROUP BY 1) p ON m = time_bucket('10 min', r.time)",
-        "JOIN (SAME p JOIN (VALUES ('t01')) assets (id) ON id = p.turbine) ON p.time = date_trunc('hour', r.time)"
+        "(SELECT time AS given, power AS n FROM ALARMS) p ON given::date = time::date",
+        "(SELECT time::date AS d, count(*) AS n FROM ALARMS GROUP BY 1) p ON d = time::date"
       })
-  void anyJoinMayRepeatTheRange(String join) {
-    var softly = new SoftAssertions();
-    for (String start :
-        List.of(
-            "TIMESTAMPTZ '2024-07-01 08:30Z'",
-            "(SELECT min(time) + INTERVAL '150 minutes' FROM fleet)")) {
-      for (String kind : List.of("JOIN", "LEFT JOIN")) {
-        String sql =
-            query("p.power * HOUR", "fleet r " + join.replaceFirst("JOIN", kind), "r.RANGE")
-                .replace("SAME", "(SELECT * FROM fleet WHERE time >= START AND time < END)")
-                .replace("r.RANGE", "r.time >= START AND r.time < END")
-                .replace("START", start)
-                .replace("END", "'2024-07-01 10:30Z'");
-        softly
-            .assertThatCode(() -> assertThat(client.run(sql)).containsExactly("1800"))
-            .as(sql)
-            .doesNotThrowAnyException();
-      }
-    }
-    softly.assertAll();
-  }
-
-  @Test
-  void joinedGapsAreFilledAsFarAsTheNearestSamples() {
-    client.backend.add(3 * 24 * 60, "homer", "t02", 10.0);
-    client.backend.add(3 * 24 * 60 + 60, "marge", "t01", 3.0);
-    String source =
-        """
-        fleet r JOIN (SELECT time_bucket_gapfill('1 hour', time, EIGHT, TEN) AS h,
-          locf(avg(power)) AS price FROM fleet WHERE turbine = 't01' GROUP BY 1) p
-        ON h = date_trunc('hour', r.time)\
-        """;
-    String range = "turbine = 't02' AND time >= EIGHT AND time < TEN";
-    assertThat(client.run(query("power * price", source, range))).containsExactly("60");
-  }
-
-  @Test
-  void otherAggregatesSeeTheRowsAsTheyWereWritten() {
-    String source =
-        "fleet r ASOF JOIN (SELECT * FROM fleet WHERE time >= EIGHT) p ON p.time < r.time";
-    String sql = query("p.power", source, "r.time >= EIGHT AND r.time < TEN");
-    assertThat(client.run(sql.replaceFirst("SELECT", "SELECT count(*) +"))).containsExactly("201");
+  void aJoinByDayTakesNoRowsOutsideItsRange(String join) {
+    client.backend.add(60, "homer", "t02", 7.0);
+    String range = " AND time >= EIGHT AND time < TEN";
+    String alarms = join.replace("ALARMS", "fleet WHERE turbine = 't02'" + range);
+    String sql =
+        query("power + coalesce(n, 0)", "fleet r LEFT JOIN " + alarms, "turbine = 't01'" + range);
+    assertThat(client.run(sql)).containsExactly("200");
   }
 
   @ParameterizedTest

@@ -192,6 +192,21 @@ class NanosecondsTest {
   }
 
   @Test
+  void manySentTimesSearchStoredArraysWithoutCopies() throws SQLException {
+    run(
+        """
+        INSERT INTO t SELECT timestamptz '2026-01-01 00:00:00.000000389Z' + g * interval '10 s',
+          'k' || g % 10, 0 FROM generate_series(1, 8400) g\
+        """);
+    String missing =
+        """
+        SELECT count(*) FROM generate_series(timestamptz '2026-01-01', '2026-01-02', '1 min') m,
+          (SELECT array_agg(time) AS seen FROM t WHERE v = 0 GROUP BY k) x WHERE m <> ALL (seen)\
+        """;
+    assertThat(column(missing)).containsExactly(13_010L);
+  }
+
+  @Test
   void functionsCompareStoredTimesExactly() throws SQLException {
     run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
     String whole = "(SELECT time FROM t WHERE v = 3)";

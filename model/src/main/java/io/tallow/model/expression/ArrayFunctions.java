@@ -96,6 +96,10 @@ final class ArrayFunctions {
     IntPredicate holds = Comparisons.outcome(Operation.valueOf(row.text(2)));
     Long result = 0L;
     for (Object element : row.array(1)) {
+      if (row.count() > 3 && element instanceof Long time) {
+        // The earliest times would wrap around.
+        element = Math.min(time, time - Math.floorMod(time, row.integer(3)));
+      }
       if (element == null || row.orNull(0) == null) {
         result = null;
       } else if (holds.test(ValueOrder.compareValues(row.type(0), row.get(0), element))) {

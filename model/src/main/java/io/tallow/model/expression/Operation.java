@@ -227,7 +227,10 @@ public enum Operation {
   /** Whether the first array has every element of the second, or any. */
   CONTAINS(ARRAYS),
   OVERLAPS(ARRAYS),
-  /** A value, an array and the constant name of a comparison. */
+  /**
+   * A value, an array and the constant name of a comparison. With a fourth operand, an array of
+   * times is first rounded down to that many nanoseconds. Releases up to 0.5.0 ignore it.
+   */
   ANY(ARRAYS),
   /** An array of text, a separator, and what to write for null or null to skip it. */
   ARRAY_TO_STRING(ARRAYS),

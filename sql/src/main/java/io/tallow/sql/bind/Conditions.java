@@ -192,13 +192,12 @@ public final class Conditions {
   public Node fill(Node step, UnaryOperator<List<Expression>> filling, long now) {
     return switch (step) {
       case Node.Filter filter -> Nodes.where(filter.input(), filling.apply(filter.conditions()));
-      case Node.FillGaps(var input, var range, var reach, var bucket, var series, var filled)
+      case Node.FillGaps(var input, var range, var bucket, var series, var filled)
           when ranges.containsKey(bucket) -> {
         TimeRange times = requireNonNull(ranges.get(bucket)).apply(filling);
         yield new Node.FillGaps(
             input,
             new Plan.BucketRange(range.bucketOfTime(), range.step(), times),
-            reach,
             bucket,
             series,
             filled);

@@ -257,7 +257,6 @@ final class GapFilling {
     return new Node.FillGaps(
         groups,
         new Plan.BucketRange(buckets.bucketOfTime(), buckets.step(), range),
-        List.of(),
         bucket,
         keys.values().stream().filter(key -> !key.equals(bucket)).toList(),
         values);

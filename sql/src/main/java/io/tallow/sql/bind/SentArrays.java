@@ -1,5 +1,6 @@
 package io.tallow.sql.bind;
 
+import static io.tallow.model.expression.Timestamps.MICROSECOND;
 import static io.tallow.model.expression.ValueType.INTEGER;
 import static io.tallow.model.expression.ValueType.TEXT;
 
@@ -48,7 +49,13 @@ record SentArrays(SentTimes times) {
             };
     return choose(
         times.standsForAll(value, array),
-        () -> anyIn(value, comparison, cutAll(array)),
+        () ->
+            Calls.test(
+                Operation.ANY,
+                value,
+                array,
+                Constant.of(comparison.name()),
+                Calls.integer(MICROSECOND)),
         choose(times.isSentFor(value, array), widened, exact));
   }
 

@@ -98,11 +98,10 @@ public final class Copies {
       case Node.Union(var columns, var branches) -> new Node.Union(fresh(columns), branches);
       case Node.Expand(Node input, Series series, Column value, Column ordinal) ->
           new Node.Expand(input, series, fresh(value), fresh(ordinal));
-      case Node.FillGaps(Node input, var range, var reach, Column bucket, var series, var filled) ->
+      case Node.FillGaps(Node input, var range, Column bucket, var series, var filled) ->
           new Node.FillGaps(
               input,
               range,
-              reach,
               (Column) of(bucket),
               series.stream().map(each -> (Column) of(each)).toList(),
               fresh(filled));

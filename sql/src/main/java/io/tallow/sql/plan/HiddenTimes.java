@@ -3,6 +3,8 @@ package io.tallow.sql.plan;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
+import io.tallow.model.expression.Operation;
+import io.tallow.model.expression.TimeGrain;
 import io.tallow.sql.plan.WeighedRange.Depth;
 import io.tallow.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -46,7 +48,7 @@ final class HiddenTimes {
   private final TimeTests own;
   private final List<TimeMatch> matches = new ArrayList<>();
   private final Set<Column> partnerTimes = new HashSet<>();
-  private final RepeatedRange repeated;
+  private final Set<Expression> repeated = new HashSet<>();
 
   /** The inner joins whose partners' time may state the range too. */
   private final List<TimeMatch> links = new ArrayList<>();
@@ -58,9 +60,7 @@ final class HiddenTimes {
       Node rows,
       TimeTests own,
       Map<Expression, WeighedRange.Reading> readings,
-      List<WeighedRange.Bound> bounds,
-      RepeatedRange repeated) {
-    this.repeated = repeated;
+      List<WeighedRange.Bound> bounds) {
     this.rows = rows;
     this.own = own;
     range =
@@ -72,6 +72,11 @@ final class HiddenTimes {
                 .toList());
     withGroupedEnds =
         new KnownRange(readings, bounds.stream().map(WeighedRange.Bound::edge).toList());
+  }
+
+  /** The conditions of joined rows that repeat the range, and would hide the samples next to it. */
+  Set<Expression> repeated() {
+    return repeated;
   }
 
   /** Whether a joined table may lack the partners of all later samples. */
@@ -88,6 +93,7 @@ final class HiddenTimes {
   void include(HiddenTimes branch) {
     matches.addAll(branch.matches);
     partnerTimes.addAll(branch.partnerTimes);
+    repeated.addAll(branch.repeated);
     mayRunOut |= branch.mayRunOut;
     endsEarly |= branch.endsEarly;
   }
@@ -98,24 +104,56 @@ final class HiddenTimes {
     matches.add(match);
     partnerTimes.addAll(match.times());
     mayRunOut |= effect != Effect.NONE && effect != Effect.EXCLUDES && match.mayRunOut();
-    if (effect != Effect.EXCLUDES && lookup.depth.compareTo(Depth.LIMITED) < 0) {
-      repeated.addFrom(match, this::isRepeat);
+    if (effect != Effect.EXCLUDES && lookup.depth == Depth.OPEN) {
       for (Expression condition : lookup.join.conditions()) {
-        noteIfRepeat(condition, lookup.depth);
-        if (own.readsTime(condition)
-            && range.isRepeatedBy(condition)
-            && !Nodes.any(
-                lookup.join.left(), step -> Nodes.conditionsOf(step).contains(condition))) {
-          repeated.add(condition);
+        Comparison pair = Comparison.across(condition, Nodes.of(lookup.join.left()));
+        if (pair != null && pair.isEquality()) {
+          checkGroups(lookup.join.right(), pair.right(), pair.left());
         }
       }
     }
     for (Expression limit : match.limits(testsOf(match.times()))) {
-      if (effect != Effect.NONE
-          && !repeated.contains(limit)
-          && (Expressions.reads(limit, partnerTimes::contains) || own.dependsOnTime(limit))) {
-        check(spellingsOf(limit, false, matches), lookup.depth, effect);
+      if (!Expressions.reads(limit, partnerTimes::contains) && !own.dependsOnTime(limit)) {
+        continue;
       }
+      List<Expression> spellings = spellingsOf(limit, false, matches);
+      if (effect != Effect.NONE) {
+        check(spellings, lookup.depth, effect);
+      }
+      if (effect != Effect.EXCLUDES
+          && lookup.depth.compareTo(Depth.LIMITED) < 0
+          && match.picksOnlyByMatch(limit)
+          && spellings.stream().anyMatch(range::isRepeatedBy)) {
+        repeated.add(limit);
+      }
+    }
+  }
+
+  /**
+   * Finds a repeated range below joined groups, whose key equals a value of the samples. Only a
+   * bound between two groups may go, since any other would change a group's values.
+   */
+  void checkGroups(Node side, Expression key, Expression ofSamples) {
+    if (side instanceof Node.Filter || side instanceof Node.Compute) {
+      checkGroups(Nodes.inputs(side).getFirst(), key, ofSamples);
+    }
+    Expression bucket = side instanceof Node.Group group ? group.keys().get(key) : null;
+    // Groups of single times, as under DISTINCT, would hold the whole history in memory.
+    if (bucket == null || bucket instanceof Column) {
+      return;
+    }
+    Node step = Nodes.inputs(side).getFirst();
+    while (step instanceof Node.Filter || step instanceof Node.Compute) {
+      for (Expression limit : Nodes.conditionsOf(step)) {
+        if (Comparison.of(limit) instanceof Comparison(Column time, var operation, Constant edge)
+            && (operation == Operation.LESS || operation == Operation.GREATER_OR_EQUAL)
+            && TimeGrain.isStartOfBucket(bucket, time)
+            && Expressions.replace(bucket, Map.of(time, edge)).equals(edge)
+            && range.isRepeatedBy(Expressions.test(operation, ofSamples, edge))) {
+          repeated.add(limit);
+        }
+      }
+      step = Nodes.inputs(step).getFirst();
     }
   }
 
@@ -123,35 +161,13 @@ final class HiddenTimes {
   void addLink(Node side, Expression equality) {
     Node.Join join = Node.Join.of(Node.Kind.INNER, Node.ONE_ROW, side, List.of(equality));
     links.add(new TimeMatch(join, List.of(), this::isTime));
-    repeated.addFrom(links.getLast(), this::isRepeat);
-  }
-
-  private void noteIfRepeat(Expression condition, Depth depth) {
-    if (depth.compareTo(Depth.LIMITED) < 0
-        && Expressions.concat(links, matches).stream()
-            .anyMatch(match -> match.followsSamples(condition))
-        && isRepeat(condition)) {
-      repeated.add(condition);
-    }
-  }
-
-  private boolean isRepeat(Expression condition) {
-    List<TimeMatch> all = Expressions.concat(links, matches);
-    Expression unrounded = condition;
-    for (TimeMatch match : all.reversed()) {
-      unrounded = match.unrounded(unrounded);
-    }
-    return range.isRepeatedBy(unrounded)
-        || spellingsOf(condition, false, all).stream().anyMatch(range::isRepeatedBy);
   }
 
   /** Takes the conditions on the way to the time's table that give no bound. */
   void checkConditions(Map<Expression, Depth> conditions) {
     TimeTests ofPartners = testsOf(partnerTimes);
     conditions.forEach((condition, depth) -> {
-      noteIfRepeat(condition, depth);
-      if (!repeated.contains(condition)
-          && (own.dependsOnTime(condition) || ofPartners.dependsOnTime(condition))) {
+      if (own.dependsOnTime(condition) || ofPartners.dependsOnTime(condition)) {
         // Elsewhere a linked time gives a bound of the range, or is refused.
         List<TimeMatch> all = depth == Depth.GROUPED ? Expressions.concat(links, matches) : matches;
         check(spellingsOf(condition, true, all), depth, Effect.NEEDS_PARTNER);
@@ -161,11 +177,20 @@ final class HiddenTimes {
 
   /** Takes a bound of a joined column that equals a bucket of the samples' time. */
   void checkBucketBound(Expression bound, Map<Column, Expression> buckets, Depth depth) {
-    noteIfRepeat(bound, depth);
-    if (!repeated.contains(bound)
-        && !isStart(bound)
-        && !range.alwaysHolds(Expressions.replace(bound, buckets))) {
+    Expression ofSamples = Expressions.replace(bound, buckets);
+    if (!range.alwaysHolds(ofSamples)) {
+      if (isStart(bound)) {
+        // It stays in force, since it takes partners from samples within the range.
+        return;
+      }
       throw WeighedRange.unclearRange();
+    }
+    Map<Column, Expression> times =
+        Nodes.mapValues(buckets, bucket -> WeighedRange.timesIn(bucket).iterator().next());
+    if (depth.compareTo(Depth.LIMITED) < 0
+        && (range.isRepeatedBy(ofSamples)
+            || range.isRepeatedBy(Expressions.replace(bound, times)))) {
+      repeated.add(bound);
     }
   }
 

@@ -247,23 +247,15 @@ public sealed interface Node {
   /**
    * Adds a row for each bucket that a series lacks. Its other input columns are null there.
    *
-   * @param reach times that the range takes in too, as soon as they are known
    * @param series the group keys other than the bucket
    */
   record FillGaps(
       Node input,
       Plan.BucketRange range,
-      List<Expression> reach,
       Column bucket,
       List<Column> series,
       Map<Column, Filled> filled)
-      implements Node {
-    public FillGaps {
-      for (Expression time : reach) {
-        range = time instanceof Constant known ? range.including(known.asLong()) : range;
-      }
-    }
-  }
+      implements Node {}
 
   record Filled(Plan.Fill fill, Expression value) {}
 

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,18 +75,6 @@ public final class Nodes {
 
   public static List<Expression> conditionsOf(Node node) {
     return node instanceof Node.Filter filter ? filter.conditions() : List.of();
-  }
-
-  /** The step with others in the place of each of its own conditions. */
-  static Node replaceConditions(Node step, Function<Expression, List<Expression>> change) {
-    UnaryOperator<List<Expression>> changed =
-        all -> all.stream().flatMap(each -> change.apply(each).stream()).toList();
-    if (step instanceof Node.Filter filter) {
-      return where(filter.input(), changed.apply(filter.conditions()));
-    }
-    return step instanceof Node.Join join
-        ? join.with(join.left(), join.right(), changed.apply(join.conditions()))
-        : step;
   }
 
   public static List<Node> inputs(Node node) {
@@ -335,7 +322,6 @@ public final class Nodes {
         yield new Node.FillGaps(
             inputs.apply(fill.input()),
             fill.range(),
-            Expressions.map(fill.reach(), change),
             fill.bucket(),
             fill.series(),
             mapValues(

@@ -189,11 +189,6 @@ public sealed interface Plan {
    * @param step no bucket is shorter than this
    */
   record BucketRange(Expression bucketOfTime, long step, TimeRange times) {
-    BucketRange including(long time) {
-      var wider = new TimeRange(Math.min(times.first(), time), Math.max(times.last(), time));
-      return new BucketRange(bucketOfTime, step, wider);
-    }
-
     /** How many whole steps fit between the first time and the last. */
     public long steps() {
       long steps =

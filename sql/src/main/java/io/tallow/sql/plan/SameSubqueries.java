@@ -39,18 +39,18 @@ final class SameSubqueries {
 
   /** The subquery that gives a column, with ids that are the same for equal subqueries. */
   private static @Nullable Projection renumbered(Column column, Node node) {
-    for (Node input : Nodes.inputs(node)) {
-      Projection found = renumbered(column, input);
-      if (found != null) {
-        return found;
-      }
-    }
     if (node instanceof Node.Join join
         && join.kind() == Node.Kind.SINGLE
         && Nodes.provides(join.right(), column)) {
       return Copies.draws(join.right()) || !join.conditions().isEmpty()
           ? null
           : Copies.of(new Projection(join.right(), List.of(column)), ColumnIds.apart());
+    }
+    for (Node input : Nodes.inputs(node)) {
+      Projection found = renumbered(column, input);
+      if (found != null) {
+        return found;
+      }
     }
     return null;
   }

@@ -5,15 +5,12 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How a join or a subquery matches the samples' time with that of its own rows, the partners. A
@@ -156,101 +153,17 @@ final class TimeMatch {
             .allMatch(each -> Expressions.reads(each, this::isOfPartner));
   }
 
-  Node partners() {
-    return join.right();
-  }
-
-  /** Whether a value never falls as the partners' time goes on. */
-  boolean rises(Expression value) {
-    return times.contains(TimeShapes.risesWith(value));
-  }
-
-  /** The test as a comparison with such a value on its left, if it is one. */
-  @Nullable Comparison edgeIn(Expression test) {
-    Comparison edge = TimeShapes.edgeIn(test, isOwnTime.or(times::contains));
-    return edge != null && rises(edge.left()) ? edge : null;
-  }
-
-  /** The values that a subquery's conditions make the same in all rows for one sample. */
-  List<Expression> fixedIn(Node rows) {
-    return pairsIn(rows).filter(Comparison::isEquality).map(Comparison::right).toList();
-  }
-
-  private Stream<Comparison> pairsIn(Node rows) {
-    return TimeTests.innermost(rows, isOwnTime).stream()
-        .filter(inside::contains)
-        .flatMap(tie -> Stream.ofNullable(Comparison.across(tie, isOwnTime)));
-  }
-
-  /** Whether a step keeps only the row nearest to the sample's time, as an as-of join does. */
-  boolean picksNearest(Node step) {
-    if (step instanceof Node.Group(Node input, var keys, var reductions) && keys.isEmpty()) {
-      return reductions.values().stream()
-          .allMatch(each ->
-              each instanceof Reduction.Plain plain
-                  && switch (plain.function()) {
-                    case LAST, MAX -> startsAtNearest(input, plain.inputs().getLast(), true);
-                    case FIRST, MIN -> startsAtNearest(input, plain.inputs().getLast(), false);
-                    default -> false;
-                  });
+  /** Whether dropping a limit changes the partners of only those samples whose time fails it. */
+  boolean picksOnlyByMatch(Expression limit) {
+    Node step = join.right();
+    boolean isPlain = join.conditions().contains(limit);
+    while (step instanceof Node.Filter || step instanceof Node.Compute) {
+      isPlain |= Nodes.conditionsOf(step).contains(limit);
+      step = Nodes.inputs(step).getFirst();
     }
-    return step instanceof Node.Top top
-        && top.reach() == 1
-        && top.order().stream()
-            .limit(1)
-            .anyMatch(by -> startsAtNearest(top.input(), by.key(), by.descending()));
-  }
-
-  private boolean startsAtNearest(Node rows, Expression key, boolean descending) {
-    return pairsIn(rows)
-        .anyMatch(
-            pair -> !pair.isEquality() && pair.right().equals(key) && pair.isBelow() != descending);
-  }
-
-  /**
-   * Whether a test picks partners by the time of their samples. Under {@code since <= time}, the
-   * test {@code since < x} does, but {@code since >= x} picks the partners that are new.
-   */
-  boolean followsSamples(Expression test) {
-    if (Expressions.reads(test, isOwnTime)) {
-      return false;
-    }
-    Comparison edge = edgeIn(test);
-    Column time = edge == null ? null : TimeShapes.risesWith(edge.left());
-    List<Comparison> ofTime =
-        forms.stream()
-            .filter(form ->
-                Expressions.contains(test, form.right())
-                    || (time != null && time.equals(TimeShapes.risesWith(form.right()))))
-            .toList();
-    if (ofTime.stream().anyMatch(Comparison::isEquality)) {
-      return true;
-    }
-    if (edge == null || time == null) {
-      return false;
-    }
-    boolean isAsOf =
-        join.kind() == Node.Kind.NEAREST || Nodes.any(join.right(), this::picksNearest);
-    return isAsOf
-        ? Nodes.any(join.right(), step -> WeighedRange.isStored(step, time))
-        : ofTime.stream().anyMatch(form -> !edge.isEquality() && form.isBelow() != edge.isBelow());
-  }
-
-  /** The test with the samples' time for the partners', where the two are matched by buckets. */
-  Expression unrounded(Expression test) {
-    Map<Column, Expression> same = new HashMap<>();
-    for (Comparison form : forms) {
-      Column own = TimeShapes.risesWith(form.left());
-      Column theirs = TimeShapes.risesWith(form.right());
-      if (own != null
-          && theirs != null
-          && own.type() == theirs.type()
-          && TimeGrain.isStartOfBucket(form.left(), own)
-          && TimeGrain.isStartOfBucket(form.right(), theirs)) {
-        same.put(theirs, own);
-      }
-    }
-    return Expressions.replace(test, same);
+    return isPlain
+        && pairs.stream()
+            .anyMatch(pair -> pair.isEquality() && Expressions.contains(limit, pair.right()));
   }
 
   /**

@@ -109,22 +109,16 @@ final class WeighedRange {
   private final Map<Expression, Column> joinedEnds = new LinkedHashMap<>();
 
   private final List<Expression> lastsToTheEnd = new ArrayList<>();
-  private final RepeatedRange repeated;
-
-  /** The tests of the time that are refused, unless they only repeat the range. */
-  private final List<Expression> unclear = new ArrayList<>();
-
+  private Set<Expression> repeated = Set.of();
   private boolean endsEarly;
   private boolean hasOuterJoin;
   private boolean hidesRows;
   private boolean endsUnevenly;
 
-  private WeighedRange(
-      Node rows, List<Expression> values, Set<Column> used, RepeatedRange repeated) {
+  private WeighedRange(Node rows, List<Expression> values, Set<Column> used) {
     this.rows = rows;
     this.values = values;
     this.used = used;
-    this.repeated = repeated;
   }
 
   /**
@@ -134,11 +128,12 @@ final class WeighedRange {
    * @param used the columns that the aggregates and their keys read
    */
   static WeighedRange of(Node rows, Expression time, List<Expression> inputs, Set<Column> used) {
-    WeighedRange range = new WeighedRange(rows, inputs, used, new RepeatedRange());
+    WeighedRange range = new WeighedRange(rows, inputs, used);
     range.addReading(time, edge -> edge);
     range.read(Depth.OPEN);
     HiddenTimes hidden = range.hiddenTimes(List.of());
     inputs.forEach(each -> range.checked.put(each, hidden.checked(each, each.equals(time))));
+    range.repeated = hidden.repeated();
     range.joinedEnds.forEach((test, own) -> range.lastsToTheEnd.add(hidden.atEnd(test, own)));
     range.endsEarly = hidden.endsEarly();
     range.hidesRows |= hidden.mayRunOut();
@@ -168,11 +163,6 @@ final class WeighedRange {
     return Expressions.all(lastsToTheEnd);
   }
 
-  /** The conditions, other than of the time, that all samples pass. */
-  List<Expression> otherConditions() {
-    return others.keySet().stream().filter(each -> others.get(each) == Depth.OPEN).toList();
-  }
-
   boolean readsTime(Expression value) {
     return Expressions.reads(value, times::contains);
   }
@@ -198,7 +188,7 @@ final class WeighedRange {
   }
 
   /** The conditions of joined rows that repeat the range, and would hide the samples next to it. */
-  RepeatedRange repeated() {
+  Set<Expression> repeated() {
     return repeated;
   }
 
@@ -336,20 +326,18 @@ final class WeighedRange {
         }
       }
     }
-    HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all, repeated);
+    HiddenTimes hidden = new HiddenTimes(rows, timeTests(), readings, all);
     links.forEach((link, time) ->
         innerSides.stream()
             .filter(side ->
                 Nodes.provides(side, time) && Expressions.reads(link, Nodes.of(side).negate()))
             .forEach(side -> hidden.addLink(side, link)));
-    if (!unclear.stream().allMatch(repeated::contains)) {
-      throw unclearRange();
-    }
     ofBranches.forEach(branch -> hidden.include(branch.hiddenTimes(all)));
     for (Lookup lookup : lookups.reversed()) {
       hidden.checkLookup(lookup, effects.getOrDefault(lookup, Effect.NONE), keys);
     }
     hidden.checkConditions(others);
+    aliases.forEach((key, own) -> innerSides.forEach(side -> hidden.checkGroups(side, key, own)));
     ofBuckets.forEach((test, depth) -> hidden.checkBucketBound(test, bucketsIn(test), depth));
     return hidden;
   }
@@ -499,10 +487,7 @@ final class WeighedRange {
       otherTimes.add(other);
       effects.replace(lookup, Effect.NEEDS_PARTNER, Effect.PICKS);
     } else if (!join.kind().showsRight()) {
-      if (depth != Depth.GROUPED) {
-        throw unclearRange();
-      }
-      hidesRows = true;
+      refuseUnlessGrouped(depth);
     } else if (join.kind() == Node.Kind.LEFT && join.conditions().contains(test)) {
       conditions.putIfAbsent(test, depth);
     } else if (written != null && written.isEquality()) {
@@ -556,7 +541,7 @@ final class WeighedRange {
   }
 
   /** Whether a column has the times of a table's rows, perhaps rounded or shifted. */
-  static boolean isStored(Node node, Column column) {
+  private static boolean isStored(Node node, Column column) {
     if (node instanceof Node.Table table) {
       return table.time().equals(column);
     }
@@ -606,7 +591,7 @@ final class WeighedRange {
       keys.add(test);
     } else if (depth != Depth.GROUPED
         && turned != null
-        && !Expressions.reads(turned.right(), each -> scalarWith(each) == null)
+        && turned.right() instanceof Constant
         && turned.left() instanceof Column
         && !bucketsIn(test).isEmpty()) {
       ofBuckets.put(test, depth);
@@ -620,11 +605,7 @@ final class WeighedRange {
         joinedEnds.put(test, time);
       }
     } else if (tests.dependsOnTime(test)) {
-      if (depth == Depth.GROUPED) {
-        hidesRows = true;
-      } else {
-        unclear.add(test);
-      }
+      refuseUnlessGrouped(depth);
       if (Expressions.reads(test, this::isOfJoinedRow)) {
         keys.add(test);
       } else {
@@ -709,6 +690,13 @@ final class WeighedRange {
             rows, step -> step instanceof Node.Table table && table.tags().contains(column));
   }
 
+  private void refuseUnlessGrouped(Depth depth) {
+    if (depth != Depth.GROUPED) {
+      throw unclearRange();
+    }
+    hidesRows = true;
+  }
+
   static TallowException unclearRange() {
     return Errors.unsupported(
         "a time-weighted aggregate whose range is not written as time >= start AND time < end, with the aggregate's own time,");
@@ -723,8 +711,7 @@ final class WeighedRange {
           new WeighedRange(
               branch.input(),
               Expressions.map(needed, column -> Expressions.replace(column, outputs)),
-              Expressions.columns(branch.outputs()),
-              repeated);
+              Expressions.columns(branch.outputs()));
       follow(outputs, inner);
       TimeTests tests = inner.read(depth);
       ofBranches.add(inner);

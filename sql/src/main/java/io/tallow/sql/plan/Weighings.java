@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -159,13 +160,14 @@ public final class Weighings {
         new SeriesOfRows(ids, range.ofUnionsInParts())
             .find(
                 without(
-                    withoutRepeats(),
+                    Nodes.upwards(group.input(), step -> withoutOwn(step, range.repeated())),
                     bounds.stream().map(Bound::condition).collect(Collectors.toSet())),
                 time,
                 keys.values().stream()
                     .filter(key -> !Expressions.reads(key, bucket::equals))
                     .toList(),
-                valueColumns());
+                Expressions.columns(
+                    aggregates.stream().map(each -> each.inputs().getFirst()).toList()));
     samples = series.input();
     if (!bounds.isEmpty() && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
       samples = Nodes.where(samples, List.of(Expressions.isPresent(time)));
@@ -177,10 +179,9 @@ public final class Weighings {
             group.reductions(),
             each -> each instanceof Reduction.TimeWeighted weighted ? checked(weighted) : each);
     var whole = new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, reductions);
-    if (range.repeated().isEmpty()
-        && bounds.stream()
-            .allMatch(
-                each -> each.depth() == Depth.OPEN && each.condition().children().contains(time))) {
+    if (bounds.stream()
+        .allMatch(
+            each -> each.depth() == Depth.OPEN && each.condition().children().contains(time))) {
       return whole;
     }
     // The range on top of the samples would not give the rows as they were written.
@@ -218,32 +219,18 @@ public final class Weighings {
     if (node instanceof Node.Join join && join.kind().keepsLeftAsItIs()) {
       return join.with(Node.Side.LEFT, without(join.left(), dropped));
     }
-    return Nodes.replaceConditions(
-        Nodes.mapInputs(node, input -> without(input, dropped)),
-        each -> dropped.contains(each) ? List.of() : List.of(each));
+    return withoutOwn(Nodes.mapInputs(node, input -> without(input, dropped)), dropped);
   }
 
-  private Node withoutRepeats() {
-    Node rows = group.input();
-    if (range.repeated().isEmpty()) {
-      return rows;
+  private static Node withoutOwn(Node step, Set<Expression> dropped) {
+    UnaryOperator<List<Expression>> rest =
+        all -> all.stream().filter(each -> !dropped.contains(each)).toList();
+    if (step instanceof Node.Filter filter) {
+      return Nodes.where(filter.input(), rest.apply(filter.conditions()));
     }
-    List<Node.Table> tables =
-        Nodes.withSources(WeighedRange.timesIn(time), rows).stream()
-            .flatMap(each -> Stream.ofNullable(Nodes.tableWithTime(rows, each)))
-            .toList();
-    List<Expression> isSample =
-        Expressions.concat(
-            range.otherConditions(), Expressions.map(valueColumns(), Expressions::isPresent));
-    boolean needsLater = !aggregates.stream().allMatch(Weighings::holds);
-    return range
-        .repeated()
-        .removeFrom(
-            rows, new WiderRange(ids, tables, isSample, aggregates.getFirst().now(), needsLater));
-  }
-
-  private Set<Column> valueColumns() {
-    return Expressions.columns(aggregates.stream().map(each -> each.inputs().getFirst()).toList());
+    return step instanceof Node.Join join
+        ? join.with(join.left(), join.right(), rest.apply(join.conditions()))
+        : step;
   }
 
   private static boolean holds(Reduction.TimeWeighted aggregate) {

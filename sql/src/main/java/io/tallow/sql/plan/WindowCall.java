@@ -28,13 +28,9 @@ public record WindowCall(
     return reduction == null ? arguments : reduction.inputs();
   }
 
-  boolean readsNeighbour() {
-    return kind == Kind.LAG || kind == Kind.LEAD;
-  }
-
   /** The inputs that may be the result: the first, and a default. */
   public List<Expression> values() {
-    return readsNeighbour()
+    return kind == Kind.LAG || kind == Kind.LEAD
         ? List.of(arguments.getFirst(), arguments.getLast())
         : inputs().stream().limit(1).toList();
   }

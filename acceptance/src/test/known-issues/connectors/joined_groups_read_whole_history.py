@@ -15,10 +15,11 @@ def check(server, control):
         "INSERT INTO fleet SELECT t, 'a', 100 FROM generate_series(TIMESTAMPTZ '2026-01-01', '2026-01-05', '1h') t"
     )
     server.sql("CREATE TABLE prices (time TIMESTAMPTZ, k TEXT, price FLOAT8, PRIMARY KEY (k, time))")
-    for k in "abc":
+    minutes = 1_000 if control else 500_000
+    for part in range(6):
         server.sql(
-            f"INSERT INTO prices SELECT TIMESTAMPTZ '2026-01-05' - g * INTERVAL '1 min', '{k}', 2"
-            f" FROM generate_series(1, {7_000 if control else 450_000}) g"
+            "INSERT INTO prices SELECT TIMESTAMPTZ '2026-01-05' - g * INTERVAL '1 min', 'a', 2"
+            f" FROM generate_series({part * minutes + 1}, {(part + 1) * minutes}) g"
         )
     try:
         [[revenue]] = server.sql(

@@ -4,12 +4,13 @@
 
 **Cause.** A correction covered only the rows that a longer TTL could bring back. A backup keeps more.
 
-**Fix.** On a table without a materialized view, an `UPDATE` or `DELETE` by a plain condition covers every row that its region keeps.
+**Fix.** On a table without a materialized view, an `UPDATE` or `DELETE` by a plain condition covers every row that its region keeps. A correction with a join or `RETURNING` lists the rows that the schema records as owed to a backup, but neither counts nor returns them.
 
 **What remains.** These still leave the expired rows as they were when they expired:
 
 - A correction beside a view. It would change the live view's buckets of expired rows, and only because a backup happens to run.
-- A correction whose rows a gateway lists. The gateway knows of no backup, and would have to keep those rows out of its counts, `RETURNING` and constraints. This was not tried.
+- A correction whose rows a gateway lists, in a transaction or if no TTL has changed. Only such a change tells the gateway of the backup. Listing expired rows for every table with a TTL was not tried.
+- A correction that [could take them for orphans](a-delete-of-orphans-erased-rows-that-it-could-not-see.md).
 - An `UPDATE` that fails on one of those rows. Rows that no client can see must not fail a statement.
 
-**Test.** `ExpiryBoundariesTest.aCorrectionCoversTheExpiredRowsThatABackupHolds` and the three after it, of which the last two are expected to fail.
+**Test.** `ExpiryBoundariesTest.aCorrectionCoversTheExpiredRowsThatABackupHolds` and the tests after it, of which two are expected to fail.

@@ -666,6 +666,11 @@ public record TableSchema(
     return withExpiry(0, expiredBefore, TtlCut.TAKEN_BACK);
   }
 
+  /** The same, for scans that also read the {@link OwedRows} of running backups. */
+  public TableSchema withOwedRows() {
+    return withExpiry(0, expiredBefore, TtlCut.OWED);
+  }
+
   /** Whether this is the next version, and differs only in having lifted {@link #expiredBefore}. */
   public boolean onlyReopens(TableSchema before) {
     return id == before.id

@@ -14,4 +14,7 @@ public record TtlCut(long atNanos, long earlierTtlNanos) {
 
   /** Marks what {@link TableSchema#withHiddenRows} gives. It is never stored. */
   public static final TtlCut TAKEN_BACK = new TtlCut(Long.MIN_VALUE, 0);
+
+  /** Marks what {@link TableSchema#withOwedRows} gives. It is never stored. */
+  public static final TtlCut OWED = new TtlCut(Long.MIN_VALUE + 1, 0);
 }

@@ -376,13 +376,38 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasToString("[[2]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE n % 2 = 0 RETURNING n",
+        RESTORE + "; UPDATE t SET n = 0 WHERE n % 2 = 0 RETURNING n",
+        "CREATE TABLE c (r BIGINT PRIMARY KEY); INSERT INTO c VALUES (0); DELETE FROM t USING c WHERE n % 2 = r",
+        "UPDATE t SET n = n + 0 / (n - 99) RETURNING n; DELETE FROM t WHERE n % 2 = 0"
+      })
+  void aListedCorrectionCoversTheExpiredRowsThatABackupHolds(
+      String statements, @TempDir Path folder) {
+    aCorrectionCoversTheExpiredRowsThatABackupHolds(statements, folder);
+  }
+
+  @Test
+  void aListedCorrectionReturnsNoRowThatOnlyABackupHolds(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    run(SHORTEN);
+    assertThat(rows("DELETE FROM t WHERE n % 2 = 0 RETURNING n")).hasSize(15);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "a gateway lists only the rows that a longer TTL would bring back",
+      value = "only a change of TTL tells the gateway of the backup",
       withExceptions = AssertionError.class)
-  void aListedCorrectionCoversTheExpiredRowsThatABackupHolds(@TempDir Path folder) {
-    aCorrectionCoversTheExpiredRowsThatABackupHolds(
-        "DELETE FROM t WHERE n % 2 = 0 RETURNING n", folder);
+  void aListedCorrectionCoversABackupsRowsThatExpiredWithoutAChangeOfTtl(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
+    suspendBackupOf(DATABASE, folder);
+    awaitUpkeep();
+    run("UPDATE t SET n = 2 RETURNING n");
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasToString("[[2]]");
   }
 
   @Test

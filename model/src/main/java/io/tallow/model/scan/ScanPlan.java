@@ -49,6 +49,7 @@ public record ScanPlan(
    * @param hasLostTags whether stored series may have other tags, and must then be left out
    * @param rollup if there is one, the scan reads its buckets in place of the table's rows
    * @param withHiddenRows whether it also reads the rows that a longer TTL would bring back
+   * @param withOwedRows whether it also reads the rows that only a running backup keeps
    */
   public record Table(
       int timeColumnId,
@@ -56,13 +57,15 @@ public record ScanPlan(
       List<Integer> tagIds,
       @Since(4) boolean hasLostTags,
       @Since(Rollup.SINCE) Rollup.@Nullable Contents rollup,
-      @Since(value = 5, hint = true) boolean withHiddenRows) {
+      @Since(value = 5, hint = true) boolean withHiddenRows,
+      @Since(value = 5, hint = true) boolean withOwedRows) {
     public Table(int timeColumnId, int firstTagId, List<Integer> tagIds, boolean hasLostTags) {
-      this(timeColumnId, firstTagId, tagIds, hasLostTags, null, false);
+      this(timeColumnId, firstTagId, tagIds, hasLostTags, null, false, false);
     }
 
     private Table with(List<Integer> tags, boolean mayHaveOthers, Rollup.@Nullable Contents read) {
-      return new Table(timeColumnId, firstTagId, tags, mayHaveOthers, read, withHiddenRows);
+      return new Table(
+          timeColumnId, firstTagId, tags, mayHaveOthers, read, withHiddenRows, withOwedRows);
     }
 
     public static Table of(TableSchema schema) {
@@ -81,7 +84,8 @@ public record ScanPlan(
           tagIds,
           false,
           RollupQuery.shownBy(schema),
-          TtlCut.TAKEN_BACK.equals(schema.ttlCut()));
+          TtlCut.TAKEN_BACK.equals(schema.ttlCut()) || TtlCut.OWED.equals(schema.ttlCut()),
+          TtlCut.OWED.equals(schema.ttlCut()));
     }
   }
 

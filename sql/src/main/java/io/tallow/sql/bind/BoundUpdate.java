@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherReads the tables that its subqueries and joins read
  * @param choosesByAbsence see {@link ExpiringSubqueries}
  * @param mayMissPartners whether what it does to a row can depend on rows that have expired
+ * @param onlyNamesRows whether an expired partner can at most make it leave a row out
  */
 public record BoundUpdate(
     TableSchema table,
@@ -52,7 +53,8 @@ public record BoundUpdate(
     List<Projection> comparedTimes,
     List<TableSchema> otherReads,
     boolean choosesByAbsence,
-    boolean mayMissPartners) {
+    boolean mayMissPartners,
+    boolean onlyNamesRows) {
 
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
@@ -126,7 +128,8 @@ public record BoundUpdate(
         ComparedTimes.in(found.node(), source),
         otherReadsIn(found.node(), source),
         !table.allRollups().isEmpty() && byAbsence,
-        byAbsence || expiring.usesResult(values) || !otherReadsIn(plain.input(), source).isEmpty());
+        byAbsence || expiring.usesResult(values) || !otherReadsIn(plain.input(), source).isEmpty(),
+        !byAbsence && !expiring.usesResult(values));
   }
 
   private static Node withHiddenRows(Node.Table table) {
@@ -138,6 +141,12 @@ public record BoundUpdate(
   /** Rows that a shorter TTL hides are changed too, since they can come back. */
   public Node restorableRows() {
     return Nodes.upwards(rows, node -> node.equals(source) ? withHiddenRows(source) : node);
+  }
+
+  /** Also has the rows that a running backup keeps, since a restore can show them. */
+  public Node owedRows() {
+    var owed = new Node.Table(source.schema().withOwedRows(), source.regions(), source.firstId());
+    return Nodes.upwards(rows, node -> node.equals(source) ? owed : node);
   }
 
   private static List<TableSchema> otherReadsIn(Node rows, Node.Table source) {

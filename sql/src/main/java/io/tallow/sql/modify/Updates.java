@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnUse;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -364,6 +365,26 @@ record Updates(
 
   /** Each row has some stored columns, then its new values, and then those of RETURNING. */
   private CompletableFuture<Read> readRows(List<Column> stored) {
+    Session session = context.session();
+    if (table().owed() == null
+        || !table().allRollups().isEmpty()
+        || !bound.onlyNamesRows()
+        || ofHiddenRows != null
+        || sparesHiddenRows
+        || session.defers(table())) {
+      return readRestorableRows(stored);
+    }
+    long from = table().oldestLiveTime(session.backend().expiryNanos());
+    // Rows that only a backup keeps must not fail the statement, by their values or their number.
+    return rowsOf(bound.owedRows(), outputsOf(bound, stored))
+        .thenApply(rows -> new Read(rows, from))
+        .exceptionallyCompose(failure ->
+            isAboutValues(failure) || TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
+                ? readRestorableRows(stored)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Read> readRestorableRows(List<Column> stored) {
     BoundUpdate other = ofHiddenRows;
     if (other == null) {
       long from = visibleFrom();

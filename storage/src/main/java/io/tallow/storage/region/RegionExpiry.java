@@ -28,10 +28,11 @@ import java.util.stream.LongStream;
 public record RegionExpiry(Region region, ConfirmedClock clock) {
   /** Returns a plan without the rows or buckets that it may not see at a time. */
   public ScanPlan limit(ScanPlan plan, long nowNanos) {
-    TableSchema table = region.schema();
-    return plan.liveAt(
-        plan.table().withHiddenRows() ? restorableAt(clock.settledNanos(window(), false)) : table,
-        nowNanos);
+    TableSchema table =
+        plan.table().withHiddenRows()
+            ? restorableAt(clock.settledNanos(window(), false))
+            : region.schema();
+    return plan.liveAt(plan.table().withOwedRows() ? withOwedRows(table) : table, nowNanos);
   }
 
   /**
@@ -54,7 +55,13 @@ public record RegionExpiry(Region region, ConfirmedClock clock) {
           restorableAt(settled).oldestLiveTime(nowNanos),
           keptSchema().oldestLiveTime(clock.wallNanos()));
     }
-    return restorableAt(settled).oldestLiveTime(nowNanos);
+    TableSchema table = restorableAt(settled);
+    return withOwedRows(table).oldestLiveTime(nowNanos);
+  }
+
+  /** Beside a view they are left alone, since a change would show in its buckets. */
+  private TableSchema withOwedRows(TableSchema table) {
+    return table.allRollups().isEmpty() ? new BackupHold(clock).sparingOwedRows(table) : table;
   }
 
   /** The same, without the rows that only a leap before the start could have hidden. */

@@ -8,4 +8,4 @@
 
 **Fix.** The order says that it is a write, and after its first step no hold or suspension stops it.
 
-**Test.** `FailedClearingTest.noHoldKeepsItsQueriesWaiting`. `aQueryWaitsForAnInsertThatMayStillCommit` had used such a hold, and now holds up the owner's manifest.
+**Test.** `FailedClearingTest.noHoldKeepsItsQueriesWaiting`. `aQueryWaitsForAnInsertThatMayStillCommit` had used such a hold, and now pauses the coordinators. A second reader found its first replacement weaker, since the owner had always heard of the commit. It now covers both cases.

@@ -9,3 +9,6 @@
 **Fix.** The scan waits at the owner, and only for the writes that were staged when it arrived.
 
 **Test.** `FailedClearingTest.aQueryWaitsOnlyForTheInsertsThatItMetFirst`.
+
+**Still open.** The script still got 503s on an overloaded machine (54 of 211). Presumably one correction of 128 regions there outlasts the gateway's wait for one try, and the next try meets the next correction.
+The gateway would have to carry the first try's limit to the others.

@@ -85,15 +85,19 @@ final class FailedClearingTest extends SqlStage {
         .thenRun(() -> keepClearing(firstKey, !isEven));
   }
 
-  @Test
-  void aQueryWaitsForAnInsertThatMayStillCommit() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryWaitsForAnInsertThatMayStillCommit(boolean ownerHearsOfTheCommit) {
     var insert = client.sql(DATABASE, CLEARING);
     stage.until("it is staged", () -> stage.isAt("correct_rows", "commit"));
+    int[] manifests = {0};
     var settling =
         stage.cluster.holdStorageCalls(
-            (_, call) -> call instanceof CoordinatorRequest.CommitManifest);
+            (_, call) -> call instanceof CoordinatorRequest.CommitManifest && ++manifests[0] > 0);
     stage.until("it has committed", () -> stage.isAt("correct_rows", "publish"));
-    stage.world.runFor(Duration.ofMillis(100));
+    if (ownerHearsOfTheCommit) {
+      stage.world.runFor(Duration.ofMillis(100));
+    }
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::pause);
     assertThat(stage.await(insert).status()).isEqualTo(503);
     assertThat(count("t WHERE time > to_timestamp(5)")).isOne();
@@ -101,6 +105,7 @@ final class FailedClearingTest extends SqlStage {
     var query = client.sql(DATABASE, "SELECT a, b FROM t WHERE time = to_timestamp(0)");
     assertThat(stage.await(query).status()).isEqualTo(503);
 
+    assertThat(manifests[0] > 0).as("the owner has begun to settle").isEqualTo(ownerHearsOfTheCommit);
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::resume);
     settling.complete(null);
     assertThat(rows("SELECT a, b FROM t WHERE time = to_timestamp(0)")).hasToString("[[null, 2]]");

@@ -9,7 +9,8 @@
 If another program had taken that last megabyte too, nothing was ever freed. Such a manifest now has the disk node's `spare-room` deleted. A program that goes on writing can take that room from overdue log entries, which are then withdrawn.
 
 A model-run outside test of the tools then found that one stale bucket of a view kept all later rows, since full disks refused it. A step for which an expired object waits now goes as deep too, and ahead of a compaction that has failed. Its buckets can take room that is kept for a failover, until the rows go.
+A test of that fix found that another view's refused step took its turn for ever, so such views now go first.
 
-**What remains.** An object that also has live rows must be written again, which needs room. So must a view's buckets fit in what is left, and a shorter TTL on the view itself still waits for room.
+**What remains.** An object that also has live rows must be written again, which needs room. So must a view's buckets fit in what is left, and a shorter TTL on the view itself still waits for room. Beside a view, so does all expiry while an old row is not yet flushed.
 
 **Test.** `ExpiryBoundariesTest.aShorterTtlFreesSpaceOnDisksThatTakeNoOtherObject` and `ExpiryWithoutRoomTest`.

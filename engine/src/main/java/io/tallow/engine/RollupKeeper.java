@@ -28,6 +28,7 @@ import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ViewExpiry;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -214,12 +215,20 @@ final class RollupKeeper {
     if (sealingFreesAnObject(manifest, all, sealable)) {
       return new Due(() -> completedFuture(outcome.get()), true, false);
     }
-    for (int i = 0; i < all.size(); i++) {
-      int position = i;
-      StoredRollup stored = all.get(i);
+    // Full disks refuse the other views' steps, which must not take these ones' turns.
+    List<Integer> urgentFirst =
+        IntStream.range(0, all.size())
+            .boxed()
+            .sorted(
+                Comparator.comparing(i -> !holdsUpExpiry(manifest, all.get(i), sealable, nowNanos)))
+            .toList();
+    for (int position : urgentFirst) {
+      StoredRollup stored = all.get(position);
       TableSchema table =
           sparing(
-              RollupQuery.tableOf(schema, schema.allRollups().get(i)), stored.keptFrom(), nowNanos);
+              RollupQuery.tableOf(schema, schema.allRollups().get(position)),
+              stored.keptFrom(),
+              nowNanos);
       var work =
           new Work(manifest, schema, stored, table, nowNanos, upkeep.workers()).next(upkeep.full());
       if (work != null) {

@@ -33,6 +33,19 @@ final class ExpiryWithoutRoomTest extends SqlStage {
   }
 
   @Test
+  void aViewThatIsBehindGoesBeforeOneWithOnlyNewBuckets() {
+    run(viewWithTtl("none"), days(1, 3));
+    awaitUpkeep();
+    run("UPDATE t SET n = 0 WHERE time > now() - INTERVAL '9 days'");
+    fillDisks();
+    run(
+        "CREATE MATERIALIZED VIEW w AS SELECT date_trunc('day', time) AS time, count(*) FROM t GROUP BY 1");
+
+    assertThatAShorterTtlDeletesObjects();
+    assertThat(count("w")).isEqualTo(53);
+  }
+
+  @Test
   void aViewKeepsItsBuckets() {
     run(viewWithTtl("none"));
     awaitUpkeep();

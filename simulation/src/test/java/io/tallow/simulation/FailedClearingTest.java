@@ -105,7 +105,9 @@ final class FailedClearingTest extends SqlStage {
     var query = client.sql(DATABASE, "SELECT a, b FROM t WHERE time = to_timestamp(0)");
     assertThat(stage.await(query).status()).isEqualTo(503);
 
-    assertThat(manifests[0] > 0).as("the owner has begun to settle").isEqualTo(ownerHearsOfTheCommit);
+    assertThat(manifests[0] > 0)
+        .as("the owner has begun to settle")
+        .isEqualTo(ownerHearsOfTheCommit);
     stage.cluster.machines(Role.COORDINATOR).forEach(Machine::resume);
     settling.complete(null);
     assertThat(rows("SELECT a, b FROM t WHERE time = to_timestamp(0)")).hasToString("[[null, 2]]");

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Says that a manifest holds all that was logged under earlier epochs, and all of one epoch before
@@ -18,13 +19,18 @@ public record FlushMark(long epoch, long beforeEntry, List<Integer> fieldsWithDe
 
   private static final int FIXED_BYTES = 3 * Long.BYTES;
 
-  public FlushMark(long epoch, long beforeEntry, TableSchema table) {
-    this(
-        epoch,
-        beforeEntry,
+  /** Dropped fields stay listed, since older objects may still hold them. */
+  public FlushMark next(long nextEpoch, long nextEntry, TableSchema table) {
+    Stream<Integer> present =
         table.columns().stream()
             .filter(column -> column.declaration().fallback() != null)
-            .map(Column::id)
+            .map(Column::id);
+    return new FlushMark(
+        nextEpoch,
+        nextEntry,
+        Stream.concat(present, fieldsWithDefaults.stream())
+            .distinct()
+            .limit(TableSchema.MOST_COLUMNS)
             .toList());
   }
 

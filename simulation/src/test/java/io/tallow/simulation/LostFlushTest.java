@@ -143,6 +143,24 @@ final class LostFlushTest {
   }
 
   @Test
+  void aNullStaysNullThoughTheDropOfItsFieldIsLostToo() throws IOException {
+    start(Duration.ofHours(1), 5);
+    sql("CREATE TABLE farms (id INTEGER PRIMARY KEY, name TEXT, mw BIGINT)");
+    sql("INSERT INTO farms VALUES (1, 'north', 10)");
+    Runnable loseLaterEntries = stage.consensus.rollBackLater();
+    sql("ALTER TABLE farms ALTER mw SET DEFAULT 5");
+    sql("UPDATE farms SET mw = NULL");
+    sql("ALTER TABLE farms DROP mw");
+    sql("UPDATE farms SET name = 'south'");
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    stage.acceptLoss(stage.leader(), loseLaterEntries);
+    stage.world.runFor(Duration.ofSeconds(15));
+
+    assertThat(sql("SELECT * FROM farms")).isEqualTo("[[1, south, null]]");
+  }
+
+  @Test
   void aMendedFieldShowsNoValueOfALostColumn() throws IOException {
     start(Duration.ofHours(1), 5);
     sql("CREATE TABLE farms (id SERIAL PRIMARY KEY, mw BIGINT)");

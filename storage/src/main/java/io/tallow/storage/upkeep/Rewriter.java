@@ -317,8 +317,8 @@ public final class Rewriter {
     // Until earlier owners' logs are flushed, the mark of the last manifest stays true.
     if (flushedBefore != null || !region.tail().isInherited()) {
       long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();
-      rewrite.put(
-          Section.FLUSH_MARK, new FlushMark(spec.epoch(), entry, region.schema()).toSection());
+      FlushMark last = FlushMark.of(region.store().section(Section.FLUSH_MARK));
+      rewrite.put(Section.FLUSH_MARK, last.next(spec.epoch(), entry, region.schema()).toSection());
     }
     long placementVersion = folder.beginRewrite(rewrite.onlyFreesRoom() || rewrite.holdsUpExpiry());
     return services

@@ -14,6 +14,7 @@ The stories of single bugs are in [bugs/](bugs).
 - [The waits that remain](the-waits-that-remain.md)
 - [Restarting a coordinator while another is away](restarting-without-the-third.md)
 - [A fourth voter](the-arbiter.md)
+- [Taking the arbiter's vote away](taking-the-arbiters-vote-away.md)
 - [Two releases in one cluster](two-releases-in-one-cluster.md)
 - [Elections with four voters](elections-with-four-voters.md)
 - [A move or a split that the coordinators abandon](moves-without-a-leader.md)

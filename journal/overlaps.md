@@ -46,7 +46,7 @@ Each was a small patch to a copy of one class. The simulator ran them one at a t
 | S23 | The owner ignores a correction under way | `OverlapsTest` | `overlaps` |
 | S23 | A query does not wait for a staged write | `OverlapsTest`, `FailedClearingTest` | `overlaps` |
 
-The simulator has no arbiter. `FourVotersModelTest` plants the fault of an arbiter whose word counts after it has left (S15).
+The simulator has no arbiter. `FourVotersModelTest` plants the fault of an arbiter whose word counts before it has joined (S15).
 
 ## What failed
 

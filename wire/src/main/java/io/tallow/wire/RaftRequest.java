@@ -1,7 +1,6 @@
 package io.tallow.wire;
 
 import io.tallow.model.version.Since;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +62,6 @@ public sealed interface RaftRequest<R> extends Request<R> {
    * @param jammed the peers with which it can exchange only small packets
    * @param nanosUntilCalm for how long recent elections still make it more patient
    * @param ballast that of the question
-   * @param voters absent from a member of 0.5.0 or earlier
    */
   record Standing(
       long bootId,
@@ -83,8 +81,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
       @Since(value = 5, hint = true) boolean refilling,
       @Since(value = 5, hint = true) @Nullable List<String> jammed,
       @Since(value = 5, hint = true) long nanosUntilCalm,
-      @Since(value = 5, hint = true) @Nullable String ballast,
-      @Since(value = 5, hint = true) @Nullable Voters voters) {
+      @Since(value = 5, hint = true) @Nullable String ballast) {
     public Standing(
         long bootId,
         long term,
@@ -100,8 +97,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
         boolean fourVoters,
         boolean isArbiter,
         @Nullable List<Address> reachedAt,
-        boolean refilling,
-        @Nullable Voters voters) {
+        boolean refilling) {
       this(
           bootId,
           term,
@@ -120,8 +116,7 @@ public sealed interface RaftRequest<R> extends Request<R> {
           refilling,
           null,
           0,
-          null,
-          voters);
+          null);
     }
 
     /** Adds what the member has found out about its links. */
@@ -144,57 +139,13 @@ public sealed interface RaftRequest<R> extends Request<R> {
           refilling,
           jammedPeers,
           untilCalm,
-          echo,
-          voters);
-    }
-
-    /** Whether it says that the arbiter votes, and none of these knows that it has left since. */
-    public boolean provesFourVoters(Collection<Standing> members) {
-      return fourVoters && members.stream().noneMatch(this::isOverruledBy);
-    }
-
-    /** 0.5.0 recorded no index. But a log that lacks the leaving is behind one that has it. */
-    private boolean isOverruledBy(Standing other) {
-      long fourAt = voters == null ? Voters.UNKNOWN : voters.fourAt();
-      boolean isBehind =
-          lastTerm < other.lastTerm || (lastTerm == other.lastTerm && lastIndex < other.lastIndex);
-      return !other.fourVoters
-          && other.voters != null
-          && other.voters.threeAt() > fourAt
-          && (fourAt != Voters.UNKNOWN || isBehind);
+          echo);
     }
 
     /** Where a peer answers this member, if it does. */
     public Optional<Address> addressOf(String peer) {
       int index = reaches.indexOf(peer);
       return reachedAt == null || index < 0 ? Optional.empty() : Optional.of(reachedAt.get(index));
-    }
-  }
-
-  /**
-   * What a member's log says of the arbiter's vote (S15).
-   *
-   * @param fourAt the index of a committed entry at which the arbiter was a voter
-   * @param threeAt the highest index known at which it was none, if only in an uncommitted entry
-   * @param wereEverFour whether the member has recorded any coming or going of the arbiter
-   */
-  record Voters(long fourAt, long threeAt, boolean wereEverFour) {
-    public static final long NEVER = -1;
-
-    /** The index of a record of four voters that 0.5.0 made. */
-    public static final long UNKNOWN = 0;
-
-    /** Takes the indexes that a member has recorded. */
-    public Voters(long fourAt, long threeAt) {
-      this(fourAt, threeAt, fourAt != NEVER || threeAt != NEVER);
-    }
-
-    public boolean areFour() {
-      return fourAt != NEVER && fourAt >= threeAt;
-    }
-
-    public boolean isFourOutdated() {
-      return fourAt != NEVER && fourAt < threeAt;
     }
   }
 

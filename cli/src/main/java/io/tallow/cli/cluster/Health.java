@@ -137,7 +137,7 @@ final class Health implements AutoCloseable {
     List<Standing> whole =
         others.values().stream()
             .filter(peer -> peer.admitted() || (!peer.refilling() && peer.lastIndex() >= 0))
-            .filter(peer -> !peer.isArbiter() || peer.provesFourVoters(others.values()))
+            .filter(peer -> !peer.isArbiter() || peer.fourVoters())
             .toList();
     if (whole.size() < 2 && whole.stream().noneMatch(Standing::leading)) {
       throw new IOException(
@@ -176,7 +176,7 @@ final class Health implements AutoCloseable {
         && node.state().equals("catching_up")
         && layout.coordinators().stream()
             .flatMap(coordinator -> standingAt(RaftPort.of(coordinator)).stream())
-            .anyMatch(voter -> voter.leading() && voter.voters() == null && !voter.fourVoters());
+            .anyMatch(voter -> voter.leading() && !voter.fourVoters());
   }
 
   List<Reports.Region> regions() throws IOException {

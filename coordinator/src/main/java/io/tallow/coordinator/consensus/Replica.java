@@ -2,7 +2,6 @@ package io.tallow.coordinator.consensus;
 
 import io.tallow.wire.NodeIdentity;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,8 @@ public interface Replica {
   /** The disk nodes that can witness a pact between members, in a steady order (S15). */
   List<NodeIdentity> witnesses();
 
-  /** Whether the arbiter would fail together with no coordinator. Empty until it has registered. */
-  default Optional<Boolean> isArbiterApart() {
-    return Optional.empty();
+  /** Whether an arbiter has registered that would not fail together with any coordinator. */
+  default boolean mayAddArbiter() {
+    return false;
   }
 }

@@ -11,6 +11,7 @@ import io.tallow.wire.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Says why a cluster with three copies might not ride out two failures at once. */
 public final class SecondFailureRisks {
@@ -22,8 +23,10 @@ public final class SecondFailureRisks {
   /** One sentence for each risk. */
   public static List<String> of(Context context, boolean arbiterVotes) {
     List<String> risks = new ArrayList<>();
+    Optional<String> ofArbiter = ArbiterSite.advice(context.domains(), arbiterVotes);
     if (context.config().copies() < 3) {
-      return risks;
+      // Two voters that fail together stop failovers, however few copies there are.
+      return ofArbiter.filter(_ -> arbiterVotes).stream().toList();
     }
     List<Segment> open =
         context.state().leases().all().stream()
@@ -54,7 +57,7 @@ public final class SecondFailureRisks {
           "%d of %d logs have a replica on their writer's host, for want of sound disk nodes elsewhere"
               .formatted(near, open.size()));
     }
-    ArbiterSite.advice(context.domains(), arbiterVotes).ifPresent(risks::add);
+    ofArbiter.ifPresent(risks::add);
     return risks;
   }
 

@@ -267,8 +267,7 @@ final class Reporter {
   }
 
   private boolean arbiterStandsBy() {
-    return !consensus.arbiterVotes()
-        && !ArbiterSite.isWellPlaced(workspace.context().domains()).orElse(false);
+    return !consensus.arbiterVotes() && !ArbiterSite.isWellPlaced(workspace.context().domains());
   }
 
   private static Reports.Procedure describe(Procedure<Task> procedure, Progress progress) {

@@ -39,7 +39,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -200,7 +199,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   @Override
-  public Optional<Boolean> isArbiterApart() {
+  public boolean mayAddArbiter() {
     return ArbiterSite.isWellPlaced(new FailureDomains(committed.cluster(), config.copies()));
   }
 

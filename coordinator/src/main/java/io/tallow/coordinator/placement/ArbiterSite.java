@@ -13,14 +13,13 @@ import java.util.Optional;
 public final class ArbiterSite {
   private ArbiterSite() {}
 
-  /** Empty if there is no arbiter. */
-  public static Optional<Boolean> isWellPlaced(FailureDomains domains) {
-    return arbiter(domains).map(node -> isApart(domains, node));
+  public static boolean isWellPlaced(FailureDomains domains) {
+    return arbiter(domains).filter(node -> isApart(domains, node)).isPresent();
   }
 
   /** What an operator should do about the arbiter, if anything. */
   public static Optional<String> advice(FailureDomains domains, boolean votes) {
-    if (domains.state().nodes(Role.COORDINATOR).size() < 3 || isWellPlaced(domains).orElse(false)) {
+    if (domains.state().nodes(Role.COORDINATOR).size() < 3 || isWellPlaced(domains)) {
       return Optional.empty();
     }
     Optional<String> host =

@@ -27,7 +27,7 @@ final class ArbiterStart {
                 .map(peer -> network.call(peer.address(), new AskStanding(null), PATIENCE))
                 .map(answer -> answer.thenAccept(answers::add))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> answers.stream().anyMatch(peer -> peer.provesFourVoters(answers)))
+        .handle((_, _) -> FourVoters.areInForce(answers))
         .thenCompose(isVoter ->
             isVoter || answers.size() >= 2
                 ? CompletableFuture.completedFuture(isVoter)

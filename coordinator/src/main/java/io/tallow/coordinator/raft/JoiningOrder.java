@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Orders a leader's appends while it adds the arbiter, so that the others can elect a successor if
@@ -50,15 +49,9 @@ final class JoiningOrder {
     return lacking.contains(RaftConfig.ARBITER) ? upTo(changeIndex - 1, append) : append;
   }
 
-  static boolean addsArbiter(LogEntryProto entry) {
-    int before = entry.getConfigurationEntry().getOldPeersCount();
-    return before > 0 && entry.getConfigurationEntry().getPeersCount() > before;
-  }
-
   private void noteChange(AppendEntriesRequestProto append) {
     for (LogEntryProto entry : append.getEntriesList()) {
-      if (addsArbiter(entry)
-          && TermIndex.valueOf(entry).compareTo(TermIndex.valueOf(term, changeIndex)) > 0) {
+      if (entry.getConfigurationEntry().getOldPeersCount() > 0 && entry.getTerm() > term) {
         term = entry.getTerm();
         changeIndex = entry.getIndex();
         allHaveTheChange = false;
@@ -66,12 +59,12 @@ final class JoiningOrder {
     }
   }
 
-  static AppendEntriesRequestProto upTo(long lastIndex, AppendEntriesRequestProto append)
+  private static AppendEntriesRequestProto upTo(long lastIndex, AppendEntriesRequestProto append)
       throws IOException {
     List<LogEntryProto> entries =
         append.getEntriesList().stream().filter(entry -> entry.getIndex() <= lastIndex).toList();
     if (entries.isEmpty() && append.getEntriesCount() > 0) {
-      throw new IOException("another member must first learn of the change of voters");
+      throw new IOException("another member must first learn that the arbiter is a voter");
     }
     return append.toBuilder().clearEntries().addAllEntries(entries).build();
   }

@@ -3,7 +3,6 @@ package io.tallow.coordinator.raft;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
-import io.tallow.wire.RaftRequest.Voters;
 import io.tallow.wire.netty.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,9 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -46,18 +43,18 @@ final class LocalMember {
   private final ReplicaFeed feed;
   private final RatisInbox inbox;
   private final ClientId client = ClientId.randomId();
-  private final VoterFiles files;
 
+  private volatile boolean fourVoters;
   private volatile boolean refilling;
   private volatile long handingOverUntil = System.nanoTime();
 
   LocalMember(RaftConfig config, RaftServer server, ReplicaFeed feed) throws IOException {
     this.config = config;
-    this.files = new VoterFiles(config.folder());
+    this.fourVoters = Files.exists(fourVotersFile(config));
     this.server = server;
     this.division = server.getDivision(RatisSettings.GROUP);
     this.feed = feed;
-    this.inbox = new RatisInbox(division, feed, files);
+    this.inbox = new RatisInbox(division, feed);
     if (!isAdmitted() && lastEntry().getIndex() < 0) {
       DurableFiles.replace(refillingFile(), "");
     }
@@ -102,83 +99,36 @@ final class LocalMember {
     return division.getRaftConf().getPeer(ARBITER) != null;
   }
 
-  /** The files' record, and a list of three voters that is the latest in the log. */
-  private Voters voters() {
-    // In this order, since the list is recorded before a later one hides it.
-    RaftConfiguration latest = division.getRaftConf();
-    Voters recorded = files.recorded();
-    return endsWithArbiter(latest)
-        ? recorded
-        : new Voters(
-            recorded.fourAt(),
-            Math.max(recorded.threeAt(), latest.getLogEntryIndex()),
-            recorded.wereEverFour());
+  boolean hasAppliedArbiter() {
+    long applied = feed.getLastAppliedTermIndex().getIndex();
+    RaftConfiguration voters = division.getRaftConf();
+    return voters.getPeer(ARBITER) != null
+        && voters.getLogEntryIndex() >= 0
+        && voters.getLogEntryIndex() <= applied;
   }
 
-  private static boolean endsWithArbiter(RaftConfiguration voters) {
-    return voters.getCurrentPeers().contains(RatisSettings.peer(RaftConfig.ARBITER));
-  }
-
-  boolean everHadFourVoters() {
-    return files.recorded().wereEverFour();
+  /**
+   * Ratis forgets what was committed when it restarts, so a file records {@link
+   * #hasAppliedArbiter}.
+   */
+  static Path fourVotersFile(RaftConfig config) {
+    return config.folder().resolve("four-voters");
   }
 
   boolean hasFourVoters() {
-    return voters().areFour();
+    return fourVoters;
   }
 
-  /** The applied index, if the arbiter is a voter there and that has yet to be recorded. */
-  private OptionalLong unrecordedFour() {
-    long applied = feed.getLastAppliedTermIndex().getIndex();
-    RaftConfiguration latest = division.getRaftConf();
-    Voters known = voters();
-    return (!known.areFour() || known.fourAt() == Voters.UNKNOWN)
-            && endsWithArbiter(latest)
-            && latest.getLogEntryIndex() >= 0
-            && Math.max(latest.getLogEntryIndex(), known.threeAt()) <= applied
-        ? OptionalLong.of(applied)
-        : OptionalLong.empty();
-  }
-
-  boolean hasUnrecordedVoters() {
-    return unrecordedFour().isPresent() || voters().isFourOutdated();
-  }
-
-  void recordVoters() throws IOException {
-    OptionalLong four = unrecordedFour();
-    if (four.isPresent()) {
-      files.recordFourAt(four.getAsLong());
-    } else {
-      files.recordThreeAt(voters().threeAt());
-    }
-  }
-
-  void recordThreeAt(long index) throws IOException {
-    files.recordThreeAt(index);
-  }
-
-  /** A leader that was elected while the arbiter left goes on feeding it, and so cannot add it. */
-  boolean feedsArbiter() {
-    return info().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-        .anyMatch(follower -> follower.getId().getId().equals(ARBITER.toByteString()));
+  void recordFourVoters() throws IOException {
+    DurableFiles.replace(fourVotersFile(config), "");
+    fourVoters = true;
   }
 
   CompletableFuture<RaftClientReply> addArbiter() throws IOException {
-    files.recordThreeAt(voters().threeAt());
-    return setVoters(Stream.of(RaftConfig.ARBITER));
-  }
-
-  CompletableFuture<RaftClientReply> removeArbiter() throws IOException {
-    return setVoters(Stream.empty());
-  }
-
-  private CompletableFuture<RaftClientReply> setVoters(Stream<String> besideCoordinators)
-      throws IOException {
-    Stream<String> coordinators = config.members().stream().map(RaftConfig.Peer::name);
     var change =
         SetConfigurationRequest.Arguments.newBuilder()
-            .setServersInNewConf(
-                Stream.concat(coordinators, besideCoordinators).map(RatisSettings::peer).toList())
+            .setServersInNewConf(List.of(RatisSettings.peer(RaftConfig.ARBITER)))
+            .setMode(SetConfigurationRequest.Mode.ADD)
             .build();
     return server.setConfigurationAsync(
         new SetConfigurationRequest(
@@ -203,7 +153,7 @@ final class LocalMember {
       long promise,
       List<String> reaches,
       @Nullable List<Address> reachedAt) {
-    Voters voters = voters();
+    boolean four = fourVoters;
     boolean partial = refilling;
     TermIndex last = lastEntry();
     return new Standing(
@@ -219,11 +169,10 @@ final class LocalMember {
         pact,
         promise,
         reaches,
-        voters.areFour(),
+        four,
         config.isArbiter(),
         reachedAt,
-        partial,
-        voters);
+        partial);
   }
 
   /** Returns the first entry that waits to be synced here, if any does. */

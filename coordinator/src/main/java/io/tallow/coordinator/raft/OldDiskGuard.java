@@ -183,7 +183,7 @@ final class OldDiskGuard {
   boolean isBestOfEnough(
       TermIndex candidateLastEntry, Collection<Standing> answers, Standing self) {
     // Until four are in force, the arbiter's vote only adds to those of two coordinators.
-    return (FourVoters.areInForce(self, answers) || self.isArbiter())
+    return (FourVoters.areInForce(answers) || self.isArbiter())
         ? FourVoters.areEnough(self, answers) && isBehindNone(candidateLastEntry, answers)
         : isBestOfAll(candidateLastEntry, answers, false);
   }

@@ -8,6 +8,7 @@ import io.tallow.wire.RaftRequest.Kind;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -52,7 +53,7 @@ final class PeerLink {
 
   /** Gives false for an arbiter that has yet to be added to the group. */
   CompletableFuture<Boolean> isVoter() {
-    if (config.isArbiter() && !VoterFiles.showFour(config.folder())) {
+    if (config.isArbiter() && Files.notExists(LocalMember.fourVotersFile(config))) {
       loop.execute(() -> ArbiterStart.isVoter(config, loop, network).thenAccept(isVoter::complete));
     } else {
       isVoter.complete(true);

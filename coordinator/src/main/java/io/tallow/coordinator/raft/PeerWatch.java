@@ -113,21 +113,7 @@ final class PeerWatch {
   }
 
   boolean areFourVoters() {
-    return FourVoters.areInForce(ownStanding(), latest.values());
-  }
-
-  /**
-   * Whether this member and that leader may be the only ones to know that the arbiter leaves at
-   * this index.
-   */
-  boolean isLeavingUnknownToOthers(String leader, long index) {
-    List<Standing> others =
-        latest.entrySet().stream()
-            .filter(peer -> !peer.getKey().equals(leader))
-            .map(Map.Entry::getValue)
-            .toList();
-    return (self.listsArbiter() || !others.isEmpty())
-        && others.stream().allMatch(peer -> FourVoters.claimsFourFromBefore(peer, index));
+    return FourVoters.areInForce(latest.values());
   }
 
   Candidacy candidacy() {
@@ -211,7 +197,7 @@ final class PeerWatch {
     Standing own = self.standing(false, null, 0, List.of(), null);
     List<Member> members = new ArrayList<>();
     List<String> names = new ArrayList<>(config.members().stream().map(Peer::name).toList());
-    if (self.listsArbiter() || seat.isWantedByEarlierRelease()) {
+    if (self.listsArbiter()) {
       names.add(RaftConfig.ARBITER);
     }
     for (String name : names) {
@@ -220,7 +206,6 @@ final class PeerWatch {
           standing != null
               && standing.admitted()
               && !standing.refilling()
-              && (self.listsArbiter() || !standing.isArbiter())
               && standing.fourVoters() == self.listsArbiter()
               && standing.appliedIndex() + CAUGHT_UP_ENTRIES >= own.appliedIndex();
       members.add(new Member(name, caughtUp));
@@ -231,19 +216,15 @@ final class PeerWatch {
   /**
    * Finds out whether any member could have more in its log than the candidate. Three voters must
    * ask afresh. Among four, any answers since this start will do, which keeps a vote to one call.
-   * But one of them must show the candidate's log, since a later entry may have removed the
-   * arbiter.
    */
   CompletableFuture<Boolean> isBestOfAll(TermIndex candidate) {
-    if (latest.values().stream().map(OldDiskGuard::lastEntry).anyMatch(candidate::equals)
-        && areFourVoters()
-        && guard.isBestOfEnough(candidate, latest.values(), ownStanding())) {
+    if (areFourVoters() && guard.isBestOfEnough(candidate, latest.values(), ownStanding())) {
       return completedFuture(true);
     }
     return askAll()
         .thenCompose(answers -> {
           boolean isBest = guard.isBestOfEnough(candidate, answers, ownStanding());
-          if (isBest || FourVoters.areInForce(ownStanding(), answers)) {
+          if (isBest || FourVoters.areInForce(answers)) {
             return completedFuture(isBest);
           }
           CompletableFuture<Boolean> vouched = witnesses.uphold(guard.pact());
@@ -329,8 +310,7 @@ final class PeerWatch {
     latest.put(peer, standing);
     answeredAt.put(peer, loop.nanoTime());
     learnAddresses(standing);
-    // Any two coordinators include one that took part in each decision, whoever could vote.
-    if (config.isArbiter() || areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
+    if (areFourVoters() || (self.listsArbiter() && guard.knowsFloor())) {
       guard.reportedAmongFour(latest.values(), ownStanding());
       guard.windUpPacts(peer, standing);
     } else if (!standing.isArbiter()) {
@@ -377,19 +357,12 @@ final class PeerWatch {
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
     // Ratis takes a snapshot only after an entry.
-    if (!newcomers.isEmpty() || self.feed().needsSnapshot() || anyAwaitsLongerLog(everyone)) {
+    if (!newcomers.isEmpty() || self.feed().needsSnapshot()) {
       admitting = true;
       loop.offload(() -> self.submit(Entries.admission(newcomers)))
           .thenCompose(loop::adopt)
           .whenComplete((_, _) -> loop.schedule(PERIOD, () -> admitting = false));
     }
-  }
-
-  /** After a removal that was lost, a member counts on the arbiter again only past its index. */
-  private boolean anyAwaitsLongerLog(List<Standing> members) {
-    long last = ownStanding().lastIndex();
-    return members.stream()
-        .anyMatch(member -> member.voters() != null && member.voters().threeAt() > last);
   }
 
   /**

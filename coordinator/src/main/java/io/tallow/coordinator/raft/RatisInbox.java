@@ -10,11 +10,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.LifeCycle;
 
 /**
  * Passes the other members' messages to Ratis, one at a time. Every method blocks.
@@ -28,17 +25,14 @@ final class RatisInbox {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
-  private final VoterFiles voters;
-  private boolean mayStand = true;
   private long votedTerm;
   private long latestTerm;
   private long latestCall;
 
-  RatisInbox(RaftServer.Division division, ReplicaFeed feed, VoterFiles voters) {
+  RatisInbox(RaftServer.Division division, ReplicaFeed feed) {
     this.server = division.getRaftServer();
     this.division = division;
     this.feed = feed;
-    this.voters = voters;
   }
 
   synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
@@ -47,12 +41,9 @@ final class RatisInbox {
     if (!request.getPreVote() && request.getCandidateTerm() == votedTerm) {
       throw new IOException("it has voted in that term already (S15)");
     }
-    startIfUnlisted();
     // Ratis discounts the vote of an empty log unless the log is left out. The guard is stricter,
     // and with it two empty members can elect the one that has everything.
-    // Ratis would also tell an arbiter that has lost its vote to shut down.
-    RequestVoteReplyProto reply =
-        server.requestVote(request).toBuilder().clearLastEntry().clearShouldShutdown().build();
+    RequestVoteReplyProto reply = server.requestVote(request).toBuilder().clearLastEntry().build();
     if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
       votedTerm = request.getCandidateTerm();
     }
@@ -85,13 +76,9 @@ final class RatisInbox {
       }
       for (LogEntryProto entry : request.getEntriesList()) {
         stopIfForked(TermIndex.valueOf(entry));
-        if (JoiningOrder.addsArbiter(entry)) {
-          voters.recordThreeAt(entry.getIndex() - 1);
-        }
       }
     }
     AppendEntriesReplyProto reply = server.appendEntries(withSafeCommit(request));
-    standOnlyIfListed();
     // This member's own time-out does not come through here, and may have begun an election.
     if (reply.getServerReply().getSuccess() && term() != request.getLeaderTerm()) {
       throw new IOException("a later term began during the append");
@@ -109,45 +96,12 @@ final class RatisInbox {
         feed.snapshots().dropReceived();
       }
     }
-    InstallSnapshotReplyProto reply = server.installSnapshot(chunk);
-    standOnlyIfListed();
-    return reply;
+    return server.installSnapshot(chunk);
   }
 
   synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
       throws IOException {
     return server.startLeaderElection(request);
-  }
-
-  /**
-   * In Raft, the candidate's log says who votes. The arbiter's own may be old, or may end with a
-   * leaving that cannot commit without it.
-   */
-  private void startIfUnlisted() throws IOException {
-    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
-      // Ratis's lock keeps a time-out from beginning an election in between.
-      synchronized (division) {
-        RatisSettings.startAsFollower(division);
-        standOnlyIfListed();
-      }
-    }
-  }
-
-  /** Ratis shuts down a member that begins an election while its log does not list it. */
-  private void standOnlyIfListed() throws IOException {
-    boolean isListed =
-        division.getRaftConf().getCurrentPeers().stream()
-            .anyMatch(peer -> peer.getId().equals(server.getId()));
-    if (isListed != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
-      ClientId client = ClientId.randomId();
-      server.leaderElectionManagement(
-          isListed
-              ? LeaderElectionManagementRequest.newResume(
-                  client, server.getId(), RatisSettings.GROUP, 0)
-              : LeaderElectionManagementRequest.newPause(
-                  client, server.getId(), RatisSettings.GROUP, 0));
-      mayStand = isListed;
-    }
   }
 
   /** Ratis would forget each change of members that the log holds after a late append's start. */

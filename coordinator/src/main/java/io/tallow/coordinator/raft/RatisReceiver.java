@@ -14,12 +14,10 @@ import io.tallow.wire.Request;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -91,12 +89,6 @@ final class RatisReceiver implements Network.Handler {
         var append = AppendEntriesRequestProto.parseFrom(delivery.message());
         // Ratis refuses a term below its own, and that answer makes the leader step down.
         boolean isOutranked = append.getLeaderTerm() < self.info().getCurrentTerm();
-        OptionalLong leaving = firstUncommittedOfThree(append);
-        if (!isOutranked
-            && leaving.isPresent()
-            && peers.isLeavingUnknownToOthers(delivery.sender().name(), leaving.getAsLong())) {
-          yield giveUpFourFirst(leaving.getAsLong());
-        }
         yield passIf(
             isOutranked || guard.mayFollow(append.getLeaderTerm()), () -> inbox.append(append));
       }
@@ -109,28 +101,6 @@ final class RatisReceiver implements Network.Handler {
         yield passIf(self.isAdmitted(), () -> inbox.campaign(handOver));
       }
     };
-  }
-
-  private static OptionalLong firstUncommittedOfThree(AppendEntriesRequestProto append) {
-    return append.getEntriesList().stream()
-        .filter(entry -> entry.getConfigurationEntry().getPeersCount() == 3)
-        .filter(entry -> entry.getConfigurationEntry().getOldPeersCount() == 0)
-        .mapToLong(LogEntryProto::getIndex)
-        .filter(index -> index > append.getLeaderCommit())
-        .findFirst();
-  }
-
-  /**
-   * Three voters must know of the arbiter's leaving before two decide alone (S15). Ratis does not
-   * see to that: a leader that is elected in mid-change goes by the new voters at once.
-   */
-  private CompletableFuture<Delivered> giveUpFourFirst(long index) {
-    return loop.offload(
-            () -> {
-              self.recordThreeAt(index);
-              return Done.DONE;
-            })
-        .thenCompose(_ -> refuse("a third voter must first learn that the arbiter leaves (S15)"));
   }
 
   private CompletableFuture<Delivered> vote(RequestVoteRequestProto request, Deliver delivery) {

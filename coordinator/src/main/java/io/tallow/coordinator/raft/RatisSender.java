@@ -54,7 +54,6 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   private final RaftProperties properties;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
   private final JoiningOrder joining = new JoiningOrder(this::matchIndexes);
-  private final LeavingOrder leaving = new LeavingOrder(this::matchIndexes);
 
   private record Follower(LeaderState leader, FollowerInfo info) {
     /**
@@ -85,8 +84,9 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       throws IOException {
     String peer = recipient(request.getServerRequest());
     Follower follower = requireNonNull(followers.get(peer));
-    AppendEntriesRequestProto allowed = leaving.allowed(peer, joining.allowed(peer, request));
-    var reply = AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, allowed));
+
+    var reply =
+        AppendEntriesReplyProto.parseFrom(send(peer, Kind.APPEND, joining.allowed(peer, request)));
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       throw follower.refusedIn(reply.getTerm());
     }

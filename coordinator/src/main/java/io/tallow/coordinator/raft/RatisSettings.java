@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -12,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
@@ -107,20 +105,6 @@ final class RatisSettings {
       ((AtomicBoolean) isFirst.get(division)).set(applies);
     } catch (ReflectiveOperationException changed) {
       throw new LinkageError("this release of Ratis times its elections in another way", changed);
-    }
-  }
-
-  /**
-   * Ratis refuses all votes on a member that has started on a log that leaves it out, until a
-   * leader has written to it. It has no call that ends this wait, so this makes its private one.
-   */
-  static void startAsFollower(RaftServer.Division division) {
-    try {
-      Method start = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
-      start.setAccessible(true);
-      start.invoke(division, RaftPeerRole.FOLLOWER);
-    } catch (ReflectiveOperationException changed) {
-      throw new LinkageError("this release of Ratis starts its members in another way", changed);
     }
   }
 

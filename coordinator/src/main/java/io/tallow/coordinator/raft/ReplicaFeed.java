@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -81,8 +80,8 @@ final class ReplicaFeed extends BaseStateMachine {
     return CompletableFuture.supplyAsync(replica::witnesses, loop);
   }
 
-  CompletableFuture<Optional<Boolean>> isArbiterApart() {
-    return CompletableFuture.supplyAsync(replica::isArbiterApart, loop);
+  CompletableFuture<Boolean> mayAddArbiter() {
+    return CompletableFuture.supplyAsync(replica::mayAddArbiter, loop);
   }
 
   long bootId() {

@@ -31,6 +31,19 @@ class RackRisksTest {
         .startsWith("arbiter-1 and coordinator-3 share the rack r3");
   }
 
+  @Test
+  void aVotingArbiterOnACoordinatorsHostIsNamed() {
+    for (int host = 1; host <= 3; host++) {
+      join("coordinator-" + host, Role.COORDINATOR, host, null);
+    }
+    join("arbiter-1", Role.ARBITER, 3, null);
+
+    var domains = new FailureDomains(state, 3);
+    assertThat(ArbiterSite.advice(domains, false)).isEmpty();
+    assertThat(ArbiterSite.advice(domains, true).orElseThrow())
+        .startsWith("the arbiter could fail together with a coordinator");
+  }
+
   private void join(String name, Role role, int host, String rack) {
     var node = new NodeIdentity(name, role, "host-" + host, new Address(name, 1), 1, rack);
     state.apply(new Change.NodeJoined(node), new Observer(_ -> {}, _ -> {}));

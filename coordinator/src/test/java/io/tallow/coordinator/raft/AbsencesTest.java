@@ -120,7 +120,7 @@ class AbsencesTest {
     var partner =
         new Standing(
             1, 1, 1, 1, 1, admitted, false, false, null, promise, List.of(), false, false, null,
-            false, null);
+            false);
     guard.reported("partner", partner, partner, false);
     absences.answered("partner", partner, true, Set.of("partner"));
     world.runFor(POLL);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import io.tallow.wire.RaftRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three coordinators, numbered 0 to 2, and an arbiter, which is member 3 (S15). */
 @Timeout(90)
@@ -170,56 +169,63 @@ class ArbiterTest {
     }
   }
 
-  @ParameterizedTest(name = "a snapshot every {0} entries")
-  @ValueSource(ints = {8, NO_SNAPSHOTS})
-  void votesOnlyWhileItIsApartFromTheCoordinators(int snapshotEntries) throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, snapshotEntries)) {
+  @Test
+  void getsNoVoteUntilItIsApartFromTheCoordinators() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.arbiterIsApart = false;
       Node arbiter = group.addArbiter();
       group.settle();
-      group.arbiterIsApart = false;
-      Node neighbour = group.settle();
-      Thread.sleep(ELECTIONS_MILLIS);
-      assertThat(group.failures()).isEmpty();
-      group.arbiterIsApart = true;
-      group.settle();
-      group.arbiterIsApart = false;
-      group.settle();
-      await(() -> group.followersOf(arbiter).stream().noneMatch(Node::listsArbiter));
-
-      arbiter.stop();
-      neighbour.stop();
-      List<String> words = new ArrayList<>(group.commit("of two", 20));
-      arbiter.start();
-      neighbour.start();
       await(arbiter::isReady);
+      Thread.sleep(ELECTIONS_MILLIS);
+      assertThat(group.followersOf(arbiter)).noneMatch(Node::listsArbiter);
+      arbiter.stop();
+      Path withoutAVote = arbiter.backUp();
+      arbiter.start();
 
       group.arbiterIsApart = true;
-      group.settle();
-      group.stopAll();
-      for (Node node : group.followersOf(neighbour)) {
-        node.start();
-      }
-      words.addAll(group.commit("of three", 1));
+      Node leader = group.settle();
+      List<String> words = new ArrayList<>(group.commit("word", 1));
+      arbiter.stop();
+      leader.stop();
+      arbiter.rollBackTo(withoutAVote);
+      arbiter.start();
+
+      words.addAll(group.commit("after", 1));
       await(() -> arbiter.words.equals(words));
     }
   }
 
-  @ParameterizedTest(name = "it once voted: {0}")
-  @ValueSource(booleans = {false, true})
-  void withoutAVoteItsWordDoesNotReplaceACoordinators(boolean onceVoted) throws Exception {
+  @Test
+  @ExpectedToFail("an arbiter never loses its vote, and two of four voters decide nothing")
+  void electsWithoutARackThatTheArbiterHasComeToShare() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      Node arbiter = group.addArbiter();
+      group.settle();
+      group.arbiterIsApart = false;
+      Thread.sleep(ELECTIONS_MILLIS);
+      Node neighbour = group.settle();
+
+      arbiter.stop();
+      neighbour.stop();
+      Thread.sleep(2 * ELECTIONS_MILLIS);
+
+      assertThat(group.leaderNow()).isPresent();
+    }
+  }
+
+  @Test
+  void withoutAVoteItsWordDoesNotReplaceACoordinators() throws Exception {
     try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
       Node keeper = group.nodes.get(0);
       Node laggard = group.nodes.get(1);
       Node forgetful = group.nodes.get(2);
-      group.arbiterIsApart = onceVoted;
-      Node arbiter = group.addArbiter();
+      group.arbiterIsApart = false;
+      group.addArbiter();
       group.settle();
       forgetful.stop();
       Path oldDisk = forgetful.backUp();
       forgetful.start();
-      group.arbiterIsApart = false;
       group.settle();
-      await(() -> group.followersOf(arbiter).stream().noneMatch(Node::listsArbiter));
       laggard.stop();
       List<String> words = group.commit("word", 5);
       group.stopAll();
@@ -238,162 +244,6 @@ class ArbiterTest {
 
       keeper.start();
       await(() -> laggard.words.equals(words));
-    }
-  }
-
-  /** Ratis lets a leader that is elected in mid-change go by the new voters at once. */
-  @Test
-  void twoDecideNothingUntilAThirdKnowsOfTheLeaving() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      Node arbiter = group.addArbiter();
-      Node unaware = group.followersOf(group.settle()).getFirst();
-      for (Node node : group.nodes) {
-        group.links.lose(
-            node.address(),
-            (to, call) ->
-                (to.equals(arbiter.address()) || to.equals(unaware.address()))
-                    && call instanceof RaftRequest.Deliver delivery
-                    && delivery.kind() == RaftRequest.Kind.APPEND);
-      }
-      group.links.lose(arbiter.address(), (_, _) -> true);
-      group.arbiterIsApart = false;
-      Thread.sleep(2 * ELECTIONS_MILLIS);
-      assertThat(group.leaderNow()).isEmpty();
-
-      unaware.stop();
-      group.links.heal();
-      List<String> words = group.commit("word", 1);
-
-      unaware.start();
-      group.arbiterIsApart = true;
-      group.settle();
-      await(() -> arbiter.words.equals(words));
-    }
-  }
-
-  @Test
-  void anArbiterThatRestartsWhileItLeavesNeedsOnlyTwoCoordinators() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      Node arbiter = group.addArbiter();
-      Node dying = group.followersOf(group.settle()).getFirst();
-      for (Node node : group.nodes) {
-        group.links.lose(
-            node.address(),
-            (to, call) ->
-                (to.equals(arbiter.address()) || to.equals(dying.address()))
-                    && call instanceof RaftRequest.Deliver);
-      }
-      group.arbiterIsApart = false;
-      await(() -> group.leaderNow().isEmpty());
-      dying.stop();
-      arbiter.stop();
-      group.links.heal();
-      arbiter.start();
-
-      List<String> words = group.commit("word", 1);
-
-      dying.start();
-      group.arbiterIsApart = true;
-      group.settle();
-      await(() -> arbiter.words.equals(words));
-    }
-  }
-
-  @Test
-  void anArbiterVotesOnADiskFromWhenItHadNoVote() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      Node arbiter = group.addArbiter();
-      group.settle();
-      group.arbiterIsApart = false;
-      group.settle();
-      arbiter.stop();
-      Path withoutAVote = arbiter.backUp();
-      arbiter.start();
-      group.arbiterIsApart = true;
-      Node leader = group.settle();
-      List<String> words = new ArrayList<>(group.commit("word", 1));
-
-      arbiter.stop();
-      leader.stop();
-      arbiter.rollBackTo(withoutAVote);
-      arbiter.start();
-
-      words.addAll(group.commit("after", 1));
-      await(() -> arbiter.words.equals(words));
-    }
-  }
-
-  /** An arbiter that held the entry alone could neither stand nor vote for a shorter log. */
-  @Test
-  void electsIfTheLeaderDiesWhileOnlyTheArbiterCouldHearOfTheLeaving() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      Node arbiter = group.addArbiter();
-      Node leader = group.settle();
-      for (Node node : group.nodes) {
-        group.links.lose(
-            node.address(),
-            (to, call) -> !to.equals(arbiter.address()) && call instanceof RaftRequest.Deliver);
-      }
-      group.arbiterIsApart = false;
-      await(() -> group.leaderNow().isEmpty());
-      leader.stop();
-      group.links.heal();
-
-      List<String> words = group.commit("word", 1);
-
-      leader.start();
-      await(() -> leader.words.equals(words));
-    }
-  }
-
-  @ParameterizedTest(name = "it once voted: {0}")
-  @ValueSource(booleans = {false, true})
-  void getsALostVoteBackWhileAVoterRunsAnEarlierRelease(boolean onceVoted) throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      group.arbiterIsApart = onceVoted;
-      Node arbiter = group.addArbiter();
-      group.settle();
-      group.arbiterIsApart = false;
-      Node leader = group.settle();
-      List<String> words = group.commit("word", 1);
-
-      group.links.answerAsEarlierRelease(group.followersOf(leader).getFirst().address());
-      if (onceVoted) {
-        await(() -> leader.listsArbiter() && arbiter.words.equals(words));
-      }
-      Thread.sleep(ELECTIONS_MILLIS);
-      assertThat(leader.listsArbiter()).isEqualTo(onceVoted);
-
-      group.links.heal();
-      await(() -> !leader.listsArbiter());
-    }
-  }
-
-  @Test
-  void aDiskFromBeforeTheArbiterDoesNotOverruleRecordsWithoutAnIndex() throws Exception {
-    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
-      Node forgetful = group.settle();
-      forgetful.stop();
-      forgetful.start();
-      group.settle();
-      forgetful.stop();
-      Path afterTwoElections = forgetful.backUp();
-      forgetful.start();
-      group.addArbiter();
-      group.settle();
-      group.stopAll();
-      for (Node node : group.nodes) {
-        Files.writeString(node.folder().resolve("four-voters"), "");
-        Files.deleteIfExists(node.folder().resolve("three-voters"));
-      }
-      forgetful.rollBackTo(afterTwoElections);
-
-      for (Node node : group.followersOf(group.followersOf(forgetful).getFirst())) {
-        node.start();
-      }
-
-      List<String> words = group.commit("word", 1);
-      await(() -> forgetful.words.equals(words));
     }
   }
 }

@@ -22,7 +22,6 @@ final class FaultyLinks {
   private static final int LARGE_BYTES = 1_400;
 
   private final Set<Address> jammed = ConcurrentHashMap.newKeySet();
-  private final Set<Address> onEarlierRelease = ConcurrentHashMap.newKeySet();
   private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
   private final Map<Address, BiPredicate<Address, Request<?>>> losses = new ConcurrentHashMap<>();
   private volatile Duration lag = Duration.ZERO;
@@ -55,11 +54,6 @@ final class FaultyLinks {
     isRestless = true;
   }
 
-  /** From now on, a member's answers lack what 0.5.0 does not send. */
-  void answerAsEarlierRelease(Address member) {
-    onEarlierRelease.add(member);
-  }
-
   void delay(Duration everyCall) {
     lag = everyCall;
   }
@@ -67,7 +61,6 @@ final class FaultyLinks {
   void heal() {
     cuts.clear();
     jammed.clear();
-    onEarlierRelease.clear();
     voteLag = Duration.ZERO;
     losses.clear();
     lag = Duration.ZERO;
@@ -85,30 +78,6 @@ final class FaultyLinks {
         : reply;
   }
 
-  @SuppressWarnings("unchecked")
-  private static <R> R withoutVoters(R reply) {
-    return reply instanceof RaftRequest.Standing its
-        ? (R)
-            new RaftRequest.Standing(
-                its.bootId(),
-                its.term(),
-                its.lastTerm(),
-                its.lastIndex(),
-                its.appliedIndex(),
-                its.admitted(),
-                its.leading(),
-                its.leaderLost(),
-                its.pact(),
-                its.promise(),
-                its.reaches(),
-                its.fourVoters(),
-                its.isArbiter(),
-                its.reachedAt(),
-                its.refilling(),
-                null)
-        : reply;
-  }
-
   Network around(Network real, Loop loop, Address self) {
     return new Network() {
       @Override
@@ -121,9 +90,6 @@ final class FaultyLinks {
         if ((jammed.contains(self) || jammed.contains(to))
             && Layout.of(Request.class).toBytes(request).length > LARGE_BYTES) {
           return loop.sleep(timeout).thenCompose(_ -> lost());
-        }
-        if (onEarlierRelease.contains(to)) {
-          return real.call(to, request, timeout).thenApply(FaultyLinks::withoutVoters);
         }
         if (isRestless) {
           return real.call(to, request, timeout).thenApply(FaultyLinks::restless);

@@ -1,7 +1,6 @@
 package io.tallow.coordinator.raft;
 
 import io.tallow.wire.RaftRequest.Standing;
-import io.tallow.wire.RaftRequest.Voters;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,12 +10,11 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Searches every state of a small Raft group that gains or loses an arbiter, while one member may
- * come back once with an older disk. The real {@link OldDiskGuard} decides what that member may do.
+ * Searches every state of a small Raft group that gains an arbiter, while one member may come back
+ * once with an older disk. The real {@link OldDiskGuard} decides what that member may do.
  *
- * <p>Each leader appends one entry, which may be the one that adds or removes the arbiter. A log is
- * thus a set of terms, with one bit for each. Votes and acknowledgements are gathered one at a
- * time.
+ * <p>Each leader appends one entry, which may be the one that adds the arbiter. A log is thus a set
+ * of terms, with one bit for each. Votes and acknowledgements are gathered one at a time.
  */
 final class FourVotersModel {
   private static final int TERMS = 3;
@@ -40,15 +38,10 @@ final class FourVotersModel {
     ADMITTED
   }
 
-  private final class State {
+  private static final class State {
     Member[] members = new Member[MEMBERS];
     int ledTerms;
     int arbiterEntries;
-
-    /** The entries that remove the arbiter, and those of leaders that knew one to be committed. */
-    int removals;
-
-    int entriesOfThree;
     int committed;
     Phase phase = Phase.INTACT;
     int floor;
@@ -59,8 +52,6 @@ final class FourVotersModel {
       next.members[index] = member;
       next.ledTerms = ledTerms;
       next.arbiterEntries = arbiterEntries;
-      next.removals = removals;
-      next.entriesOfThree = entriesOfThree;
       next.committed = committed;
       next.phase = phase;
       next.floor = floor;
@@ -71,7 +62,6 @@ final class FourVotersModel {
     long key() {
       long bits = ledTerms | arbiterEntries << 3 | committed << 6 | floor << 9;
       bits |= phase == Phase.INTACT ? 0 : phase == Phase.GUARDED ? 1 << 11 : 1 << 12;
-      bits = bits << 6 | removals << 3 | entriesOfThree;
       for (Member member : members) {
         bits = bits << 11 | member.packed();
       }
@@ -79,7 +69,7 @@ final class FourVotersModel {
     }
 
     boolean listsArbiter(Member member) {
-      return leaves ? (member.log & entriesOfThree) == 0 : (member.log & arbiterEntries) != 0;
+      return (member.log & arbiterEntries) != 0;
     }
 
     boolean hasQuorum(Member member) {
@@ -90,19 +80,14 @@ final class FourVotersModel {
   }
 
   private final int forgetful;
-  private final boolean leaves;
-  private final boolean plantedFault;
+  private final boolean claimsFourAtOnce;
   private final Set<Long> seen = new HashSet<>();
   private final Queue<State> open = new ArrayDeque<>();
 
-  /**
-   * With the planted fault, members report four voters before the arbiter's arrival has committed,
-   * or do not tell of its leaving.
-   */
-  FourVotersModel(boolean leaves, int forgetful, boolean plantedFault) {
-    this.leaves = leaves;
+  /** The planted fault makes members report four voters before that entry has committed. */
+  FourVotersModel(int forgetful, boolean plantedFault) {
     this.forgetful = forgetful;
-    this.plantedFault = plantedFault;
+    this.claimsFourAtOnce = plantedFault;
   }
 
   /** Returns the number of states, or throws at the first that is unsafe. */
@@ -145,7 +130,7 @@ final class FourVotersModel {
         Standing self = standing(back, forgetful, false);
         for (List<Standing> answers : possibleAnswers(back, forgetful)) {
           OldDiskGuard guard = guardOf(forgetful);
-          if (forgetful == ARBITER || FourVoters.areInForce(self, answers)) {
+          if (FourVoters.areInForce(answers)) {
             guard.reportedAmongFour(answers, self);
           } else {
             answers.stream()
@@ -166,9 +151,7 @@ final class FourVotersModel {
   private void stand(State state, int index) {
     Member member = state.members[index];
     int term = Math.max(member.term, floorOf(state, index)) + 1;
-    // Ratis lets no member stand that has the entry which removes it.
-    boolean arbiterStays = state.listsArbiter(member) && (member.log & state.removals) == 0;
-    if (term <= TERMS && (index != ARBITER || arbiterStays)) {
+    if (term <= TERMS && (index != ARBITER || state.listsArbiter(member))) {
       reach(state.with(index, new Member(term, true, member.log, false, 1 << index)));
     }
   }
@@ -180,7 +163,6 @@ final class FourVotersModel {
     boolean isStranger =
         from == ARBITER
             && !state.listsArbiter(voter)
-            && !leaves
             && (state.committed & state.arbiterEntries) == 0;
     if (voter.voted || candidate.term <= floorOf(state, to) || isStranger) {
       return;
@@ -194,7 +176,7 @@ final class FourVotersModel {
       var lastEntry = OldDiskGuard.lastEntry(standing(state, from, false));
       Standing self = standing(state, to, false);
       if (possibleAnswers(state, to).stream()
-          .map(answers -> FourVoters.areInForce(self, answers) ? oldest(state, answers) : answers)
+          .map(answers -> FourVoters.areInForce(answers) ? oldest(state, answers) : answers)
           .noneMatch(answers -> guardOf(to).isBestOfEnough(lastEntry, answers, self))) {
         return;
       }
@@ -216,17 +198,6 @@ final class FourVotersModel {
         startsWith(winner.log, upTo(state.committed, winner.term)) || state.committed > entry,
         "a leader lacks a committed entry");
     var leader = new Member(winner.term, true, winner.log | entry, true, 1 << index);
-    if (leaves) {
-      boolean hasLeft = (winner.log & state.committed & state.removals) != 0;
-      for (int change : List.of(0, entry)) {
-        State next = state.with(index, leader);
-        next.ledTerms |= entry;
-        next.removals |= hasLeft ? 0 : change;
-        next.entriesOfThree |= hasLeft ? change : 0;
-        reach(next);
-      }
-      return;
-    }
     for (int adds : state.listsArbiter(winner) ? List.of(0) : List.of(0, entry)) {
       State next = state.with(index, leader);
       next.ledTerms |= entry;
@@ -296,9 +267,6 @@ final class FourVotersModel {
   }
 
   private Standing standing(State state, int index, boolean applied, int log) {
-    int removal = log & state.removals;
-    boolean four =
-        leaves ? removal == 0 : plantedFault || (log & state.committed & state.arbiterEntries) != 0;
     return new Standing(
         index,
         state.members[index].term,
@@ -311,11 +279,10 @@ final class FourVotersModel {
         null,
         0,
         List.of(),
-        applied && four,
+        applied && (claimsFourAtOnce || (log & state.committed & state.arbiterEntries) != 0),
         index == ARBITER,
         null,
-        log == 0,
-        plantedFault ? null : new Voters(0, lastTerm(removal)));
+        log == 0);
   }
 
   private static OldDiskGuard guardOf(int index) {

@@ -64,8 +64,7 @@ record GuardModel(
           false,
           false,
           null,
-          false,
-          null);
+          false);
     }
   }
 

@@ -54,7 +54,7 @@ class OldDiskGuardTest {
 
   private static Standing holding(Pact pact) {
     return new Standing(
-        0, 1, 1, 1, 0, true, false, false, pact, 0, List.of(), false, false, null, false, null);
+        0, 1, 1, 1, 0, true, false, false, pact, 0, List.of(), false, false, null, false);
   }
 
   private static Standing inTerm(long term) {
@@ -64,6 +64,6 @@ class OldDiskGuardTest {
   private static Standing log(long lastTerm, long lastIndex) {
     return new Standing(
         0, lastTerm, lastTerm, lastIndex, 0, true, false, false, null, 0, List.of(), false, false,
-        null, false, null);
+        null, false);
   }
 }

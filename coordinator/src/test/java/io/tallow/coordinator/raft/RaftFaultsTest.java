@@ -20,8 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The real Raft code, files and sockets under seeded faults. Messages are lost, late and repeated
- * throughout. Even seeds add an arbiter on the way, and every fourth keeps taking its vote away.
- * {@code -Dtallow.raft.seeds=N} runs more.
+ * throughout. Even seeds add an arbiter on the way. {@code -Dtallow.raft.seeds=N} runs more.
  *
  * <p>Threads and time-outs are real, so a seed fixes the faults but not the run. Nothing is
  * required to happen while faults last. A slow machine thus tests less, and never fails for being
@@ -40,7 +39,7 @@ class RaftFaultsTest {
   private int proposed;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("tallow.raft.seeds", 4));
+    return LongStream.rangeClosed(1, Long.getLong("tallow.raft.seeds", 2));
   }
 
   @ParameterizedTest
@@ -57,9 +56,6 @@ class RaftFaultsTest {
         if (fault == 1 && seed % 2 == 0) {
           group.addArbiter();
           proposeFor(1500, () -> false);
-        }
-        if (fault > 1 && seed % 4 == 0) {
-          group.arbiterIsApart = random.nextBoolean();
         }
         proposeFor(2000, () -> group.leaderNow().isPresent());
         proposeFor(random.nextInt(300), () -> false);

@@ -362,9 +362,6 @@ final class RaftGroupFixture implements AutoCloseable {
     private boolean seesAllCaughtUp() {
       List<Consensus.Member> members =
           CompletableFuture.supplyAsync(consensus::members, loop).join();
-      if (!arbiterIsApart && members.size() > 3) {
-        return false;
-      }
       return IntStream.range(0, arbiterIsApart ? nodes.size() : 3)
           .allMatch(i ->
               nodes.get(i).consensus == null || (i < members.size() && members.get(i).caughtUp()));
@@ -376,8 +373,8 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     @Override
-    public Optional<Boolean> isArbiterApart() {
-      return Optional.of(arbiterIsApart);
+    public boolean mayAddArbiter() {
+      return arbiterIsApart;
     }
 
     @Override

@@ -9,3 +9,5 @@
 **Fix.** After an error about values, the statement runs once more on the visible rows alone. The gateway decides that, so all regions spare alike.
 
 **Test.** `HiddenRowsTest.onlyAVisibleRowFailsAStatement`.
+
+A test of this fix found that a keyed `DELETE` skipped the trial if only its condition on tags could fail (`norDoesTheTagOfAHiddenSeries`).

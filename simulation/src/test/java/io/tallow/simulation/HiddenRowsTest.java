@@ -122,6 +122,16 @@ final class HiddenRowsTest extends SqlStage {
   }
 
   @Test
+  void norDoesTheTagOfAHiddenSeries() {
+    run(
+        tableWithTtl("1 year").replace("TABLE t", "TABLE u"),
+        "INSERT INTO u VALUES (now() - INTERVAL '90 days', 'old', 0), (now(), '1', 5)",
+        SHORTEN.replace("TABLE t", "TABLE u"));
+    run("DELETE FROM u WHERE k::int = 1", RESTORE.replace("TABLE t", "TABLE u"));
+    assertThat(rows("SELECT k FROM u")).hasToString("[[old]]");
+  }
+
+  @Test
   void aHiddenRowGetsItsValueFromAHiddenPartner() {
     run("ALTER TABLE t ALTER n SET NOT NULL", SHORTEN);
     run("UPDATE t SET n = (SELECT -n FROM t u WHERE u.time = t.time)", RESTORE);

@@ -8,6 +8,7 @@
 An `INSERT` or a correction that was cancelled while it looked up its key did the same.
 
 **Fix.** A stopped statement sends its failure for as long as its client waits. A cancel during the look-up gives a 503.
+At first so did a first try that an operator had cancelled, for ever. `SimulationTest` caught that.
 
 **Test.** `OneOutcomeTest.theRepeatOfACommittedBlockSucceedsThoughItTimesOut`, `TimedOutRepeatTest.norIsOneThatIsStoppedWhileItsKeyIsLookedUp`.
 

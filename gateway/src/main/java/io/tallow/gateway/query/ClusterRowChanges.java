@@ -29,7 +29,7 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   public CompletableFuture<OptionalLong> earlier(String database, String idempotencyKey) {
     return statement.counted(
         inTurn(
-            RunningStatement.undecidedIfCancelled(
+            statement.undecidedIfCancelled(
                 router
                     .corrections()
                     .earlier(

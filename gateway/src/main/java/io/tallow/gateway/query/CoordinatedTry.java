@@ -42,7 +42,7 @@ final class CoordinatedTry implements KeyedTry {
         router.isVersionOn(3) || router.mirror().isLoaded()
             ? completedFuture(this)
             : statement.await(router.mirror().confirmed());
-    return RunningStatement.undecidedIfCancelled(
+    return statement.undecidedIfCancelled(
             versionKnown.thenCompose(_ -> statement.await(askForKey())))
         .thenApply(holder -> Optional.of(holder).filter(other -> !other.equals(begun)));
   }

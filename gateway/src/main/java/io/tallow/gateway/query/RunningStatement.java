@@ -432,11 +432,12 @@ final class RunningStatement {
   }
 
   /** Until a key has been looked up, a final error could deny what an earlier try has done. */
-  static <T> CompletableFuture<T> undecidedIfCancelled(CompletableFuture<T> lookUp) {
+  <T> CompletableFuture<T> undecidedIfCancelled(CompletableFuture<T> lookUp) {
     return lookUp.exceptionallyCompose(failure -> {
       TallowException error = TallowException.of(failure);
+      // A cancel that did not stop this try is the earlier one's outcome, and final.
       return CompletableFuture.failedFuture(
-          error.code() == ErrorCode.CANCELLED
+          error.code() == ErrorCode.CANCELLED && job.isStopped()
               ? new TallowException(
                   ErrorCode.UNAVAILABLE,
                   error.getMessage() + ", before its idempotency key had been looked up")

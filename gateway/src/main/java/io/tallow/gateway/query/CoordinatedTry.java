@@ -42,8 +42,8 @@ final class CoordinatedTry implements KeyedTry {
         router.isVersionOn(3) || router.mirror().isLoaded()
             ? completedFuture(this)
             : statement.await(router.mirror().confirmed());
-    return statement.undecidedIfCancelled(
-            versionKnown.thenCompose(_ -> statement.await(askForKey())))
+    return statement
+        .undecidedIfCancelled(versionKnown.thenCompose(_ -> statement.await(askForKey())))
         .thenApply(holder -> Optional.of(holder).filter(other -> !other.equals(begun)));
   }
 

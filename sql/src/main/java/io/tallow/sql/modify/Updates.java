@@ -90,7 +90,9 @@ record Updates(
   CompletableFuture<Effect> tryOnHiddenRows(Effect effect) {
     if (!reachesHiddenRows()
         || !(effect.correction() instanceof Correction.ByRule rule)
-        || (rule.deletesRows() && rule.where().rowFilter() == null && rule.where().seriesFilter() == null)) {
+        || (rule.deletesRows()
+            && rule.where().rowFilter() == null
+            && rule.where().seriesFilter() == null)) {
       return completedFuture(effect);
     }
     TableSchema all = table().withHiddenRows();

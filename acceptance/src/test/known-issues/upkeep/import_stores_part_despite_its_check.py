@@ -1,10 +1,9 @@
 #!/usr/bin/python3
 """An import passes its check, and then fails with a part of the file stored.
 
-Triggers: (1) a row at a time that stays closed after a longer TTL, since the table has a materialized view;
-(2) '1 day' and '24 hours' in a UNIQUE column, more than one statement apart.
+Trigger: a row at a time that stays closed after a longer TTL, since the table has a materialized view.
 Right result: the check "covers an existing table's types, NOT NULL, UNIQUE and TTL", so nothing is stored.
---control has a live time, and '25 hours'.
+--control has a live time.
 """
 
 import time
@@ -27,12 +26,8 @@ def scenario():
     server.sql("INSERT INTO t VALUES (0, now(), 1)")
     server.sql("ALTER TABLE t SET (ttl = '100 days')")
     now = int(time.time())
-    closed = load("t", ["time,k,v", f"{now},1,1", f"{now - 86400 * (2 if CONTROL else 40)},1,2"])
-    server.sql("CREATE TABLE u (k INT PRIMARY KEY, span INTERVAL UNIQUE)")
-    others = [f"{k},{k} seconds" for k in range(3, 3000)]
-    unique = load("u", ["k,span", "1,1 day", *others, f"2,{25 if CONTROL else 24} hours"])
-    faulty = any(code and rows for code, rows in (closed, unique))
-    return faulty, f"exit code and stored rows: {closed} for the closed time, {unique} for the intervals"
+    code, rows = load("t", ["time,k,v", f"{now},1,1", f"{now - 86400 * (2 if CONTROL else 40)},1,2"])
+    return bool(code and rows), f"exit code {code}, with {rows} rows stored"
 
 
 run(scenario)

@@ -81,7 +81,7 @@ record ConstraintCheck(
                     new SharedKeys.Hashes(
                         SharedKeys.hash(0, values), SharedKeys.hash(0, row.tags())));
     var shared = new SharedKeys(rows, hashes, progress);
-    shared.find();
+    shared.find("checking UNIQUE " + CsvHeader.list(names));
     // Rows of one primary key become one row. Without a key, all rows have the same tags: none.
     SharedKeys.Pairs clashes = table.shape().hasKey() ? shared.differing : shared.equal;
     if (clashes.count == 0) {

@@ -38,7 +38,7 @@ final class MergeCheck {
 
   /** A logger may write a reading twice, but in an export each of two equal rows counts. */
   void run(boolean isExport) throws IOException {
-    shared.find();
+    shared.find("checking");
     if (shared.differing.count > 0) {
       throw new TransferException(explain());
     }

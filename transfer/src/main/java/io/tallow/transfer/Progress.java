@@ -2,19 +2,20 @@ package io.tallow.transfer;
 
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Says how far long work has got, at most every two seconds. */
 final class Progress {
-  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-
+  private final long intervalNanos;
   private final PrintWriter out;
-  private final Map<String, Long> rowsDone = new HashMap<>();
   private long lastShown = System.nanoTime();
 
   Progress(PrintWriter out) {
+    this(out, Duration.ofSeconds(2));
+  }
+
+  Progress(PrintWriter out, Duration interval) {
     this.out = out;
+    intervalNanos = interval.toNanos();
   }
 
   /** A total of 0 means that it is not known. */
@@ -33,14 +34,9 @@ final class Progress {
   }
 
   private boolean isDue() {
-    boolean due = System.nanoTime() - lastShown > INTERVAL_NANOS;
+    boolean due = System.nanoTime() - lastShown > intervalNanos;
     lastShown = due ? System.nanoTime() : lastShown;
     return due;
-  }
-
-  /** Adds to the rows of an activity, which begins at none. */
-  void advance(String activity, long rows, long total) {
-    show(activity, rowsDone.merge(activity, rows, Long::sum), total);
   }
 
   void note(String message) {

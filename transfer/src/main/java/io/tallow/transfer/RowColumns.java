@@ -3,6 +3,7 @@ package io.tallow.transfer;
 import static java.util.stream.Collectors.joining;
 
 import io.tallow.client.Sql;
+import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueType;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,10 +50,16 @@ record RowColumns(boolean hasTime, List<Integer> positions, List<TableColumn> co
   List<@Nullable String> comparable(List<? extends @Nullable Object> values) {
     var spelled = new ArrayList<@Nullable String>();
     for (String text : fitted(values)) {
-      boolean isNumber = columns.get(spelled.size()).type().isNumber();
-      spelled.add(text != null && isNumber ? NumberStyle.shortest(text) : text);
+      spelled.add(text == null ? null : oneSpelling(columns.get(spelled.size()).type(), text));
     }
     return spelled;
+  }
+
+  private static String oneSpelling(ValueType type, String text) {
+    if (type == ValueType.INTERVAL) {
+      return Interval.parse(text).length().toString();
+    }
+    return type.isNumber() ? NumberStyle.shortest(text) : text;
   }
 
   Stream<String> quotedNames() {

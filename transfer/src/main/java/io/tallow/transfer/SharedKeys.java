@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -57,20 +58,21 @@ final class SharedKeys {
     this.progress = progress;
   }
 
-  void find() throws IOException {
+  void find(String activity) throws IOException {
     try (var scratch = new ScratchFolder("tallow-import")) {
       List<Path> buckets =
           LongStream.rangeClosed(0, Math.min(rows.count() / ROWS_A_BUCKET, MOST_BUCKETS))
               .mapToObj(index -> scratch.path().resolve(Long.toString(index)))
               .toList();
-      spread(buckets);
+      spread(buckets, activity);
       for (Path bucket : buckets) {
         search(ByteBuffer.wrap(Files.readAllBytes(bucket)).asLongBuffer());
       }
     }
   }
 
-  private void spread(List<Path> buckets) throws IOException {
+  private void spread(List<Path> buckets, String activity) throws IOException {
+    var done = new AtomicLong();
     var streams = new ArrayList<DataOutputStream>();
     try {
       for (Path bucket : buckets) {
@@ -90,7 +92,7 @@ final class SharedKeys {
               bucket.writeLong(entry.value().get().rest());
               bucket.writeLong(entry.line());
             }
-            progress.advance("checking", batch.size(), rows.count());
+            progress.show(activity, done.addAndGet(batch.size()), rows.count());
           });
     } finally {
       for (DataOutputStream stream : streams) {

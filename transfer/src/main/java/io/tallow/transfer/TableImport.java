@@ -144,8 +144,7 @@ record TableImport(TallowClient client, String database, String table, Progress 
               inserts.add(entry.row());
             }
           }
-          sent.addAndGet(batch.size());
-          progress.advance("importing", batch.size(), rows.count());
+          progress.show("importing", sent.addAndGet(batch.size()), rows.count());
         });
     sender.flush();
     inserts.flush();

@@ -151,6 +151,7 @@ class DeclaredTablesTest {
           INTERVAL        | %d s       | 0,600              | write an interval with its unit
           BIGINT NOT NULL | %d         | 0,                 | line 5002: column 'v' has no value
           BIGINT          | %d         | 07,1               | lines 8 and 5002 differ
+          INTERVAL UNIQUE | %d hours   | 0,1 day            | lines 25 and 5002 have the same 'v'
           NUMERIC UNIQUE  | %d         | 0,7.0              | lines 8 and 5002 have the same 'v'
           """)
   void aBadRowStopsTheImportBeforeItWrites(String type, String good, String last, String message)
@@ -175,6 +176,14 @@ class DeclaredTablesTest {
     load(csv("k,v\n1,v2\n2,v1\n"), table);
     load(csv("k,x\n1,5\n"), table);
     assertThat(sql("SELECT x FROM " + table + " WHERE v = 'v2'").real(0, 0)).isEqualTo(5);
+  }
+
+  @Test
+  void anIntervalClashesWithAStoredOneOfItsLength() throws IOException {
+    String table = create("k INTEGER PRIMARY KEY, v INTERVAL UNIQUE");
+    load(csv("k,v\n1,1 month\n2,-1 day 2 hours\n"), table);
+    assertThatThrownBy(() -> load(csv("k,v\n3,30 days\n"), table))
+        .hasMessageContaining("line 2 has the same 'v' as another row");
   }
 
   @Test

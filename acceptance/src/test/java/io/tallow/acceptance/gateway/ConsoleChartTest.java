@@ -27,6 +27,10 @@ class ConsoleChartTest extends ConsoleOnCluster {
     root.execute(
         "north",
         "INSERT INTO stopped SELECT now() - n * INTERVAL '1 minute', n % 7 FROM generate_series(25, 45) AS n");
+    root.execute("north", "CREATE VIEW last_hour AS " + LAST_HOUR);
+    root.execute(
+        "north",
+        "CREATE MATERIALIZED VIEW minutes AS SELECT date_trunc('minute', time) AS minute, avg(v) AS v FROM stopped GROUP BY 1");
   }
 
   @BeforeEach
@@ -176,6 +180,37 @@ class ConsoleChartTest extends ConsoleOnCluster {
     page.run(query.formatted("time > now() - INTERVAL '1 hour'"));
     page.awaitText("#chart-remark", "ends at its last row");
     assertThat(page.text("#chart-remark")).doesNotContain("No data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM last_hour",
+        "SELECT v, time, time - INTERVAL '10 minutes' AS start FROM last_hour ORDER BY v",
+        "SELECT time, v - lag(v) OVER (ORDER BY time) FROM last_hour",
+        "SELECT time, n FROM last_hour JOIN generate_series(0, 6) AS n ON n = v",
+        "SELECT date_trunc('minute', time, 'Europe/Oslo'), avg(v) FROM last_hour GROUP BY 1",
+        "SELECT * FROM minutes WHERE minute > now() - INTERVAL '1 hour'"
+      })
+  void anOutageShowsBehindAView(String query) {
+    page.run(query);
+    page.awaitText("#outcome", " rows in ");
+    assertThat(page.text("#chart-remark")).contains("No data in the last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT time - INTERVAL '10 minutes', v FROM stopped WHERE %1$s",
+        "SELECT time - INTERVAL '10 minutes', avg(v) FROM stopped WHERE %1$s GROUP BY 1",
+        "SELECT time, v FROM stopped WHERE %1$s UNION ALL SELECT time - INTERVAL '90 seconds', v FROM stopped WHERE %1$s"
+      })
+  void shiftedTimesAreNoOutage(String query) {
+    page.run(query.formatted("time > now() - INTERVAL '1 hour'"));
+    page.await("a remark", () -> !page.text("#chart-remark").isEmpty());
+    assertThat(page.text("#chart-remark"))
+        .contains("ends at its last row")
+        .doesNotContain("No data");
   }
 
   private Object minutesShown() {

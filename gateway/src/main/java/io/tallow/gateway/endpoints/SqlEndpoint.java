@@ -100,6 +100,8 @@ public final class SqlEndpoint {
                         scan.map(each ->
                                 reply.with("Tallow-Times", timesOf(each, backend.wallNanos())))
                             .orElse(reply))
+                    .thenApply(timed ->
+                        session.hasReadClock() ? timed.with("Tallow-Clock", "read") : timed)
                 : completedFuture(reply))
         .thenApply(reply ->
             "tables".equals(call.header("Tallow-Trace"))

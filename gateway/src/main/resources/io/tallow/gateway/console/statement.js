@@ -7,7 +7,6 @@ const MOST_CHARACTERS = 16 << 20;
 const RETRY_MILLIS = 1000;
 const OUTCOME_UNKNOWN = "40003";
 
-const PRESENT = /\b(now\s*\(|current_(timestamp|date)|localtimestamp)/i;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** A number that JavaScript would round, or spell in another way, stays text. */
@@ -29,7 +28,7 @@ export async function execute(statement, database, signal, { onChange, onRetry }
   async function post(path, more) {
     const headers = { "Tallow-Late-Error": "inline", "Tallow-Trace": "times", ...more };
     const reply = await send("POST", path, { parameters: { db: database }, headers, body: statement, signal });
-    return { ...await read(reply), asked: timesAsked(reply, statement) };
+    return { ...await read(reply), asked: timesAsked(reply) };
   }
   try {
     return await post("sql/query", {});
@@ -64,10 +63,11 @@ async function underKey(post, isRepeated, signal, onRetry) {
  * The times that a query asked for, in seconds, with NaN for an open end. One that speaks of the present, such as
  * `time > now() - INTERVAL '1 hour'`, ends now by the gateway's clock.
  */
-function timesAsked(reply, statement) {
+function timesAsked(reply) {
   const [from, to, now] = (reply.headers.get("Tallow-Times") ?? ",,").split(",").map((time) => new Date(time) / 1000);
-  const endsNow = Number.isNaN(to) ? !Number.isNaN(from) && PRESENT.test(statement) : to > now;
-  return { from, to: endsNow ? now : to, isRecent: PRESENT.test(statement) };
+  const isRecent = reply.headers.has("Tallow-Clock");
+  const endsNow = Number.isNaN(to) ? !Number.isNaN(from) && isRecent : to > now;
+  return { from, to: endsNow ? now : to, isRecent };
 }
 
 async function read(reply) {

@@ -35,6 +35,7 @@ public final class Session {
   private boolean safeToRepeat = true;
   private boolean keysLiterals = true;
   private boolean ignoresKey;
+  private boolean hasReadClock;
   private NewIds.@Nullable Numbering numbering;
   private List<TableSchema> tablesRead = List.of();
   private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
@@ -140,6 +141,15 @@ public final class Session {
   public void setBoundedScan(Supplier<Optional<ScanPlan>> search) {
     // An idle connection must not keep its last plan.
     boundedScan = isLasting() ? Optional::empty : search;
+  }
+
+  /** Whether a single request's statement, or a view in it, names the present, as with now(). */
+  public boolean hasReadClock() {
+    return hasReadClock;
+  }
+
+  public void noteClockRead() {
+    hasReadClock = true;
   }
 
   public void setTablesRead(List<TableSchema> tables) {

@@ -88,10 +88,12 @@ final class Literals {
     Expression now = Constant.of(TIMESTAMP, binder.context().now());
     String word = text.strip().toLowerCase(Locale.ROOT);
     if (word.equals("now")) {
+      binder.context().session().noteClockRead();
       return binder.convert(now, type);
     }
     Integer days = DAYS_FROM_TODAY.get(word);
     if (days != null && type != TIME) {
+      binder.context().session().noteClockRead();
       Expression today = binder.convert(now, DATE);
       return binder.convert(Calls.call(Operation.ADD_DAYS, DATE, today, Calls.integer(days)), type);
     }

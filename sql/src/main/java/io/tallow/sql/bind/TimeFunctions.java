@@ -82,6 +82,7 @@ final class TimeFunctions {
   }
 
   private Expression now(ValueType type, int mostArguments) {
+    context.session().noteClockRead();
     Expression now = binder.convert(Constant.of(TIMESTAMP, context.now()), type);
     return arguments.expect(0, mostArguments).count() == 0
         ? now

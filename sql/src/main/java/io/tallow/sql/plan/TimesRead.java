@@ -15,9 +15,13 @@ public final class TimesRead {
 
   /**
    * The first scan with a bound on its time from which the query's rows come. There is none behind
-   * a limit, since the rows that it cuts off would look like an outage.
+   * a limit, since the rows that it cuts off would look like an outage, nor for a result whose
+   * times are not the stored ones.
    */
   public static Optional<ScanPlan> boundedScan(Plan plan) {
+    if (!TimeOrigin.isFirstTimeStored(plan)) {
+      return Optional.empty();
+    }
     List<Plan> sources = sourcesOf(plan).toList();
     if (sources.stream()
         .anyMatch(

@@ -131,6 +131,21 @@ final class HiddenRowsTest extends SqlStage {
     assertThat(rows("SELECT k FROM u")).hasToString("[[old]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE n IN (SELECT n FROM t WHERE n > 10)",
+        "DELETE FROM t WHERE time IN (SELECT time FROM t WHERE n > 10)",
+        "DELETE FROM t USING t u WHERE u.time = t.time AND u.n > 10",
+        "WITH w AS (SELECT n FROM t) UPDATE t SET n = n - (SELECT max(n) FROM w) WHERE n IN (SELECT n FROM w)"
+      })
+  void aRowThatOnlyAHiddenPartnerChoosesIsSpared(String statement) {
+    run(SHORTEN, statement);
+    assertThat(count("t WHERE n > 10")).isZero();
+    run(RESTORE);
+    assertThat(count("t WHERE n > 10")).isEqualTo(70);
+  }
+
   @Test
   void aHiddenRowGetsItsValueFromAHiddenPartner() {
     run("ALTER TABLE t ALTER n SET NOT NULL", SHORTEN);

@@ -29,3 +29,16 @@ The same was repeated with e2970abf, on a machine whose host was at times busy:
 | Time that cores waited for the host, s | 1,651, 1, 107 | 4, 36, 211 |
 
 Every answer was right again. The noise is larger than any difference. In the one quiet run of each, the fixes took 3% more cores.
+
+And with c176daf7, a few small fixes before the release:
+
+| | 0.5.0 | c176daf7 |
+|---|---|---|
+| p99 of a write, ms | 41.0, 30.3, 30.6 | 30.8, 31.1, 33.3 |
+| p99 of a farm's query, ms | 11.8, 12.6, 12.4 | 12.4, 12.2, 13.3 |
+| p99 of a turbine's query, ms | 11.8, 11.5, 11.1 | 11.1, 10.7, 12.4 |
+| Busy cores | 7.70, 7.63, 7.48 | 7.57, 7.50, 7.67 |
+| Queries given up | 205, 0, 143 | 32, 19, 263 |
+| Time that cores waited for the host, s | 65, 2, 8 | 16, 5, 91 |
+
+Every answer was right, and the ranges overlap in every row.

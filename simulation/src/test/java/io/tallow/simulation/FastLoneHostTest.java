@@ -92,8 +92,7 @@ final class FastLoneHostTest extends SqlStage {
   void aLongerTtlLosesNoLiveRowAfterTheClockIsMendedWithoutARestart() {
     run(days(0, 0));
     restartAhead(YEAR);
-    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ZERO));
-    awaitUpkeep();
+    setClockAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(30);
     run(RAISE);
     assertThat(count("t")).isEqualTo(30);
@@ -176,6 +175,113 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the view starts by the leader's time, which stays ahead",
+      withExceptions = AssertionError.class)
+  void aNewViewCountsTheLiveRowsAfterTheClockIsMendedWithoutARestart() {
+    passOverHiddenRows();
+    setClockAhead(Duration.ZERO);
+    run(viewWithTtl("none"));
+    assertThat(count("v")).isEqualTo(29);
+  }
+
+  @Test
+  void aNewViewOnAClockThatFellBehindCountsNoDeletedRow() {
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE n > 10 RETURNING n");
+    setClockAhead(Duration.ZERO);
+    run(viewWithTtl("none"));
+    restartAhead(Duration.ofDays(10));
+    assertThat(count("v")).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a view's limit is never provisional",
+      withExceptions = AssertionError.class)
+  void aLongerTtlOfAViewLosesNoLiveBucket() {
+    run(viewWithTtl("40 days"));
+    awaitUpkeep();
+    run("ALTER TABLE t SET (ttl = '10 days')");
+    awaitUpkeep();
+    passOverHiddenRows();
+    run("ALTER MATERIALIZED VIEW v SET (ttl = '60 days')");
+    restartAhead(Duration.ZERO);
+    assertThat(count("v")).isEqualTo(29);
+  }
+
+  @Test
+  void aLongerTtlOfAViewCountsNoDeletedRowAfterALongTimeSwitchedOff() {
+    run(viewWithTtl("30 days"));
+    awaitUpkeep();
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE n > 10", "ALTER MATERIALIZED VIEW v SET (ttl = '60 days')");
+    assertThat(count("v WHERE hour < now() - INTERVAL '32 days'")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRUNCATE t, true", "TRUNCATE t, false", "DELETE FROM t, true"})
+  void anUndropLosesNoLiveRow(String emptying, boolean isMendedFirst) {
+    restartAhead(YEAR);
+    if (isMendedFirst) {
+      setClockAhead(Duration.ZERO);
+    }
+    run(emptying, "UNDROP TABLE t");
+    assertThat(count("t")).isEqualTo(isMendedFirst ? 29 : 0);
+    awaitUpkeep();
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(29);
+  }
+
+  @Test
+  void anUndropLosesNoLiveBucket() {
+    run(viewWithTtl("40 days"));
+    anUndropLosesNoLiveRow("TRUNCATE t", true);
+    assertThat(count("v")).isEqualTo(29);
+  }
+
+  @Test
+  void anUndropLeavesALimitProvisional() {
+    restartAhead(YEAR);
+    run("DELETE FROM t WHERE n < 0 RETURNING n", RAISE, "TRUNCATE t", "UNDROP TABLE t");
+    awaitUpkeep();
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n > 10", "n > 25"})
+  void aLongerTtlAfterAnUndropBringsNoDeletedRowBack(String condition) {
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE " + condition + " RETURNING n", "TRUNCATE t", "UNDROP TABLE t", RAISE);
+    assertThat(count("t WHERE " + condition)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the kept regions are closed as their TTL changes, so they report no doubt",
+      withExceptions = AssertionError.class)
+  void anUndropUnderAnotherTtlLosesNoLiveRow() {
+    restartAhead(YEAR);
+    setClockAhead(Duration.ZERO);
+    run("TRUNCATE t", RAISE, "UNDROP TABLE t");
+    restartAhead(Duration.ZERO);
+    assertThat(count("t")).isEqualTo(29);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a flush records that a correction has passed over hidden rows",
+      withExceptions = AssertionError.class)
+  void aLongerTtlAfterARestartShowsNoExpiredRowThatADeleteMatched() {
+    restartAhead(Duration.ofDays(10));
+    run("DELETE FROM t WHERE n > 25 RETURNING n");
+    restartAhead(Duration.ofDays(10));
+    run(RAISE);
+    assertThat(count("t WHERE n > 25")).isZero();
+  }
+
+  @Test
   void aNewViewCountsTheLiveRows() {
     restartAhead(YEAR);
     run(viewWithTtl("none"));
@@ -210,6 +316,11 @@ final class FastLoneHostTest extends SqlStage {
   private void passOverHiddenRows() {
     restartAhead(YEAR);
     run(days(0, 0), "DELETE FROM t WHERE n = 0 RETURNING n");
+  }
+
+  private void setClockAhead(Duration lead) {
+    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(lead));
+    awaitUpkeep();
   }
 
   private void restartAhead(Duration lead) {

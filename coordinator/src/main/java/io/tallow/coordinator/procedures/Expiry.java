@@ -108,14 +108,26 @@ record Expiry(
               .map(view -> regaining(kept, view))
               .orElseGet(() -> rollup.restartedAt(completeFrom(kept))));
     }
-    return owing(kept, withLimitsOf(kept, table).withRollups(rollups));
+    TableSchema limited = table.ttlNanos() == kept.ttlNanos() ? withProvisionalLimit(kept) : kept;
+    return owing(kept, withLimitsOf(limited, table).withRollups(rollups));
   }
 
-  /** For the kept rows, the TTL changes now, whatever TTLs the emptied table had meanwhile. */
+  /** Closed regions prove no time, and may forget that a correction passed over hidden rows. */
+  private TableSchema withProvisionalLimit(TableSchema kept) {
+    return kept.withExpiry(kept.ttlNanos(), goneBefore(kept), kept.ttlCut())
+        .withProvisional(provisionalFor(kept, Probe.UNKNOWN_TIME));
+  }
+
+  /**
+   * For the kept rows, the TTL changes now, whatever TTLs the emptied table had meanwhile. The same
+   * TTL keeps its limit, since a new one would make a fast clock's expiry final.
+   */
   private TableSchema withLimitsOf(TableSchema kept, TableSchema table) {
     TableSchema changed =
         table.ttlNanos() == kept.ttlNanos() ? kept : withTtl(kept, table.ttlNanos());
-    return table.withExpiry(table.ttlNanos(), goneBefore(kept), changed.ttlCut());
+    return table
+        .withExpiry(table.ttlNanos(), changed.expiredBefore(), changed.ttlCut())
+        .withProvisional(changed.provisional());
   }
 
   /** Returns the table under another TTL. Rows that may have been deleted stay gone. */
@@ -129,12 +141,11 @@ record Expiry(
             ttlNanos,
             goneBefore(table),
             isCut && !undropWindow.isZero() ? new TtlCut(latestNanos, keptTtl) : null)
-        .withProvisional(provisionalFor(table));
+        .withProvisional(provisionalFor(table, Math.min(nowNanos, provenNanos)));
   }
 
-  private @Nullable ProvisionalExpiry provisionalFor(TableSchema table) {
+  private @Nullable ProvisionalExpiry provisionalFor(TableSchema table, long proven) {
     long limit = goneBefore(table);
-    long proven = Math.min(nowNanos, provenNanos);
     TableSchema kept = table.withLimitAt(proven).keptAt(nowNanos, undropWindow);
     long lowest = kept.oldestLiveTime(proven);
     if (lowest >= limit) {

@@ -146,6 +146,10 @@ sealed interface UndropTable extends Task {
       TableSchema next =
           Expiry.of(context, old, truncatedAt)
               .withRegionsOf(kept.schema(), old.after(TableChange.Kind.ROWS_REPLACED));
+      long timeOfRegions = context.timeOfRegions();
+      if (timeOfRegions != Probe.UNKNOWN_TIME && next.hasRefutedLimitAt(timeOfRegions)) {
+        next = next.withLimitAt(timeOfRegions);
+      }
       if (kept.schema().declaration().serialInDoubt()) {
         next = next.withDeclaration(next.declaration().withSerialInDoubt());
       }

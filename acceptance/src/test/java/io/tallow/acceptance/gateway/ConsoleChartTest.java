@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A chart hides no outage and shows no false one, and can be refreshed, shared and saved. */
 class ConsoleChartTest extends ConsoleOnCluster {
@@ -211,6 +212,15 @@ class ConsoleChartTest extends ConsoleOnCluster {
     assertThat(page.text("#chart-remark"))
         .contains("ends at its last row")
         .doesNotContain("No data");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "lines are compared by their last times",
+      withExceptions = AssertionError.class)
+  void norIsAShiftedLineBesideAnother() {
+    shiftedTimesAreNoOutage(
+        "SELECT time, 'now' AS line, v FROM stopped WHERE %1$s UNION ALL SELECT time - INTERVAL '10 minutes', 'earlier', v FROM stopped WHERE %1$s");
   }
 
   private Object minutesShown() {

@@ -9,3 +9,6 @@
 **Fix.** The order says that it is a write, and after its first step no hold or suspension stops it.
 
 **Test.** `FailedClearingTest.noHoldKeepsItsQueriesWaiting`. `aQueryWaitsForAnInsertThatMayStillCommit` had used such a hold, and now pauses the coordinators. A second reader found its first replacement weaker, since the owner had always heard of the commit. It now covers both cases.
+
+**What it broke.** One script of `tallow check overlaps` relies on such a hold, and now cannot run on real processes.
+Sweeping a time limit across the `INSERT` was tried in its place. It missed the planted fault in the simulator, so it was not kept.

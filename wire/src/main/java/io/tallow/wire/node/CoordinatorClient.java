@@ -3,6 +3,7 @@ package io.tallow.wire.node;
 import io.tallow.model.Backoff;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.CoordinatorRequest;
@@ -61,6 +62,10 @@ public final class CoordinatorClient {
    */
   public boolean isVersionOn(int wanted) {
     return version >= wanted;
+  }
+
+  public boolean isOn(Feature feature) {
+    return feature.isOn(version);
   }
 
   /** Returns a client that asks only this coordinator. */

@@ -1,0 +1,32 @@
+package io.tallow.model.version;
+
+/**
+ * What a cluster does only from some version on. Until an operator turns that version on, nodes of
+ * the release before may run, and must understand all that is sent and stored.
+ *
+ * <p>Code asks a feature whether it is on, and never compares versions. A feature leaves this list
+ * once the {@linkplain VersionRange#OF_THIS_BUILD oldest version of the build} has it.
+ */
+public enum Feature {
+  /** The cluster stores the time by which rows expire. */
+  STORED_TIME(6),
+
+  /** A flush records its columns' types and defaults, for an accepted loss. */
+  FLUSHED_COLUMNS(6),
+
+  /** A table records that it took its TTL from its database. */
+  INHERITED_TTL(6),
+
+  /** Messages and log records carry the committed index that their sender knows. */
+  STAMPS(6);
+
+  private final int since;
+
+  Feature(int since) {
+    this.since = since;
+  }
+
+  public boolean isOn(int clusterVersion) {
+    return clusterVersion >= since;
+  }
+}

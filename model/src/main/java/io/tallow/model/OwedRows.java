@@ -1,12 +1,10 @@
 package io.tallow.model;
 
 import io.tallow.model.version.Since;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The rows or buckets that were live when a running backup began. A TTL tells which those are only
@@ -63,19 +61,6 @@ public record OwedRows(Start backup, int rollupId, long from) {
       }
     }
     return changed;
-  }
-
-  /** Whether a shorter TTL has become final for rows that the TTL of the start would still keep. */
-  public boolean areCutShort(TableSchema table, long nowNanos, Duration undropWindow) {
-    long limitByOldTtl = from + Math.max(0, nowNanos - backup.expiryNanos);
-    Stream<TableSchema> expiry =
-        rollupId == TABLE
-            ? Stream.of(table)
-            : table.allRollups().stream()
-                .filter(view -> view.id() == rollupId)
-                .map(view -> view.expiryOn(table));
-    return expiry.anyMatch(
-        each -> each.keptAt(nowNanos, undropWindow).oldestLiveTime(nowNanos) > limitByOldTtl);
   }
 
   private TableSchema apply(TableSchema table, BiFunction<TableSchema, Long, TableSchema> change) {

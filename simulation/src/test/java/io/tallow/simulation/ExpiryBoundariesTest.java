@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
-import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import java.nio.file.Path;
@@ -56,32 +55,13 @@ final class ExpiryBoundariesTest extends SqlStage {
   }
 
   @Test
-  void periodsComeBackOnlyOnceEveryStorageNodeCanComputeThem() {
-    answerAsAnEarlierRelease();
-    run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
-    awaitUpkeep();
-    run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')", days(61, 100));
-    awaitUpkeep();
-    assertThat(count("v")).isEqualTo(30);
-
-    stage.cluster.distortStorageReplies(reply -> reply);
-    stage.world.runFor(Duration.ofSeconds(10));
-    assertThat(count("v")).isEqualTo(100);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void periodsWaitForADeadStorageNodeOnlyIfItRanAnEarlierRelease(boolean wasEarlier) {
-    if (wasEarlier) {
-      answerAsAnEarlierRelease();
-    }
+  void periodsDoNotWaitForADeadStorageNode() {
     run(NO_WINDOW, tableWithTtl("none"), viewWithTtl("30 days"), days(1, 60));
     stage.killForAWhile(stage.cluster.machines(Role.STORAGE).getFirst(), Duration.ofSeconds(90));
     stage.killForAWhile(stage.leader(), Duration.ofSeconds(1));
-    stage.cluster.distortStorageReplies(reply -> reply);
     awaitUpkeep();
     run("ALTER MATERIALIZED VIEW v SET (ttl = '1 year')");
-    assertThat(count("v")).isEqualTo(wasEarlier ? 30 : 60);
+    assertThat(count("v")).isEqualTo(60);
 
     awaitUpkeep();
     assertThat(count("v")).isEqualTo(60);
@@ -269,15 +249,14 @@ final class ExpiryBoundariesTest extends SqlStage {
 
   @ParameterizedTest
   @CsvSource({
-    "none, TABLE t, 30 days, true",
-    "5 seconds, TABLE t, 30 days, true",
-    "none, MATERIALIZED VIEW v, 30 days, true",
-    "1 hour, TABLE t, 30 days, false",
-    "none, TABLE t, 2 years, false"
+    "none, TABLE t, 30 days",
+    "5 seconds, TABLE t, 30 days",
+    "none, MATERIALIZED VIEW v, 30 days",
+    "1 hour, TABLE t, 30 days",
+    "none, TABLE t, 2 years"
   })
-  void aBackupFailsIfAnEarlierReleaseMayHaveDeletedItsRowsByAShorterTtl(
-      String window, String altered, String ttl, boolean fails, @TempDir Path folder) {
-    answerAsAnEarlierRelease();
+  void aBackupKeepsItsRowsThroughARewriteUnderAnotherTtl(
+      String window, String altered, String ttl, @TempDir Path folder) {
     run("ALTER DATABASE south SET (undrop_window = '" + window + "')");
     run(tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
     suspendBackupOf(DATABASE, folder);
@@ -286,12 +265,8 @@ final class ExpiryBoundariesTest extends SqlStage {
     run(days(1, 1));
     awaitUpkeep();
 
-    if (fails) {
-      assertThat(stage.results("backup")).singleElement().asString().contains("earlier release");
-    } else {
-      finishBackupAndRestore(folder);
-      assertThat(client.decide("copy", "SELECT DISTINCT n FROM t").rows().rows()).hasSize(100);
-    }
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT DISTINCT n FROM t").rows().rows()).hasSize(100);
   }
 
   @Test
@@ -485,26 +460,6 @@ final class ExpiryBoundariesTest extends SqlStage {
     run(SHORTEN);
     awaitUpkeep();
     assertThat(storedBytes()).isPositive().isLessThan(before);
-  }
-
-  private void answerAsAnEarlierRelease() {
-    stage.cluster.distortStorageReplies(reply ->
-        reply instanceof Probe.Reply r
-            ? new Probe.Reply(
-                r.bootId(),
-                r.lease(),
-                r.healthy(),
-                r.complaints(),
-                r.disk(),
-                r.syncMillis(),
-                r.busy(),
-                r.wallNanos(),
-                r.cores(),
-                r.node(),
-                r.silentPeers(),
-                null)
-            : reply);
-    stage.world.runFor(Duration.ofSeconds(2));
   }
 
   private void suspendBackupOf(String database, Path folder) {

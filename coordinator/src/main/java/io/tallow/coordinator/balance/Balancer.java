@@ -5,7 +5,7 @@ import io.tallow.coordinator.balance.MovePlanner.Item;
 import io.tallow.coordinator.balance.MovePlanner.Move;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.placement.RegionSizes;
 import io.tallow.coordinator.placement.TenantSpread;
 import io.tallow.coordinator.procedures.CatalogLimits;
@@ -54,7 +54,7 @@ public final class Balancer {
   private final Term term;
   private final LoopShare chores;
   private final ClusterState state;
-  private final Liveness liveness;
+  private final Fitness fitness;
   private final RebalanceBudget cures;
   private final LoadSurvey survey;
 
@@ -65,11 +65,11 @@ public final class Balancer {
   private boolean splitLastRound;
 
   public Balancer(
-      Term term, LoopShare chores, ClusterState state, Liveness liveness, RebalanceBudget cures) {
+      Term term, LoopShare chores, ClusterState state, Fitness fitness, RebalanceBudget cures) {
     this.term = term;
     this.chores = chores;
     this.state = state;
-    this.liveness = liveness;
+    this.fitness = fitness;
     this.cures = cures;
     survey = new LoadSurvey(term, state);
   }
@@ -92,7 +92,7 @@ public final class Balancer {
     restingUntil.values().removeIf(until -> until - now < 0);
     List<Lease> leases =
         state.leases().all().stream()
-            .filter(lease -> liveness.canServe(lease) && !state.isDraining(lease))
+            .filter(lease -> fitness.canServe(lease) && !state.isDraining(lease))
             .toList();
 
     if (leases.isEmpty()) {
@@ -108,8 +108,8 @@ public final class Balancer {
     }
     // So would moves among the survivors of a host that is only restarting, unless one of them has
     // inherited more than it can serve.
-    if (liveness.isRecovering(PERIOD.multipliedBy(3))) {
-      start(relief(leases, lease -> liveness.load(lease.node().name()), ROOMY));
+    if (fitness.isRecovering(PERIOD.multipliedBy(3))) {
+      start(relief(leases, lease -> fitness.load(lease.node().name()), ROOMY));
       return;
     }
     double usualRate = survey.usualRate(leases);
@@ -148,8 +148,8 @@ public final class Balancer {
     double tooMuch = Math.max(HOT_RATE, 2 * usualRate);
     return lease ->
         Math.max(
-            liveness.load(lease.node().name()),
-            Liveness.SATURATED * survey.of(lease).rate() / tooMuch);
+            fitness.load(lease.node().name()),
+            Fitness.SATURATED * survey.of(lease).rate() / tooMuch);
   }
 
   /** Plans moves from saturated nodes to those whose load is below a bound. */
@@ -199,7 +199,7 @@ public final class Balancer {
 
   private Carrier byWork(Lease lease, double load, double bound) {
     double rate = survey.of(lease).rate();
-    boolean gives = load > Liveness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
+    boolean gives = load > Fitness.SATURATED && rate > 0 && !cures.hasJustGiven(lease.id());
     boolean receives = cures.admits(lease.id()) && load < bound;
     return carrier(lease, gives, receives, load, region -> load * survey.rate(region) / rate);
   }

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.procedures.MoveRegion;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -40,15 +40,15 @@ final class GradualMoves {
 
   private final Term term;
   private final ClusterState state;
-  private final Liveness liveness;
+  private final Fitness fitness;
   private final RebalanceBudget budget;
   private final Map<Long, Target> targets = new LinkedHashMap<>();
   private final Set<Long> waitingRegions = new HashSet<>();
 
-  GradualMoves(Term term, ClusterState state, Liveness liveness, RebalanceBudget budget) {
+  GradualMoves(Term term, ClusterState state, Fitness fitness, RebalanceBudget budget) {
     this.term = term;
     this.state = state;
-    this.liveness = liveness;
+    this.fitness = fitness;
     this.budget = budget;
   }
 
@@ -66,7 +66,7 @@ final class GradualMoves {
    * Each move costs a busy node's clients time, so such a node takes one only to even things out.
    */
   private boolean isWorthReturning(Region region, long home) {
-    return liveness.load(nodeOf(home)) < Balancer.ROOMY
+    return fitness.load(nodeOf(home)) < Balancer.ROOMY
         || state.regions().countOwnedBy(home) + 1
             < UNEVEN_SHARE * state.regions().countOwnedBy(region.lease());
   }
@@ -156,7 +156,7 @@ final class GradualMoves {
 
     boolean needsRelief(long owner) {
       return state.leases().findLive(owner) != null
-          && liveness.load(nodeOf(owner)) > Liveness.SATURATED;
+          && fitness.load(nodeOf(owner)) > Fitness.SATURATED;
     }
 
     Planned takeFrom(long owner) {
@@ -184,7 +184,7 @@ final class GradualMoves {
 
     boolean hasBudget() {
       return budget.admits(leaseId)
-          && !(liveness.areCoresTight() && budget.underWay() >= AT_ONCE_ON_TIGHT_CORES);
+          && !(fitness.areCoresTight() && budget.underWay() >= AT_ONCE_ON_TIGHT_CORES);
     }
   }
 }

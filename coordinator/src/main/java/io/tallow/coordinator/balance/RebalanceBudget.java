@@ -1,7 +1,7 @@
 package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -46,7 +46,7 @@ public final class RebalanceBudget {
   final GradualMoves gradualMoves;
   private final Term term;
   private final ClusterState state;
-  private final Liveness liveness;
+  private final Fitness fitness;
   private final Ledger<Task> ledger;
   private final Executor<Task, Change> executor;
   private final Map<Long, Cure> byRegion = new HashMap<>();
@@ -62,15 +62,15 @@ public final class RebalanceBudget {
   public RebalanceBudget(
       Term term,
       ClusterState state,
-      Liveness liveness,
+      Fitness fitness,
       Ledger<Task> ledger,
       Executor<Task, Change> executor) {
     this.term = term;
     this.state = state;
-    this.liveness = liveness;
+    this.fitness = fitness;
     this.ledger = ledger;
     this.executor = executor;
-    gradualMoves = new GradualMoves(term, state, liveness, this);
+    gradualMoves = new GradualMoves(term, state, fitness, this);
   }
 
   /**
@@ -98,7 +98,7 @@ public final class RebalanceBudget {
             .count();
 
     free =
-        atEase == 0 || liveness.isRecovering(AFTER_A_FAILOVER)
+        atEase == 0 || fitness.isRecovering(AFTER_A_FAILOVER)
             ? 0
             : Math.clamp(PLACES_FOR_EACH_NODE_AT_EASE * atEase, FEWEST_PLACES, MOST_PLACES);
     if (executor.backlog() > LARGEST_BACKLOG) {
@@ -115,7 +115,7 @@ public final class RebalanceBudget {
 
   /** How many more may start now, in the whole cluster. */
   public int free() {
-    return liveness.isRecovering(AFTER_A_FAILOVER) ? 0 : Math.max(0, free);
+    return fitness.isRecovering(AFTER_A_FAILOVER) ? 0 : Math.max(0, free);
   }
 
   /** Whether a cure that gives this lease work may start now. */
@@ -129,7 +129,7 @@ public final class RebalanceBudget {
 
   private int placesOn(long leaseId) {
     Lease lease = state.leases().findLive(leaseId);
-    if (lease == null || !liveness.isAtEase(lease) || opening.contains(leaseId)) {
+    if (lease == null || !fitness.isAtEase(lease) || opening.contains(leaseId)) {
       return 0;
     }
     // A node that has few regions has run little of its code, and must show that it copes.

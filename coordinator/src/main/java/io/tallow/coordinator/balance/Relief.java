@@ -1,6 +1,7 @@
 package io.tallow.coordinator.balance;
 
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
@@ -34,6 +35,7 @@ public final class Relief {
   private final Context context;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
   private final RebalanceBudget cures;
   private Map<Long, Opening> openings = new HashMap<>();
 
@@ -43,6 +45,7 @@ public final class Relief {
     this.cures = cures;
     state = context.state();
     liveness = context.liveness();
+    fitness = context.fitness();
   }
 
   public void start() {
@@ -53,7 +56,7 @@ public final class Relief {
     start();
     cures.renew();
     moveUnopened();
-    liveness.leasesStandingAside().forEach(this::relieve);
+    fitness.leasesStandingAside().forEach(this::relieve);
 
     if (context.config().autoBalance()) {
       state.regions().homes().forEach(this::handBack);
@@ -76,7 +79,7 @@ public final class Relief {
       if (last == null
           || last.epoch() != region.epoch()
           || !owner.isLive()
-          || liveness.isBehind(owner.node().name())) {
+          || fitness.isBehind(owner.node().name())) {
         last = new Opening(region.epoch(), now, deadline);
       } else if (now - last.since() > deadline && move(region, MoveRegion::unopened)) {
         last = new Opening(region.epoch(), now, 2 * deadline);

@@ -2,6 +2,7 @@ package io.tallow.coordinator.disks;
 
 import static io.tallow.coordinator.health.AbsentHosts.LOST_AFTER;
 
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.state.Node;
@@ -52,6 +53,7 @@ final class DiskStandings {
   DiskStandings(Context context) {
     this.context = context;
     Liveness liveness = context.liveness();
+    Fitness fitness = context.fitness();
     List<Node> silent = new ArrayList<>();
 
     for (Node disk : context.state().nodes(Role.DISK)) {
@@ -66,10 +68,10 @@ final class DiskStandings {
       if (standing == Standing.USABLE) {
         usable.add(disk);
         caughtUp = CatchingUp.isDone(context, disk.name(), health);
-        atEase = health != null && !health.slow() && liveness.isTrusted(disk.name());
+        atEase = health != null && !health.slow() && fitness.isTrusted(disk.name());
         if ((health == null || !health.slow())
-            && !liveness.shouldStandAside(disk.name())
-            && !liveness.holdsUpObjects(disk.name())) {
+            && !fitness.shouldStandAside(disk.name())
+            && !fitness.holdsUpObjects(disk.name())) {
           takingObjects.add(disk.name());
           if (caughtUp) {
             whole.add(disk.name());

@@ -45,7 +45,7 @@ public sealed interface DrainDisk extends Task {
       return;
     }
     List<NodeIdentity> staying =
-        context.liveness().usable(Role.DISK).stream()
+        context.fitness().usable(Role.DISK).stream()
             .filter(disk -> !leaving.contains(disk))
             .map(Node::identity)
             .toList();

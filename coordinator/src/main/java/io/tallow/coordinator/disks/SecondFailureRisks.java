@@ -78,7 +78,7 @@ public final class SecondFailureRisks {
       return "--log-quorum is " + rule;
     }
     FailureDomains domains = context.domains().ofWidth(rule.replicas);
-    List<Node> disks = context.liveness().usable(Role.DISK);
+    List<Node> disks = context.fitness().usable(Role.DISK);
     int usable = domains.oneOfEach(disks.stream().map(Node::identity).toList()).size();
     if (usable < rule.replicas) {
       return "only %d %s have usable disk nodes".formatted(usable, domains.plural());

@@ -2,6 +2,7 @@ package io.tallow.coordinator.disks;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
@@ -49,6 +50,7 @@ public final class SegmentDisks {
   private final Context context;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
   private final LogQuorums quorums;
   private final Map<String, Integer> offers = new HashMap<>();
 
@@ -69,6 +71,7 @@ public final class SegmentDisks {
     this.context = context;
     state = context.state();
     liveness = context.liveness();
+    fitness = context.fitness();
     quorums = new LogQuorums(context);
     placings = TopologyMemo.ofNodes(state, IdTable::new);
     fewestLogs = new TopologyMemo<>(state, HashMap::new);
@@ -84,7 +87,7 @@ public final class SegmentDisks {
     int cell = writer == null ? 0 : state.cellOf(writer.node().name());
     int wanted = quorums.replicas();
     Predicate<Node> usable =
-        disk -> liveness.isUsable(disk) && !request.avoid().contains(disk.name());
+        disk -> fitness.isUsable(disk) && !request.avoid().contains(disk.name());
     Predicate<Node> good = usable.and(this::isGood);
     List<NodeIdentity> keep = context.domains().ofWidth(wanted).oneOfEach(request.keep());
     List<NodeIdentity> disks = keep;
@@ -134,7 +137,7 @@ public final class SegmentDisks {
     // A writer names a replica once for refusing its entries, and again if it cannot reach it.
     List<String> unreachable = new ArrayList<>(avoid);
     replicas.forEach(replica -> unreachable.remove(replica.name()));
-    return liveness.disksFullOrNot().stream()
+    return fitness.disksFullOrNot().stream()
         .filter(disk -> !unreachable.contains(disk.name()))
         .toList();
   }
@@ -172,7 +175,7 @@ public final class SegmentDisks {
                         ? beatsANearerDisk(node)
                         : outside && isGood(node))
                     && context.domains().isApartFromAll(node.identity(), others)
-                    && liveness.isUsable(node));
+                    && fitness.isUsable(node));
   }
 
   private boolean isKnownToBeWellPlaced(Lease writer) {
@@ -214,8 +217,8 @@ public final class SegmentDisks {
     }
     for (Node other : state.sites().inCell(cell, Role.DISK)) {
       if (logsOn(other.name()) < farFewer
-          && liveness.isUsable(other)
-          && !liveness.isCold(other.name())
+          && fitness.isUsable(other)
+          && !fitness.isCold(other.name())
           && isGood(other)) {
         for (Lease log : state.leases().onDisk(disk)) {
           if (isOpenOn(log, disk)
@@ -271,7 +274,7 @@ public final class SegmentDisks {
   }
 
   private boolean isGood(Node disk) {
-    return isQuick(disk) && liveness.isTrusted(disk.name());
+    return isQuick(disk) && fitness.isTrusted(disk.name());
   }
 
   /** Probation can last for minutes, and a log with four replicas need not wait for its slowest. */
@@ -283,7 +286,7 @@ public final class SegmentDisks {
   }
 
   private boolean isUnimpaired(Node disk) {
-    return isQuick(disk) && !liveness.shouldStandAside(disk.name());
+    return isQuick(disk) && !fitness.shouldStandAside(disk.name());
   }
 
   private boolean isQuick(Node disk) {

@@ -35,6 +35,7 @@ final class Advisor {
 
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
   private final NodeIdentity self;
   private List<Address> forGateways = List.of();
   private List<Address> forFollowers = List.of();
@@ -44,9 +45,10 @@ final class Advisor {
   private double crowdedFrom = Double.MAX_VALUE;
   private long farBehindFrom = Long.MAX_VALUE;
 
-  Advisor(ClusterState state, Liveness liveness, NodeIdentity self) {
+  Advisor(ClusterState state, Liveness liveness, Fitness fitness, NodeIdentity self) {
     this.state = state;
     this.liveness = liveness;
+    this.fitness = fitness;
     this.self = self;
   }
 
@@ -57,18 +59,18 @@ final class Advisor {
           relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);
       case DISK ->
           watch.finding.verdict().isImpaired()
-              ? new Probe.Advice(liveness.shouldStandAside(name), List.of(), List.of())
+              ? new Probe.Advice(fitness.shouldStandAside(name), List.of(), List.of())
               : Probe.Advice.NONE;
       case GATEWAY ->
           new Probe.Advice(
-              liveness.shouldStandAside(name)
+              fitness.shouldStandAside(name)
                   || isUnheard(node)
                   || isHeldBack(name)
                   || lagMillis(name) > farBehindFrom,
               forGateways,
               relays,
               node.host().equals(self.host()) && liveness.health.hosts().size() > 2,
-              liveness.load(name) > crowdedFrom,
+              fitness.load(name) > crowdedFrom,
               gateways);
       case ARBITER -> Probe.Advice.NONE;
       case COORDINATOR ->
@@ -140,7 +142,7 @@ final class Advisor {
   private boolean isUnheard(NodeIdentity node) {
     return !liveness.isUp(node.name())
         && liveness.finding(node.name()).verdict() == HealthState.DEAD
-        && !liveness.isTrusted(node.name());
+        && !fitness.isTrusted(node.name());
   }
 
   /**
@@ -154,7 +156,7 @@ final class Advisor {
     double usualLoad =
         state.nodes(Role.GATEWAY).stream()
             .filter(gateway -> liveness.isUp(gateway.name()))
-            .mapToDouble(gateway -> liveness.load(gateway.name()))
+            .mapToDouble(gateway -> fitness.load(gateway.name()))
             .average()
             .orElse(100);
     crowdedFrom = 100 - CROWDED_IDLE_SHARE * (100 - usualLoad);

@@ -51,6 +51,7 @@ final class Health {
   private final Map<String, HostWatch> hosts = new LinkedHashMap<>();
   long now;
   long reviewedAt;
+  long leaseLostAt = NEVER;
 
   /** With the leader's own pauses, for what nodes report of themselves. It may be starved too. */
   long uptime;
@@ -197,6 +198,7 @@ final class Health {
   /** A lease can be lost between two reviews, and for reasons that they do not see. */
   void lostLease(String name, String reason) {
     note(name, node -> node.conclude(new Finding(HealthState.DEAD, reason), now));
+    leaseLostAt = now;
   }
 
   @Nullable NodeWatch find(String name) {

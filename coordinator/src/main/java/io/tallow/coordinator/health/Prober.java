@@ -6,6 +6,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.time.ClusterClock;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -76,7 +77,8 @@ public final class Prober {
   private final Term term;
   private final CoordinatorConfig config;
   private final ClusterState committed;
-  private final Liveness liveness;
+  private final Blackout blackout;
+  private final ClusterClock clock;
   private final Health health;
   private final Advisor advisor;
   private final ProbeHolds holds;
@@ -89,15 +91,18 @@ public final class Prober {
       CoordinatorConfig config,
       ClusterState committed,
       Liveness liveness,
+      Fitness fitness,
+      ClusterClock clock,
       Listener listener) {
     this.term = term;
     this.config = config;
     this.committed = committed;
-    this.liveness = liveness;
+    this.clock = clock;
+    blackout = fitness.blackout;
     this.listener = listener;
     health = liveness.health;
     holds = new ProbeHolds(health, config.self().name(), term.random());
-    advisor = new Advisor(committed, liveness, config.self());
+    advisor = new Advisor(committed, liveness, fitness, config.self());
   }
 
   /** Every node gets a full period, except those that may have failed with the last leader. */
@@ -165,7 +170,7 @@ public final class Prober {
   /** Gives a node a full period from now, while its new lease commits. */
   public void leaseGranted(NodeIdentity node) {
     expect(node, health.now).watch.leasedAt = health.now;
-    liveness.leaseGranted(node.name());
+    blackout.leaseGranted(node.name());
   }
 
   private Line expect(NodeIdentity node, long dueAt) {
@@ -196,12 +201,10 @@ public final class Prober {
             holdMillis,
             line.lease,
             committed.index(),
-            liveness.time().earliest(),
+            clock.time().earliest(),
             advisor.adviceFor(node.identity(), line.watch),
             committed.version(),
-            node.role() == Role.STORAGE || node.role() == Role.GATEWAY
-                ? liveness.retention()
-                : null);
+            node.role() == Role.STORAGE || node.role() == Role.GATEWAY ? clock.retention() : null);
     int number = ++line.probes;
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());
@@ -313,13 +316,11 @@ public final class Prober {
         && health.uptime - watch.host.clockReadAt >= CLOCK_PERIOD.toNanos()
         && !node.identity().host().equals(config.self().host())) {
       watch.host.clockReadAt = health.uptime;
-      liveness.clocks.heard(node.identity().host(), reply.wallNanos());
+      clock.heardClock(node.identity().host(), reply.wallNanos());
     }
-    if (reply.expiryNanos() != null) {
-      liveness.clocks.noteReached(reply.expiryNanos());
-    }
+    clock.heardExpiry(reply);
     if (probe.lease() != 0) {
-      liveness.leaseAnswered(probe.lease());
+      blackout.leaseAnswered(probe.lease());
     }
     if (!wasHealthy && reply.healthy()) {
       listener.becameUsable(node.name());

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.health;
 
+import static io.tallow.coordinator.health.Fitness.SATURATED;
 import static io.tallow.coordinator.health.Health.NEVER;
 import static io.tallow.coordinator.health.Health.SECOND;
-import static io.tallow.coordinator.health.Liveness.SATURATED;
 
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;

@@ -105,7 +105,7 @@ public final class Succession {
     long now = term.nanoTime();
     if (now - windowStart >= WORK_WINDOW.toNanos()) {
       CoreTimes total = term.environment().loop().coreTimes();
-      if (100 * total.since(coreTimes).ranNanos() > Liveness.SATURATED * (now - windowStart)) {
+      if (100 * total.since(coreTimes).ranNanos() > Fitness.SATURATED * (now - windowStart)) {
         busyUntil = now + WORK_MEMORY.toNanos();
       }
       coreTimes = total;

@@ -28,6 +28,7 @@ public final class Watchdog {
   private final Term term;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
   private final Health health;
   private final CoordinatorConfig config;
   private final Observers observers;
@@ -40,11 +41,13 @@ public final class Watchdog {
       Term term,
       ClusterState state,
       Liveness liveness,
+      Fitness fitness,
       CoordinatorConfig config,
       BiConsumer<Long, String> revoke) {
     this.term = term;
     this.state = state;
     this.liveness = liveness;
+    this.fitness = fitness;
     this.config = config;
     this.revoke = revoke;
     health = liveness.health;
@@ -93,7 +96,8 @@ public final class Watchdog {
 
   private void review() {
     ticksSinceReview = 0;
-    liveness.review();
+    new Review(health, config.self()).run(this::isDraining);
+    fitness.review();
     observers.askAboutTheSilent(health.nodes());
     health.nodes().forEach(this::log);
     List<Lease> doomed =
@@ -109,6 +113,11 @@ public final class Watchdog {
       boolean anyHasRoom = state.leases().all().stream().anyMatch(this::hasRoom);
       doomed.forEach(lease -> revokeOrSpare(lease, anyHasRoom && !isSplitOff(lease, split)));
     }
+  }
+
+  private boolean isDraining(String name) {
+    Node node = state.findNode(name);
+    return node != null && node.draining();
   }
 
   private Stream<Lease> leaseOf(NodeWatch watch) {
@@ -145,7 +154,7 @@ public final class Watchdog {
   }
 
   private boolean hasRoom(Lease lease) {
-    return liveness.canServe(lease) && state.roomOf(lease) > 0;
+    return fitness.canServe(lease) && state.roomOf(lease) > 0;
   }
 
   /**
@@ -180,7 +189,7 @@ public final class Watchdog {
     return node.uselessSince == Health.NEVER
         || !health.isUp(node)
         || (state.regions().countOwnedBy(lease.id()) > 0
-            && liveness.usable(Role.DISK).size() >= config.fewestCopies());
+            && fitness.usable(Role.DISK).size() >= config.fewestCopies());
   }
 
   /**

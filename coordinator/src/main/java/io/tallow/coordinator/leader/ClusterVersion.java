@@ -3,7 +3,6 @@ package io.tallow.coordinator.leader;
 import io.tallow.coordinator.state.Build;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
-import io.tallow.coordinator.state.Node;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.model.version.Tagged;
@@ -127,22 +126,9 @@ final class ClusterVersion {
     }
     check(node.inRack(null));
     if (state.versionsOf(node) == null) {
-      Build last = state.findBuild(node.name());
-      boolean isUpgraded = last == null || last.isUpgraded();
       workspace.change(
           new Change.BuildReported(
-              new Build(node.name(), node.bootId(), versions, heapBytes, isUpgraded)));
-    }
-  }
-
-  /** Records how the storage nodes answer, for a later leader that finds one of them down. */
-  void recordUpgrades() {
-    for (Node node : workspace.state().nodes(Role.STORAGE)) {
-      Build build = workspace.state().findBuild(node.name());
-      boolean isUpgraded = !workspace.liveness().runsEarlierRelease(node.name());
-      if (build != null && build.isUpgraded() != isUpgraded) {
-        workspace.change(new Change.BuildReported(build.upgraded(isUpgraded)));
-      }
+              new Build(node.name(), node.bootId(), versions, heapBytes, true)));
     }
   }
 

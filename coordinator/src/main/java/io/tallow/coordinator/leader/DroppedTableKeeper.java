@@ -54,7 +54,6 @@ final class DroppedTableKeeper {
             PERIOD,
             () -> {
               alongside.run();
-              workspace.version().recordUpgrades();
               periods.advance();
               limits.advance();
               sweep();

@@ -74,7 +74,7 @@ final class FullDisks {
   private void makeWay() {
     passStuck();
     Set<Long> before = inTheWay;
-    inTheWay = workspace.liveness().areDisksFull() ? findInTheWay() : Set.of();
+    inTheWay = workspace.fitness().areDisksFull() ? findInTheWay() : Set.of();
     for (long id : inTheWay) {
       if (before.contains(id) && workspace.ledger().find(id) != null) {
         executor.cancel(

@@ -76,7 +76,7 @@ final class HeirNamer {
     List<Long> unfit =
         Stream.concat(
                 ended.get().stream(),
-                workspace.liveness().leasesStandingAside().stream().map(Lease::id))
+                workspace.fitness().leasesStandingAside().stream().map(Lease::id))
             .filter(heir -> state.regions().countLeftTo(heir) > 0)
             .sorted()
             .distinct()
@@ -104,7 +104,7 @@ final class HeirNamer {
 
   private boolean stays(long heir) {
     return !hasEnded(heir)
-        && !workspace.liveness().shouldStandAside(state.leases().get(heir).node().name());
+        && !workspace.fitness().shouldStandAside(state.leases().get(heir).node().name());
   }
 
   /**
@@ -190,6 +190,6 @@ final class HeirNamer {
         && region.tenure().goal() == RegionSpec.Goal.SERVE
         && region.tenure().isConfirmed()
         && owner != null
-        && workspace.liveness().canServe(owner);
+        && workspace.fitness().canServe(owner);
   }
 }

@@ -8,12 +8,12 @@ import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Duties;
 import io.tallow.coordinator.disks.SegmentDisks;
-import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.health.Predecessor;
 import io.tallow.coordinator.health.Succession;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
+import io.tallow.coordinator.time.HostClocks;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.AdminRequest;
@@ -109,13 +109,9 @@ public final class Leader {
     placement = new PlacementKeeper(workspace, consensus);
     cures =
         new RebalanceBudget(
-            term,
-            workspace.state(),
-            workspace.liveness(),
-            workspace.ledger(),
-            workspace.executor());
+            term, workspace.state(), workspace.fitness(), workspace.ledger(), workspace.executor());
     balancer =
-        new Balancer(term, workspace.chores(), workspace.state(), workspace.liveness(), cures);
+        new Balancer(term, workspace.chores(), workspace.state(), workspace.fitness(), cures);
     workspace.context().takeSizesFrom(balancer.sizes());
     admin = new AdminRequests(workspace, reporter, balancer, membership, locks, tickets);
   }

@@ -57,8 +57,16 @@ final class Membership implements Prober.Listener {
     Term term = workspace.term();
     CoordinatorConfig config = workspace.config();
     Liveness liveness = workspace.liveness();
-    prober = new Prober(term, config, workspace.committed().cluster(), liveness, this);
-    watchdog = new Watchdog(term, state, liveness, config, this::revoke);
+    prober =
+        new Prober(
+            term,
+            config,
+            workspace.committed().cluster(),
+            liveness,
+            workspace.fitness(),
+            workspace.clock(),
+            this);
+    watchdog = new Watchdog(term, state, liveness, workspace.fitness(), config, this::revoke);
   }
 
   void start(@Nullable Predecessor predecessor) {

@@ -2,6 +2,7 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
@@ -413,7 +414,8 @@ final class Reconciler {
   /** A node that is not heard is the watchdog's business, and one that is behind gets time. */
   private boolean isHeard(Lease lease) {
     Liveness liveness = workspace.liveness();
+    Fitness fitness = workspace.fitness();
     String node = lease.node().name();
-    return liveness.isUp(node) && !liveness.isBehind(node) && liveness.canSeal(lease);
+    return liveness.isUp(node) && !fitness.isBehind(node) && liveness.canSeal(lease);
   }
 }

@@ -32,8 +32,7 @@ final class RefutedLimits {
     lookedAt = workspace.term().nanoTime();
     Context context = workspace.context();
     long now = context.timeOfRegions();
-    // An earlier release has not kept the rows, and as leader would lift the limit altogether.
-    if (now == Probe.UNKNOWN_TIME || context.liveness().hasEarlierRelease()) {
+    if (now == Probe.UNKNOWN_TIME) {
       return;
     }
     for (Database database : context.catalog().databases()) {

@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Gives materialized views back the periods that a longer TTL could not, because a node still ran
- * 0.5.0. A leader looks for them once, when it has heard no such node for a while.
+ * 0.5.0. A leader looks for them once, soon after it knows the time.
  */
 final class RegainedPeriods {
   /** Long enough for every node that runs to answer a new leader. */
@@ -32,7 +32,7 @@ final class RegainedPeriods {
   void advance() {
     Context context = workspace.context();
     long now = workspace.term().nanoTime();
-    if (context.expiryTime() == Probe.UNKNOWN_TIME || context.liveness().hasEarlierRelease()) {
+    if (context.expiryTime() == Probe.UNKNOWN_TIME) {
       waitingSince = now;
       hasLooked = false;
     } else if (!hasLooked && now - waitingSince > WAIT.toNanos()) {

@@ -7,6 +7,7 @@ import io.tallow.coordinator.disks.CatchingUp;
 import io.tallow.coordinator.disks.LoneSegments;
 import io.tallow.coordinator.disks.SecondFailureRisks;
 import io.tallow.coordinator.health.Finding;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.HealthState;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.ArbiterSite;
@@ -47,12 +48,14 @@ final class Reporter {
   private final Consensus consensus;
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
 
   Reporter(Workspace workspace, Consensus consensus) {
     this.workspace = workspace;
     this.consensus = consensus;
     state = workspace.state();
     liveness = workspace.liveness();
+    fitness = workspace.fitness();
   }
 
   Reports.Nodes nodes() {
@@ -254,7 +257,7 @@ final class Reporter {
             && switch (node.role()) {
               case COORDINATOR -> isCaughtUpVoter(node);
               case ARBITER -> isCaughtUpVoter(node) || arbiterStandsBy();
-              case STORAGE -> lease != null && liveness.canServe(lease);
+              case STORAGE -> lease != null && fitness.canServe(lease);
               case DISK ->
                   CatchingUp.isDone(workspace.context(), node.name(), reply.disk()) && !soleHolder;
               case GATEWAY -> true;

@@ -118,17 +118,17 @@ final class RowsForBackups {
         deletable = Math.min(deletable, hold.sinceNanos());
       }
     }
-    workspace.liveness().allowDeletionBy(deletable, listed);
+    workspace.clock().allowDeletionBy(deletable, listed);
   }
 
   private boolean mustGiveWay(Procedure<Task> backup, Probe.Hold hold, long stalledNanos) {
     if (backup.suspended() || stalledNanos > PATIENCE_ON_FULL_DISKS.toNanos()) {
-      return workspace.liveness().areDisksFull()
+      return workspace.fitness().areDisksFull()
           && covers(hold, (table, _) -> table.ttlNanos() != 0 || owes(table, hold));
     }
     return stalledNanos > PATIENCE_IN_DEADLOCK.toNanos()
-        && workspace.liveness().areDisksFull()
-        && workspace.liveness().disksFullOrNot().stream().anyMatch(this::refusesObjects)
+        && workspace.fitness().areDisksFull()
+        && workspace.fitness().disksFullOrNot().stream().anyMatch(this::refusesObjects)
         && covers(hold, (table, window) -> waitsForBackup(table, window, hold));
   }
 

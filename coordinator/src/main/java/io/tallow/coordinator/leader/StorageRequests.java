@@ -2,7 +2,6 @@ package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.disks.Withdrawals;
-import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.procedures.CorrectRows;
 import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
@@ -99,7 +98,6 @@ final class StorageRequests {
     // Neither a manifest nor a placement ever comes back.
     boolean neverAccepted = follows && contents.placementVersion() > request.placementVersion();
     if (valid && !repeated) {
-      Backup.spoiledByRewriteOf(workspace.context(), region).forEach(this::cancelBackup);
       fatal.committed(new FatalRewrites.Work(region.id(), request.flushedBefore() != null));
       change(
           new Change.ManifestCommitted(region.id(), request.manifest(), request.flushedBefore()),
@@ -109,15 +107,6 @@ final class StorageRequests {
     return answer(
         new CoordinatorRequest.Committed(valid || repeated, placement, neverAccepted),
         request.unhurried());
-  }
-
-  private void cancelBackup(long id) {
-    workspace
-        .executor()
-        .cancel(
-            id,
-            "a TTL was shortened during this backup, and a storage node of an earlier release may"
-                + " have deleted rows that it needs; run it again");
   }
 
   private void change(Change change, boolean unhurried) {
@@ -162,7 +151,7 @@ final class StorageRequests {
 
   CompletableFuture<Done> noteMissedCopies(CoordinatorRequest.NoteMissedCopies request) {
     if (request.holdUp()) {
-      request.disks().forEach(workspace.liveness()::heldUpAnObject);
+      request.disks().forEach(workspace.fitness()::heldUpAnObject);
     }
     workspace.change(new Change.CopiesMissed(request.disks()));
     return workspace.answer(() -> Done.DONE);

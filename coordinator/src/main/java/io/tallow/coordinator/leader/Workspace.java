@@ -4,7 +4,7 @@ import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.consensus.LoopShare;
 import io.tallow.coordinator.consensus.Term;
-import io.tallow.coordinator.health.HostClocks;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.procedures.Context;
 import io.tallow.coordinator.procedures.SchemaChanges;
@@ -15,6 +15,8 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
 import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.coordinator.time.ClusterClock;
+import io.tallow.coordinator.time.HostClocks;
 import io.tallow.model.TableSchema;
 import io.tallow.procedure.Event;
 import io.tallow.procedure.Executor;
@@ -50,6 +52,8 @@ public final class Workspace implements Host<Task, Change> {
   private final ClusterState state;
   private final Ledger<Task> ledger;
   private final Liveness liveness;
+  private final Fitness fitness;
+  private final ClusterClock clock;
   private final Context context;
   private final Executor<Task, Change> executor;
   private final EntryWriter writer;
@@ -77,8 +81,10 @@ public final class Workspace implements Host<Task, Change> {
     this.committed = committed;
     state = copy.cluster();
     ledger = copy.ledger();
-    liveness = new Liveness(term, state, config, clocks);
-    context = new Context(state, ledger, liveness, config, term.environment());
+    liveness = new Liveness(term.environment().loop(), state, config);
+    fitness = new Fitness(liveness, state, config);
+    clock = new ClusterClock(clocks, state, config.self().host());
+    context = new Context(state, ledger, liveness, fitness, clock, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =
         new EntryWriter(
@@ -119,6 +125,14 @@ public final class Workspace implements Host<Task, Change> {
 
   public Liveness liveness() {
     return liveness;
+  }
+
+  public Fitness fitness() {
+    return fitness;
+  }
+
+  public ClusterClock clock() {
+    return clock;
   }
 
   public Context context() {
@@ -172,8 +186,8 @@ public final class Workspace implements Host<Task, Change> {
   }
 
   void mayBeUsable(String node) {
-    executor.signal(Liveness.CAPACITY);
-    executor.signal(new Liveness.Usable(node));
+    executor.signal(Fitness.CAPACITY);
+    executor.signal(new Fitness.Usable(node));
   }
 
   Priorities priorities() {
@@ -311,7 +325,7 @@ public final class Workspace implements Host<Task, Change> {
   @Override
   public boolean entryIsOverfull() {
     // After a blackout no verdict is due, and small entries would only take longer.
-    return writer.isOverfull() && (!liveness.isAfterBlackout() || writer.isHuge());
+    return writer.isOverfull() && (!fitness.isAfterBlackout() || writer.isHuge());
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.tallow.coordinator.placement;
 
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -21,11 +21,11 @@ public final class Heirs {
   private static final int WARM_FOR_EACH_COLD = 4;
 
   private final ClusterState state;
-  private final Liveness liveness;
+  private final Fitness fitness;
 
-  public Heirs(ClusterState state, Liveness liveness) {
+  public Heirs(ClusterState state, Fitness fitness) {
     this.state = state;
-    this.liveness = liveness;
+    this.fitness = fitness;
   }
 
   /** Gives a lease for each region's id, or null if no wanted lease can serve. */
@@ -62,7 +62,7 @@ public final class Heirs {
    * So an heir that is past the average stops at twice the regions of the emptiest node.
    */
   private int mostRegionsOfAnHeir(Predicate<Lease> wanted) {
-    if (liveness.areCoresTight()) {
+    if (fitness.areCoresTight()) {
       int average = state.regions().countOwned() / Math.max(1, state.regions().countOwners());
       for (var ids = state.regions().ownersEmptiestFirst(); ids.hasNext(); ) {
         Lease emptiest = state.leases().findLive(ids.next());
@@ -90,10 +90,10 @@ public final class Heirs {
     boolean goesHome =
         home != null
             && wanted.test(home)
-            && liveness.canServe(home)
+            && fitness.canServe(home)
             && !state.isDraining(home)
-            && !liveness.shouldStandAside(home.node().name())
-            && (heir == null || !liveness.isAtEase(heir) || liveness.isAtEase(home));
+            && !fitness.shouldStandAside(home.node().name())
+            && (heir == null || !fitness.isAtEase(heir) || fitness.isAtEase(home));
     return goesHome ? home : heir;
   }
 
@@ -108,8 +108,8 @@ public final class Heirs {
 
   /** Whether a lease should be given regions now. */
   public boolean canInherit(Lease lease) {
-    return liveness.canServe(lease)
-        && liveness.isTrusted(lease.node().name())
+    return fitness.canServe(lease)
+        && fitness.isTrusted(lease.node().name())
         && !state.isDraining(lease);
   }
 
@@ -118,16 +118,16 @@ public final class Heirs {
    * the balancer, unless the others would then carry much more than their share.
    */
   private @Nullable OwnerChooser chooser(int count, Predicate<Lease> wanted) {
-    Predicate<Lease> trusted = wanted.and(lease -> liveness.isTrusted(lease.node().name()));
+    Predicate<Lease> trusted = wanted.and(lease -> fitness.isTrusted(lease.node().name()));
     Predicate<Lease> warm = trusted.and(lease -> state.regions().countOwnedBy(lease.id()) > 0);
-    Predicate<Lease> able = trusted.and(liveness::canServe);
+    Predicate<Lease> able = trusted.and(fitness::canServe);
     long needed =
         WARM_FOR_EACH_COLD
             * state.regions().ownersOfNothing().map(state.leases()::get).filter(able).count();
     OwnerChooser chooser =
         state.leases().all().stream().filter(able.and(warm)).limit(needed).count() == needed
-            ? OwnerChooser.among(state, liveness, warm, count)
+            ? OwnerChooser.among(state, fitness, warm, count)
             : null;
-    return chooser != null ? chooser : OwnerChooser.among(state, liveness, wanted, count);
+    return chooser != null ? chooser : OwnerChooser.among(state, fitness, wanted, count);
   }
 }

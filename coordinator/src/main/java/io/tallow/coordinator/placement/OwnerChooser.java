@@ -1,6 +1,6 @@
 package io.tallow.coordinator.placement;
 
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
@@ -85,16 +85,16 @@ public final class OwnerChooser {
    * null if those have too little room. Nodes that are draining, or in doubt, are a last resort.
    */
   public static @Nullable OwnerChooser among(
-      ClusterState state, Liveness liveness, Predicate<Lease> wanted, int count) {
-    Predicate<Lease> able = wanted.and(liveness::canServe).and(lease -> state.roomOf(lease) > 0);
+      ClusterState state, Fitness fitness, Predicate<Lease> wanted, int count) {
+    Predicate<Lease> able = wanted.and(fitness::canServe).and(lease -> state.roomOf(lease) > 0);
     Predicate<Lease> willing = able.and(lease -> !state.isDraining(lease));
-    Predicate<Lease> steady = willing.and(lease -> liveness.isTrusted(lease.node().name()));
+    Predicate<Lease> steady = willing.and(lease -> fitness.isTrusted(lease.node().name()));
     OwnerChooser chooser = firstWithRoom(state, List.of(steady, willing, able), count);
-    if (chooser != null || !liveness.areDisksFull()) {
+    if (chooser != null || !fitness.areDisksFull()) {
       return chooser;
     }
     // No node can write, and the drops that would end that need regions to have owners.
-    Predicate<Lease> open = wanted.and(liveness::canOpen).and(lease -> state.roomOf(lease) > 0);
+    Predicate<Lease> open = wanted.and(fitness::canOpen).and(lease -> state.roomOf(lease) > 0);
     return firstWithRoom(state, List.of(open), count);
   }
 

@@ -19,12 +19,10 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.Done;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
-import io.tallow.wire.Probe;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Reports;
 import io.tallow.wire.Token;
 import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -85,30 +83,6 @@ public sealed interface Backup extends Task {
     return step instanceof Writing writing
         ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
         : step;
-  }
-
-  /**
-   * Returns the ids of the backups that a rewrite of this region may have cost rows, because its
-   * owner runs a release that ignores {@link OwedRows}.
-   */
-  static List<Long> spoiledByRewriteOf(Context context, Region region) {
-    TableSchema table = context.catalog().table(region.tableId()).schema();
-    String owner = context.state().leases().get(region.lease()).node().name();
-    if (table.owed() == null || !context.liveness().runsEarlierRelease(owner)) {
-      return List.of();
-    }
-    long now =
-        context.expiryTime() == Probe.UNKNOWN_TIME ? context.wallNanos() : context.expiryTime();
-    Duration window = context.catalog().database(table.databaseId()).options().undropWindow();
-    List<OwedRows.Start> spoiled =
-        table.allOwed().stream()
-            .filter(owed -> owed.areCutShort(table, now, window))
-            .map(OwedRows::backup)
-            .toList();
-    return context.cuts().startsOfBackups(table.databaseId()).entrySet().stream()
-        .filter(backup -> spoiled.contains(backup.getValue()))
-        .map(Map.Entry::getKey)
-        .toList();
   }
 
   static CompletableFuture<Reports.Backups> list(Context context, String folder) {

@@ -37,7 +37,7 @@ record BlockHold(Context context, Job job) {
   /** Does all that can be done while the tables still serve, and then holds them. */
   Outcome<Task, Change> begin() {
     List<Region> written = regionsOf(tables().stream().filter(BlockHold::getsRows).toList());
-    if (!written.isEmpty() && context.liveness().areDisksFull()) {
+    if (!written.isEmpty() && context.fitness().areDisksFull()) {
       throw refusal("the disks are full");
     }
     for (Region region : regionsOf(tables())) {

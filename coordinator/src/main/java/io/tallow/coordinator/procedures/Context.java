@@ -2,6 +2,7 @@ package io.tallow.coordinator.procedures;
 
 import io.tallow.coordinator.CoordinatorConfig;
 import io.tallow.coordinator.health.AbsentHosts;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.FailureDomains;
@@ -16,6 +17,7 @@ import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
+import io.tallow.coordinator.time.ClusterClock;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class Context {
   private final ClusterState state;
   private final Liveness liveness;
+  private final Fitness fitness;
+  private final ClusterClock clock;
   private final CoordinatorConfig config;
   private final Environment environment;
   private final Heirs heirs;
@@ -59,14 +63,18 @@ public final class Context {
       ClusterState state,
       Ledger<Task> ledger,
       Liveness liveness,
+      Fitness fitness,
+      ClusterClock clock,
       CoordinatorConfig config,
       Environment environment) {
     this.cuts = new BackupCuts(this, ledger);
     this.state = state;
     this.liveness = liveness;
+    this.fitness = fitness;
+    this.clock = clock;
     this.config = config;
     this.environment = environment;
-    this.heirs = new Heirs(state, liveness);
+    this.heirs = new Heirs(state, fitness);
     this.domains = new FailureDomains(state, config.copies());
     this.strays = new Strays(domains);
     this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
@@ -113,6 +121,14 @@ public final class Context {
     return liveness;
   }
 
+  public Fitness fitness() {
+    return fitness;
+  }
+
+  public ClusterClock clock() {
+    return clock;
+  }
+
   public CoordinatorConfig config() {
     return config;
   }
@@ -128,7 +144,7 @@ public final class Context {
 
   /** The time by which rows may expire, or {@code Probe.UNKNOWN_TIME}. */
   public long expiryTime() {
-    return liveness.time().earliest();
+    return clock.time().earliest();
   }
 
   /**
@@ -157,7 +173,7 @@ public final class Context {
   }
 
   public @Nullable OwnerChooser owners(Predicate<Lease> wanted, int count) {
-    return OwnerChooser.among(state, liveness, wanted, count);
+    return OwnerChooser.among(state, fitness, wanted, count);
   }
 
   public FailureDomains domains() {
@@ -189,12 +205,11 @@ public final class Context {
     int cell = state.cellOf(segment.replicas().getFirst().name());
     List<Node> good =
         state.sites().inCell(cell, Role.DISK).stream()
-            .filter(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()))
+            .filter(disk -> fitness.isUsable(disk) && fitness.isTrusted(disk.name()))
             .toList();
     List<NodeIdentity> near = apartFrom(segment, good);
-    List<NodeIdentity> best = near.isEmpty() ? apartFrom(segment, liveness.bestDisks()) : near;
-    List<NodeIdentity> apart =
-        best.isEmpty() ? apartFrom(segment, liveness.disksFullOrNot()) : best;
+    List<NodeIdentity> best = near.isEmpty() ? apartFrom(segment, fitness.bestDisks()) : near;
+    List<NodeIdentity> apart = best.isEmpty() ? apartFrom(segment, fitness.disksFullOrNot()) : best;
     // Logs that are sealed together must not all be copied to one disk.
     return apart.isEmpty() ? apart : List.of(apart.get(random().nextInt(apart.size())));
   }
@@ -254,7 +269,7 @@ public final class Context {
 
   /** Runs the step again when a node becomes usable, and on a timer. */
   public Outcome<Task, Change> waitForNodes(String reason) {
-    return new Outcome.Wait<>(Liveness.CAPACITY, reason);
+    return new Outcome.Wait<>(Fitness.CAPACITY, reason);
   }
 
   public Outcome<Task, Change> waitForTime() {

@@ -109,7 +109,7 @@ record EmptyTable(
 
   private Outcome<Task, Change> whileHeld(
       Context context, Hold held, Supplier<Outcome<Task, Change>> then) {
-    boolean areFull = context.liveness().areDisksFull();
+    boolean areFull = context.fitness().areDisksFull();
     Duration limit = areFull ? LONGEST_HOLD_ON_FULL_DISKS : LONGEST_HOLD;
     if (Math.abs(context.wallNanos() - held.since()) > limit.toNanos()) {
       throw new TallowException(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param provenNanos the regions delete by no later time: see {@link ClockDoubts}
  * @param correctedNanos no row has gone, or missed a correction, by a later time
  * @param isClockSettled false while the clock may have leapt ahead, so that no row may go by it
- * @param canRegain false while a node of 0.5.0 runs, which never computes an expired bucket again
+ * @param canRegain whether there are views whose expired buckets may be computed again
  * @param backups those that are running, and cover the table
  */
 record Expiry(
@@ -41,17 +41,17 @@ record Expiry(
     var regions = context.regions().ofTable(table.id());
     return new Expiry(
         nowNanos,
-        Math.max(nowNanos, context.liveness().time().latest()),
+        Math.max(nowNanos, context.clock().time().latest()),
         context.clockDoubts().latest(regions, ClockDoubt::provenNanos),
         context.clockDoubts().latest(regions, ClockDoubt::correctedNanos),
         context.state().version() < TtlCut.SINCE ? Duration.ZERO : window,
         context.isClockSettledFor(table.id(), window),
-        !table.allRollups().isEmpty() && !context.liveness().hasEarlierRelease(),
+        !table.allRollups().isEmpty(),
         () -> List.copyOf(context.cuts().startsOfBackups(table.databaseId()).values()));
   }
 
   /** A backup has all of a table's rows from its recorded limit on, whatever the time is now. */
-  static Expiry ofBackup(Context context) {
+  static Expiry ofBackup() {
     return new Expiry(
         Probe.UNKNOWN_TIME,
         Probe.UNKNOWN_TIME,
@@ -59,7 +59,7 @@ record Expiry(
         Probe.UNKNOWN_TIME,
         Duration.ZERO,
         true,
-        !context.liveness().hasEarlierRelease(),
+        true,
         List::of);
   }
 

@@ -1,6 +1,6 @@
 package io.tallow.coordinator.procedures;
 
-import io.tallow.coordinator.health.Liveness;
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -45,7 +45,7 @@ public sealed interface Failover extends Task {
       }
       String fence = "fence on " + open.replicas().stream().map(NodeIdentity::name).toList();
       // Every node has a failover then, and their tries would swamp the disk nodes as they start.
-      if (context.liveness().isAfterBlackout() && !context.liveness().canSeal(lease)) {
+      if (context.fitness().isAfterBlackout() && !context.liveness().canSeal(lease)) {
         return new Outcome.Wait<>(leaseId, fence);
       }
       long retainedFrom = context.state().retainedFrom(lease);
@@ -81,13 +81,13 @@ public sealed interface Failover extends Task {
                 promised.getFirst().id(), "release of region " + promised.getFirst().id());
       }
       String node = state.leases().get(leaseId).node().name();
-      boolean anywhere = !context.liveness().isAfterBlackout();
+      boolean anywhere = !context.fitness().isAfterBlackout();
       Map<Long, Long> owners =
           anywhere ? heirsOf(context, regions) : atHome(context, node, regions);
       if (owners.isEmpty()) {
         return anywhere
             ? context.waitForNodes("a storage node with room")
-            : new Outcome.Wait<>(new Liveness.Usable(node), node + " to start again");
+            : new Outcome.Wait<>(new Fitness.Usable(node), node + " to start again");
       }
       List<Change> changes = new ArrayList<>();
       owners.forEach((region, owner) -> changes.add(new Change.RegionAssigned(region, owner)));
@@ -111,10 +111,10 @@ public sealed interface Failover extends Task {
     private static Map<Long, Long> atHome(Context context, String name, List<Region> regions) {
       Node node = context.state().findNode(name);
       Lease home = node == null ? null : context.state().leases().findLive(node.lease());
-      Liveness liveness = context.liveness();
+      Fitness fitness = context.fitness();
       Map<Long, Long> owners = new LinkedHashMap<>();
       if (home != null
-          && (liveness.canServe(home) || (liveness.canOpen(home) && liveness.areDisksFull()))) {
+          && (fitness.canServe(home) || (fitness.canOpen(home) && fitness.areDisksFull()))) {
         regions.stream()
             .limit(context.state().roomOf(home))
             .forEach(region -> owners.put(region.id(), home.id()));

@@ -42,7 +42,7 @@ public sealed interface MoveRegion extends Task {
       Node node = context.state().findNode(target);
       Lease lease = node == null ? null : context.state().leases().findLive(node.lease());
       return lease != null
-              && context.liveness().canServe(lease)
+              && context.fitness().canServe(lease)
               && !context.state().isDraining(lease)
               && context.state().roomOf(lease) > 0
           ? lease.id()
@@ -90,7 +90,7 @@ public sealed interface MoveRegion extends Task {
   /** Where a region goes if no target is named: to a lease that is at ease, if there is one. */
   static @Nullable Long nextOwner(Context context, Region region) {
     Predicate<Lease> other = lease -> lease.id() != region.lease();
-    for (Predicate<Lease> wanted : List.of(other.and(context.liveness()::isAtEase), other)) {
+    for (Predicate<Lease> wanted : List.of(other.and(context.fitness()::isAtEase), other)) {
       Map<Long, Long> next = context.heirs().choose(List.of(region), wanted);
       if (next != null) {
         return next.get(region.id());

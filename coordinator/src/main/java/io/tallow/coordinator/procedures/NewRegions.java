@@ -1,5 +1,6 @@
 package io.tallow.coordinator.procedures;
 
+import io.tallow.coordinator.health.Fitness;
 import io.tallow.coordinator.health.Liveness;
 import io.tallow.coordinator.placement.DiskChooser;
 import io.tallow.coordinator.placement.OwnerChooser;
@@ -83,9 +84,10 @@ final class NewRegions {
       Function<List<Change>, Outcome<Task, Change>> then) {
     ClusterState state = context.state();
     Liveness liveness = context.liveness();
+    Fitness fitness = context.fitness();
     DiskChooser trusted =
-        context.disks(disk -> liveness.isUsable(disk) && liveness.isTrusted(disk.name()));
-    DiskChooser usable = context.disks(liveness::isUsable);
+        context.disks(disk -> fitness.isUsable(disk) && fitness.isTrusted(disk.name()));
+    DiskChooser usable = context.disks(fitness::isUsable);
     DiskChooser fullOrNot = context.disks(disk -> !disk.draining() && liveness.isUp(disk.name()));
     List<Change> changes = new ArrayList<>();
     for (KeyRange range : ranges) {

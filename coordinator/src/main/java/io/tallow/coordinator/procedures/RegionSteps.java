@@ -104,7 +104,7 @@ final class RegionSteps {
 
   /** The region's lease if it can serve, or else any that can, or else null. */
   static @Nullable Long ownerOrAnother(Context context, Region region) {
-    if (context.liveness().canServe(context.state().leases().get(region.lease()))) {
+    if (context.fitness().canServe(context.state().leases().get(region.lease()))) {
       return region.lease();
     }
     OwnerChooser owners = context.owners(1);

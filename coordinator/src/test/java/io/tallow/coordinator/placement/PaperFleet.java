@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.CoordinatorConfig;
-import io.tallow.coordinator.health.HostClocks;
 import io.tallow.coordinator.health.LastHandOver;
 import io.tallow.coordinator.leader.FaultySteps;
 import io.tallow.coordinator.leader.Leader;
@@ -13,6 +12,7 @@ import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
+import io.tallow.coordinator.time.HostClocks;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;

@@ -1,8 +1,8 @@
-package io.tallow.coordinator.health;
+package io.tallow.coordinator.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallow.coordinator.health.HostClocks.Range;
+import io.tallow.coordinator.time.HostClocks.Range;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;

@@ -1,4 +1,4 @@
-package io.tallow.coordinator.health;
+package io.tallow.coordinator.time;
 
 import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.Loop;

@@ -1,0 +1,110 @@
+package io.tallow.coordinator.health;
+
+import io.tallow.coordinator.state.ClusterState;
+import io.tallow.coordinator.state.Lease;
+import io.tallow.wire.Role;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the return of the storage nodes after all of them were down. */
+final class Blackout {
+  /** After a blackout, nodes are waited for until none has returned for so long. */
+  private static final long BLACKOUT_QUIET = 10 * Health.SECOND;
+
+  /**
+   * The same, when only a few are missing and nothing on their hosts has started. A wrong guess
+   * costs only a failover.
+   */
+  private static final long ABSENT_HOST_QUIET = Health.SECOND;
+
+  private final Liveness liveness;
+  private final Health health;
+  private final ClusterState state;
+
+  /** The storage nodes that have started since all were down. Null if there was no such time. */
+  private @Nullable Set<String> returned = new HashSet<>();
+
+  private long returnedAt;
+
+  /** An answer from a lease below this shows that there was no blackout. */
+  private long survivorsBelow;
+
+  Blackout(Liveness liveness, ClusterState state) {
+    this.liveness = liveness;
+    this.state = state;
+    health = liveness.health;
+    survivorsBelow = mostHostsAwaitTheirFailovers() ? 0 : state.nextId();
+  }
+
+  boolean isEnding() {
+    return returned != null;
+  }
+
+  void leaseGranted(String node) {
+    if (returned != null && returned.add(node)) {
+      returnedAt = health.now;
+    }
+  }
+
+  void leaseAnswered(long lease) {
+    if (lease < survivorsBelow) {
+      returned = null;
+    }
+  }
+
+  void follow(Predicate<Lease> canServe) {
+    if (state.leases().all().stream()
+        .noneMatch(lease -> lease.isLive() && liveness.isUp(lease.node().name()))) {
+      // Nodes that have returned may all be late at once, which makes none of them a survivor.
+      survivorsBelow = returned == null ? state.nextId() : survivorsBelow;
+      returned = new HashSet<>();
+      returnedAt = health.now;
+    } else if (health.now - returnedAt > blackoutQuiet(returned)
+        || returnedAreAllServing(canServe)) {
+      returned = null;
+    }
+  }
+
+  private long blackoutQuiet(@Nullable Set<String> started) {
+    if (started == null) {
+      return 0;
+    }
+    List<NodeWatch> missing =
+        health.nodes().stream()
+            .filter(node ->
+                node.identity.role() == Role.STORAGE && !started.contains(node.identity.name()))
+            .toList();
+    boolean stayDown =
+        3 * missing.size() <= started.size()
+            && missing.stream()
+                .allMatch(node -> health.hostOf(node).nodes.stream().noneMatch(health::isUp));
+    return stayDown ? ABSENT_HOST_QUIET : BLACKOUT_QUIET;
+  }
+
+  private boolean returnedAreAllServing(Predicate<Lease> canServe) {
+    return returned != null
+        && state.leases().all().stream()
+            .allMatch(lease ->
+                lease.isLive()
+                    ? lease.id() >= survivorsBelow && canServe.test(lease)
+                    : state.regions().countOwnedBy(lease.id()) == 0);
+  }
+
+  /** Then the last leader was waiting for them, and leases that it granted prove nothing. */
+  private boolean mostHostsAwaitTheirFailovers() {
+    Collection<Lease> leases = state.leases().all();
+    Stream<Lease> waiting =
+        leases.stream()
+            .filter(lease -> !lease.isLive() && state.regions().countOwnedBy(lease.id()) > 0);
+    return 2 * countHosts(waiting) > Math.max(2, countHosts(leases.stream()));
+  }
+
+  private static long countHosts(Stream<Lease> leases) {
+    return leases.map(lease -> lease.node().host()).distinct().count();
+  }
+}

@@ -1,5 +1,6 @@
 package io.tallow.engine;
 
+import io.tallow.engine.scan.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -478,14 +479,13 @@ final class RollupKeeper {
       return StaleBuckets.mostRows(stored.query().aggregates().size(), work.allotment);
     }
 
-    private CompletableFuture<List<StoredObject>> store(StaleBuckets piece, BucketWork work) {
-      if (!piece.fitsIn(mostRows(work))) {
-        List<StaleBuckets> halves = piece.halves();
-        return store(halves.getFirst(), work)
-            .thenCompose(first ->
-                store(halves.getLast(), work)
-                    .thenApply(second -> Stream.concat(first.stream(), second.stream()).toList()));
-      }
+    private CompletableFuture<List<StoredObject>> store(StaleBuckets due, BucketWork work) {
+      return due.cutByKey(mostRows(work), workers)
+          .thenCompose(pieces -> Futures.inLanes(pieces, 1, (_, piece) -> storePiece(piece, work)))
+          .thenApply(objects -> objects.stream().flatMap(List::stream).toList());
+    }
+
+    private CompletableFuture<List<StoredObject>> storePiece(StaleBuckets piece, BucketWork work) {
       ScanPlan allSeries =
           ScanPlan.of(
                   schema,

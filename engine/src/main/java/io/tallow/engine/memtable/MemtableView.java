@@ -1,5 +1,7 @@
 package io.tallow.engine.memtable;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
@@ -22,6 +24,7 @@ public final class MemtableView {
   public static final int ORDINARY_ROW_BYTES = 2048;
 
   private static final int SAMPLES_PER_RANGE = 4;
+  private static final int SERIES_PER_STRIPE = 128;
 
   final ByteInterner.Strings tagSets;
   final ByteInterner.Strings shapes;
@@ -94,6 +97,24 @@ public final class MemtableView {
     }
     ranges.add(new KeyRange(first, range.last()));
     return ranges;
+  }
+
+  /** Groups the series of a range as an object would. Each is taken to have average rows. */
+  public Stream<Extent> stripesIn(KeyRange range) {
+    SeriesOrder order = series.order();
+    int end = order.firstAfter(range.last());
+    return IntStream.iterate(
+            order.firstAtOrAfter(range.first()), at -> at < end, at -> at + SERIES_PER_STRIPE)
+        .mapToObj(at -> {
+          int count = Math.min(SERIES_PER_STRIPE, end - at);
+          return new Extent(
+              order.keys()[at],
+              order.keys()[at + count - 1],
+              extent.minTime(),
+              extent.maxTime(),
+              count,
+              Math.ceilDiv(count * extent.rowCount(), extent.seriesCount()));
+        });
   }
 
   /** Takes what to charge before the cursor makes room for the rows of a long series. */

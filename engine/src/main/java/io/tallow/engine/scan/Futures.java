@@ -27,7 +27,7 @@ public final class Futures {
    * Works on some items in at most so many lanes, each of which takes consecutive items one at a
    * time. The work is given its lane's number. The results are in the order of the items.
    */
-  static <T, R> CompletableFuture<List<R>> inLanes(
+  public static <T, R> CompletableFuture<List<R>> inLanes(
       List<T> items, int mostLanes, BiFunction<Integer, T, CompletableFuture<R>> work) {
     int lanes = Math.min(mostLanes, items.size());
     List<CompletableFuture<R>> results = new ArrayList<>(items.size());

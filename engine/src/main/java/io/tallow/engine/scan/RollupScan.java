@@ -38,16 +38,18 @@ final class RollupScan {
   private final long mostRows;
   private final Deque<Stretch> left = new ArrayDeque<>();
 
-  /** A part of the plan's keys and times, with its stale buckets. */
-  private record Stretch(StaleBuckets stale, long minTime, long maxTime) {
+  /**
+   * A part of the plan's keys and times, with its stale buckets.
+   *
+   * @param isCut whether it is small enough to be read
+   */
+  private record Stretch(StaleBuckets stale, long minTime, long maxTime, boolean isCut) {
     List<Stretch> halves() {
       List<StaleBuckets> two = stale.halves();
       long cut = two.getFirst().times().last();
-      return stale.isOneBucket()
-          ? two.stream().map(half -> new Stretch(half, minTime, maxTime)).toList()
-          : List.of(
-              new Stretch(two.getFirst(), minTime, cut),
-              new Stretch(two.getLast(), cut + 1, maxTime));
+      return List.of(
+          new Stretch(two.getFirst(), minTime, cut, false),
+          new Stretch(two.getLast(), cut + 1, maxTime, false));
     }
   }
 
@@ -75,7 +77,7 @@ final class RollupScan {
           if (all.stream().mapToDouble(StaleBuckets::size).sum() <= (double) mostRows) {
             return read(all, scans.apply(plan));
           }
-          all.forEach(stale -> left.add(new Stretch(stale, plan.minTime(), plan.maxTime())));
+          all.forEach(stale -> left.add(new Stretch(stale, plan.minTime(), plan.maxTime(), false)));
           return readInTurn(ScanResults.ofNoRows(plan), allotment.memory().held());
         });
   }
@@ -114,14 +116,12 @@ final class RollupScan {
   }
 
   private CompletableFuture<ScanResult> readInTurn(ScanResult earlier, long heldBefore) {
-    while (!left.getFirst().stale.fitsIn(mostRows)) {
-      left.pop().halves().reversed().forEach(left::push);
-    }
-    Stretch next = left.pop();
     Reservation memory = allotment.memory();
-    return read(
-            List.of(next.stale),
-            scans.apply(plan.within(next.minTime, next.maxTime)).overPartsOfSeries())
+    return takeNext()
+        .thenCompose(next ->
+            read(
+                List.of(next.stale),
+                scans.apply(plan.within(next.minTime, next.maxTime)).overPartsOfSeries()))
         .thenComposeAsync(
             found -> {
               ScanResult all =
@@ -134,6 +134,24 @@ final class RollupScan {
               return left.isEmpty() ? completedFuture(all) : readInTurn(all, heldBefore);
             },
             allotment.turns());
+  }
+
+  /** Cuts by time while it can, and then by key. */
+  private CompletableFuture<Stretch> takeNext() {
+    while (!left.getFirst().stale.isOneBucket() && !left.getFirst().stale.fitsIn(mostRows)) {
+      left.pop().halves().reversed().forEach(left::push);
+    }
+    Stretch next = left.pop();
+    return next.isCut
+        ? completedFuture(next)
+        : next.stale
+            .cutByKey(mostRows, allotment.turns())
+            .thenApply(pieces -> {
+              for (StaleBuckets piece : pieces.reversed()) {
+                left.push(new Stretch(piece, next.minTime, next.maxTime, true));
+              }
+              return left.pop();
+            });
   }
 
   private ScanResult leavingTheRest(ScanResult.Page page) {

@@ -1,5 +1,8 @@
 package io.tallow.engine.scan;
 
+import io.tallow.engine.object.StoredObject;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.correction.NewRows;
@@ -111,34 +114,35 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
             / (values + 2));
   }
 
-  /** Estimates how many rows these buckets have, or more if each takes long to compute. */
+  /**
+   * Estimates how many rows these buckets have, or more if each takes long to compute. A source
+   * counts whole however few of its keys are wanted, since one farm may have all of its series.
+   */
   double size() {
-    List<Extent> sources = new ArrayList<>();
-    view.manifest().objects().forEach(object -> sources.add(object.extent()));
-    view.memtables().forEach(memtable -> sources.add(memtable.extent()));
-    RollupQuery query = rollup.query();
-    double size = 0;
-    for (Extent source : sources) {
-      if (keys.overlaps(source.keys())
-          && source.minTime() <= times.last()
-          && source.maxTime() >= times.first()) {
-        long first = query.bucketStart(source.minTime());
-        long last = query.bucketEnd(source.maxTime());
-        double nanos =
-            times.within(first, last).ranges().stream()
-                .mapToDouble(each -> nanosIn(each.first(), each.last()))
-                .sum();
-        double rows =
-            Math.min(
-                (double) source.rowCount(), source.seriesCount() * nanos / query.bucket().width());
-        double read = source.rowCount() * nanos / nanosIn(first, last);
-        // One farm may have all of a source's series, so keys count only once time cannot be cut.
-        size +=
-            Math.max(rows, read / ROWS_PER_BUCKET)
-                * (isOneBucket() ? keys.shareOf(source.keys()) : 1);
-      }
+    return Stream.concat(
+            view.manifest().objects().stream().map(StoredObject::extent),
+            view.memtables().stream().map(MemtableView::extent))
+        .mapToDouble(this::sizeIn)
+        .sum();
+  }
+
+  private double sizeIn(Extent source) {
+    if (!keys.overlaps(source.keys())
+        || source.minTime() > times.last()
+        || source.maxTime() < times.first()) {
+      return 0;
     }
-    return size;
+    RollupQuery query = rollup.query();
+    long first = query.bucketStart(source.minTime());
+    long last = query.bucketEnd(source.maxTime());
+    double nanos =
+        times.within(first, last).ranges().stream()
+            .mapToDouble(each -> nanosIn(each.first(), each.last()))
+            .sum();
+    double rows =
+        Math.min((double) source.rowCount(), source.seriesCount() * nanos / query.bucket().width());
+    double read = source.rowCount() * nanos / nanosIn(first, last);
+    return Math.max(rows, read / ROWS_PER_BUCKET);
   }
 
   private static double nanosIn(long first, long last) {
@@ -150,16 +154,22 @@ public record StaleBuckets(RegionView view, StoredRollup rollup, KeyRange keys, 
   }
 
   public boolean fitsIn(long mostRows) {
-    return size() <= (double) mostRows || (isOneBucket() && keys.first() == keys.last());
+    return size() <= (double) mostRows;
   }
 
-  /** Cuts it by time, or by key if it has only one bucket. */
-  public List<StaleBuckets> halves() {
-    if (isOneBucket()) {
-      return List.of(
-          new StaleBuckets(view, rollup, new KeyRange(keys.first(), keys.middle() - 1), times),
-          new StaleBuckets(view, rollup, new KeyRange(keys.middle(), keys.last()), times));
+  /** Cuts it by key into pieces that fit, unless they have only one key. */
+  public CompletableFuture<List<StaleBuckets>> cutByKey(long mostRows, Executor turns) {
+    if (fitsIn(mostRows) || keys.first() == keys.last()) {
+      return completedFuture(List.of(this));
     }
+    var rows = new Selection(keys, times.first(), times.last(), new int[0], TagMatcher.ANY);
+    return KeyCuts.of(view, rows, this::sizeIn, mostRows, turns)
+        .thenApply(ranges ->
+            ranges.stream().map(range -> new StaleBuckets(view, rollup, range, times)).toList());
+  }
+
+  /** Cuts it by time. It must have several buckets. */
+  public List<StaleBuckets> halves() {
     long lastStart = rollup.query().bucketStart(times.last());
     long cut = rollup.query().bucketEnd(times.first() + ((lastStart - 1 - times.first()) >>> 1));
     return List.of(

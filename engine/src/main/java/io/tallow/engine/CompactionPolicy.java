@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,16 +71,16 @@ record CompactionPolicy(
       // Any rewrite drops the objects that have expired whole.
       return planOf(RewritePlan.Kind.COMPACTION, 0, 0);
     }
-    for (int end = runs.size(); end > heldRuns; end--) {
-      int start = startOfMerge(runs, end);
-      if (start < end) {
-        return planOf(RewritePlan.Kind.COMPACTION, start, end);
-      }
-    }
-    for (int run = runs.size() - 1; run >= heldRuns; run--) {
-      if (runs.get(run).objects().stream().anyMatch(this::isDueForMasks)) {
-        return withoutMasked(run);
-      }
+    RewritePlan merge = newestMerge(runs);
+    // Each small correction adds a mask and a run, so that some merge is always due. Whichever of
+    // the two has reached its limit goes first.
+    boolean areRunsCrowded = merge != null && merge.end() - merge.start() >= CROWDED_RUNS;
+    RewritePlan unmasking =
+        areRunsCrowded
+            ? null
+            : withoutMasked(merge == null ? this::isDueForMasks : this::hasTooManyMasks);
+    if (unmasking != null || merge != null) {
+      return unmasking != null ? unmasking : merge;
     }
     int digested = manifest.digestedRuns();
     return isDigestDue(runs.subList(digested, runs.size()))
@@ -90,18 +91,39 @@ record CompactionPolicy(
         : null;
   }
 
+  private @Nullable RewritePlan newestMerge(List<Run> runs) {
+    for (int end = runs.size(); end > heldRuns; end--) {
+      int start = startOfMerge(runs, end);
+      if (start < end) {
+        return planOf(RewritePlan.Kind.COMPACTION, start, end);
+      }
+    }
+    return null;
+  }
+
+  private boolean hasTooManyMasks(StoredObject object) {
+    return manifest.corrections().of(object).size() >= (masksMustGo ? 1 : MOST_MASKS_ON_OBJECT);
+  }
+
   private boolean isDueForMasks(StoredObject object) {
     List<Corrections.Applied> masks = manifest.corrections().of(object);
-    return masks.size() >= (masksMustGo ? 1 : MOST_MASKS_ON_OBJECT)
+    return hasTooManyMasks(object)
         || (!masks.isEmpty() && Math.abs(nowNanos - masks.getLast().atNanos()) >= MASK_REST_NANOS);
   }
 
   /** Rewrites some masked objects of one run, which frees the bytes of what the masks hide. */
-  private RewritePlan withoutMasked(int run) {
+  private @Nullable RewritePlan withoutMasked(Predicate<StoredObject> isDue) {
+    int run = manifest.runs().size() - 1;
+    while (run >= heldRuns && manifest.runs().get(run).objects().stream().noneMatch(isDue)) {
+      run--;
+    }
+    if (run < heldRuns) {
+      return null;
+    }
     Set<StoredObject> spared = new LinkedHashSet<>();
     long weight = 0;
     for (StoredObject object : manifest.runs().get(run).objects()) {
-      if (weight < MOST_MASKED_WEIGHT && isDueForMasks(object)) {
+      if (weight < MOST_MASKED_WEIGHT && isDue.test(object)) {
         weight += object.summary().weight();
       } else {
         spared.add(object);

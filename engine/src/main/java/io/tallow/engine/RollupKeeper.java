@@ -1,6 +1,5 @@
 package io.tallow.engine;
 
-import io.tallow.engine.scan.Futures;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -12,6 +11,7 @@ import io.tallow.engine.object.Manifest;
 import io.tallow.engine.object.RegionObjects;
 import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.StoredRollup;
+import io.tallow.engine.scan.Futures;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
 import io.tallow.engine.scan.StaleBuckets;

@@ -3,6 +3,7 @@ package io.tallow.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallow.engine.object.Manifest;
 import io.tallow.model.TableSchema;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Operation;
@@ -38,6 +39,29 @@ class CorrectionTest {
     assertThat(region.folder.objects.get(region.store.liveObjects().getFirst())[0])
         .isLessThan((byte) 4);
     assertThat(statuses()).hasSize(3000);
+  }
+
+  /** Each update also adds a small run, so some merge is always due. */
+  @Test
+  void aStreamOfSmallUpdatesLeavesFewMasksAndFewRuns() {
+    write(1000, 1);
+    for (int turbine = 0; turbine < 300; turbine++) {
+      var one = new ScanPlan.TagFilter(Turbines.TURBINE.id(), List.of("t" + turbine));
+      region.correct(
+          new Correction.ByRule(
+              new Correction.Where(0, 0, List.of(one), null, null),
+              List.of(new Correction.Assignment(Turbines.STATUS.id(), number(1)))),
+          SCHEMA,
+          1);
+      if (turbine % 12 == 0) {
+        region.compact(SCHEMA, 1, false);
+      }
+      Manifest manifest = region.manifest();
+      assertThat(manifest.corrections().masks()).hasSizeLessThan(100);
+      assertThat(manifest.runs()).hasSizeLessThan(40);
+    }
+
+    assertThat(statuses()).hasSize(1000).filteredOn(List.of(1L)::equals).hasSize(300);
   }
 
   @Test

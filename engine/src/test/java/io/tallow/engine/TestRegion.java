@@ -1,6 +1,7 @@
 package io.tallow.engine;
 
 import io.tallow.engine.object.CacheRoom;
+import io.tallow.engine.object.Manifest;
 import io.tallow.engine.scan.Allotment;
 import io.tallow.engine.scan.RegionView;
 import io.tallow.engine.scan.Scanner;
@@ -207,6 +208,13 @@ final class TestRegion {
       RegionView view = ((ViewedSnapshot) snapshot).viewFor(memory);
       Allotment allotment = resources.allot(resources.workers(), memory).withSieve(sieveBytes);
       return scanner.scan(plan, List.of(view), allotment).join();
+    }
+  }
+
+  Manifest manifest() {
+    try (RegionStore.Snapshot snapshot = store.pin();
+        Reservation memory = engine.scanMemory().open("")) {
+      return ((ViewedSnapshot) snapshot).viewFor(memory).manifest();
     }
   }
 

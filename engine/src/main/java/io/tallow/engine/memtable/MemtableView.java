@@ -1,7 +1,5 @@
 package io.tallow.engine.memtable;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
 import io.tallow.engine.series.SeriesSource;
@@ -14,6 +12,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A memtable's rows as of one moment. It shares the memtable's arrays, which only grow. */
 public final class MemtableView {

@@ -1,12 +1,10 @@
 package io.tallow.engine.scan;
 
-import io.tallow.engine.object.StoredObject;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.engine.correction.NewRows;
 import io.tallow.engine.memtable.MemtableView;
+import io.tallow.engine.object.StoredObject;
 import io.tallow.engine.object.StoredRollup;
 import io.tallow.engine.series.Extent;
 import io.tallow.engine.series.Selection;
@@ -31,6 +29,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Some of a rollup's buckets that must be computed from a view's rows, for a reader or to be

@@ -1,6 +1,7 @@
 package io.tallow.engine.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
 
 import io.tallow.model.batch.SeriesKey;
 import io.tallow.model.bytes.ByteSink;
@@ -182,6 +183,24 @@ public final class Cover {
       }
     }
     return new long[] {minTime, maxTime};
+  }
+
+  /**
+   * Returns the hashes of some tags, of which each of its series has one. There are none if that
+   * takes more than so many. It prefers later tags, since a turbine says more than its farm.
+   */
+  int[] namedTags(TagHash hash, int most) {
+    IntStream tags = IntStream.empty();
+    if (listed.isEmpty()) {
+      for (Filter filter : filters.stream().sorted(comparingInt(Filter::columnId)).toList()) {
+        if (filter.values.size() <= most) {
+          tags = filter.values.keys().mapToInt(v -> hash.of(filter.columnId, v, 0, v.length));
+        }
+      }
+    } else if (listed.size() <= most && listed.keys().allMatch(tagSet -> tagSet.length > 0)) {
+      tags = listed.keys().mapToInt(hash::ofLastTag);
+    }
+    return tags.distinct().toArray();
   }
 
   private long[] readStretches(ByteSource source) {

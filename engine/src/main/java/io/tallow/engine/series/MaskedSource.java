@@ -16,13 +16,13 @@ public final class MaskedSource extends SeriesSource {
 
   private final SeriesSource object;
   private final int[] fields;
-  private final List<Mask> masks;
+  private final MaskIndex masks;
   private final List<Hidden> hidden = new ArrayList<>();
 
   public MaskedSource(SeriesSource object, Selection selection, List<Mask> masks) {
     this.object = object;
     this.fields = selection.fields();
-    this.masks = masks;
+    this.masks = new MaskIndex(masks);
   }
 
   @Override
@@ -32,13 +32,15 @@ public final class MaskedSource extends SeriesSource {
     }
     setSeries(object.key(), object.tagBytes(), object.tagOffset(), object.tagLength());
     hidden.clear();
-    for (Mask mask : masks) {
-      long[] stretches = mask.cover().stretchesOf(tagBytes(), tagOffset(), tagLength());
-      if (stretches.length > 0) {
-        hidden.add(new Hidden(mask, stretches));
-      }
-    }
+    masks.forEachCandidate(tagBytes(), tagOffset(), tagLength(), this::noteIfHiding);
     return true;
+  }
+
+  private void noteIfHiding(Mask mask) {
+    long[] stretches = mask.cover().stretchesOf(tagBytes(), tagOffset(), tagLength());
+    if (stretches.length > 0) {
+      hidden.add(new Hidden(mask, stretches));
+    }
   }
 
   private boolean concerns(Hidden each, int field) {

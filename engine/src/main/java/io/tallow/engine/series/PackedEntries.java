@@ -54,6 +54,10 @@ final class PackedEntries {
     return starts.length == 0;
   }
 
+  int size() {
+    return starts.length;
+  }
+
   long heapBytes() {
     return bytes.length + (long) Integer.BYTES * starts.length;
   }

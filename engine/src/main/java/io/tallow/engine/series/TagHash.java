@@ -15,6 +15,12 @@ public final class TagHash {
     return (int) checksum.getValue() + columnId * 0x9E37_79B9;
   }
 
+  int ofLastTag(byte[] tagSet) {
+    int[] last = new int[1];
+    forEachTag(tagSet, 0, tagSet.length, tag -> last[0] = tag);
+    return last[0];
+  }
+
   public void forEachTag(byte[] tagSet, int offset, int length, IntConsumer action) {
     for (tags.moveTo(tagSet, offset); tags.position() < offset + length; ) {
       int id = tags.getCount();

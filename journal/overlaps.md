@@ -15,6 +15,7 @@ Each was a small patch to a copy of one class. The simulator ran them one at a t
 | S1 | A step's changes are not checked first | `OverlapsTest` | **Missed** in one run |
 | S5 | The rest of a write follows a rename | `BlockCommitTest` | Not tried |
 | S6 | A region confirms before its earlier writes are applied | `OverlapsTest` | `overlaps` |
+| S6 | A new table keeps the TTL that its gateway read from the database | `OverlapsTest`, `DatabaseTtlTest` | Not tried |
 | S10 | A log that is one replica short takes two syncs | `SecondFailureTest` | Not tried |
 | S12 | A seal leaves out a holder, though the others cannot vouch | `LargePacketLossTest` | No check |
 | S14 | A quorum of 3/3 records no missed objects | `ThreeCopiesTest` | No check |

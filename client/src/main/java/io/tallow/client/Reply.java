@@ -58,6 +58,11 @@ public final class Reply {
     return field("code").orElse("");
   }
 
+  /** What the server says about the outcome of a statement without rows. */
+  public Optional<String> notice() {
+    return field("notice");
+  }
+
   /** Returns this reply if it succeeded, and throws otherwise. */
   public Reply orThrow() throws RefusedException {
     if (!succeeded()) {

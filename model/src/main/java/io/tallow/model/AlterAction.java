@@ -54,7 +54,12 @@ public sealed interface AlterAction {
   @Since(5)
   record SetComment(@Nullable String column, @Nullable String comment) implements AlterAction {}
 
-  record SetTtl(long ttlNanos) implements AlterAction {}
+  record SetTtl(long ttlNanos, @Since(value = 6, hint = true) @Nullable TtlOrigin origin)
+      implements AlterAction {
+    public SetTtl(long ttlNanos) {
+      this(ttlNanos, TtlOrigin.TABLE);
+    }
+  }
 
   /**
    * Opens the times before {@link TableSchema#expiredBefore} to writes, once every region has

@@ -10,7 +10,7 @@ public record Database(long id, String name, Options options) {
   /**
    * A tenant's settings. A quota of 0 means no limit.
    *
-   * @param ttlNanos the TTL of tables that writes create, or 0 for none
+   * @param ttlNanos the TTL of tables that {@linkplain TtlOrigin take it}, or 0 for none
    * @param regions the region count of tables that do not state one, or 0 for the cluster's default
    * @param maxFutureNanos how far ahead of the clock a row's time may be, or 0 for any time
    * @param statementTimeoutNanos how long a query of its tables may work, or 0 for no such limit

@@ -49,7 +49,8 @@ public sealed interface SchemaChange {
       int regions,
       long ttlNanos,
       boolean ifNotExists,
-      @Since(5) @Nullable List<AlterAction> constraints)
+      @Since(5) @Nullable List<AlterAction> constraints,
+      @Since(value = 6, hint = true) @Nullable TtlOrigin ttlOrigin)
       implements SchemaChange {
     public CreateTable(
         String database,
@@ -59,7 +60,16 @@ public sealed interface SchemaChange {
         int regions,
         long ttlNanos,
         boolean ifNotExists) {
-      this(database, table, columns, firstTag, regions, ttlNanos, ifNotExists, null);
+      this(
+          database,
+          table,
+          columns,
+          firstTag,
+          regions,
+          ttlNanos,
+          ifNotExists,
+          null,
+          TtlOrigin.TABLE);
     }
   }
 

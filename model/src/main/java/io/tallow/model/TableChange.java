@@ -60,7 +60,7 @@ public record TableChange(List<Kind> kinds, @Nullable ChangeScope scope) {
     if (next.ttlNanos() != old.ttlNanos() || next.expiredBefore() != old.expiredBefore()) {
       kinds.add(Kind.EXPIRY);
     }
-    if (old.ttlNanos() != 0 && (next.ttlNanos() == 0 || next.ttlNanos() > old.ttlNanos())) {
+    if (TtlOrigin.isShorter(old.ttlNanos(), next.ttlNanos())) {
       kinds.add(Kind.TTL_RAISED);
     }
     if (!next.declaration().equals(old.declaration())) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyName null if the primary key was given no name
  * @param lastSerial the greatest value that its serial column has had
  * @param serialInDoubt its rows may have greater values, since the catalog has lost changes
+ * @param ttlOrigin null if no TTL was set, or if it was set before origins were recorded. It is a
+ *     hint, so that a backup which has it restores at any cluster version.
  */
 @Since(5)
 public record TableDeclaration(
@@ -17,8 +19,10 @@ public record TableDeclaration(
     @Nullable String keyName,
     List<Index> indexes,
     long lastSerial,
-    @Since(value = 5, hint = true) boolean serialInDoubt) {
-  public static final TableDeclaration NONE = new TableDeclaration(null, null, List.of(), 0, false);
+    @Since(value = 5, hint = true) boolean serialInDoubt,
+    @Since(value = 6, hint = true) @Nullable TtlOrigin ttlOrigin) {
+  public static final TableDeclaration NONE =
+      new TableDeclaration(null, null, List.of(), 0, false, null);
   public static final int MOST_INDEXES = 32;
 
   /**
@@ -30,24 +34,29 @@ public record TableDeclaration(
   public record Index(String name, List<Integer> columnIds, boolean unique, boolean constraint) {}
 
   public TableDeclaration withComment(@Nullable String text) {
-    return new TableDeclaration(text, keyName, indexes, lastSerial, serialInDoubt);
+    return new TableDeclaration(text, keyName, indexes, lastSerial, serialInDoubt, ttlOrigin);
   }
 
   public TableDeclaration withKeyName(@Nullable String name) {
-    return new TableDeclaration(comment, name, indexes, lastSerial, serialInDoubt);
+    return new TableDeclaration(comment, name, indexes, lastSerial, serialInDoubt, ttlOrigin);
   }
 
   public TableDeclaration withIndexes(List<Index> others) {
-    return new TableDeclaration(comment, keyName, others, lastSerial, serialInDoubt);
+    return new TableDeclaration(comment, keyName, others, lastSerial, serialInDoubt, ttlOrigin);
   }
 
   /** The value must be no less than any in the table's rows. */
   public TableDeclaration withSerialPast(long value) {
-    return new TableDeclaration(comment, keyName, indexes, Math.max(lastSerial, value), false);
+    return new TableDeclaration(
+        comment, keyName, indexes, Math.max(lastSerial, value), false, ttlOrigin);
   }
 
   public TableDeclaration withSerialInDoubt() {
-    return new TableDeclaration(comment, keyName, indexes, lastSerial, true);
+    return new TableDeclaration(comment, keyName, indexes, lastSerial, true, ttlOrigin);
+  }
+
+  public TableDeclaration withTtlOrigin(@Nullable TtlOrigin origin) {
+    return new TableDeclaration(comment, keyName, indexes, lastSerial, serialInDoubt, origin);
   }
 
   public @Nullable Index index(String name) {

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.Database;
 import io.tallow.model.SchemaChange;
+import io.tallow.model.TtlOrigin;
 import io.tallow.model.View;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Procedure;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,6 +63,10 @@ final class EveryStepTest {
             new Database.OptionChanges(null, null, null, 1000L, null, null, null, null, null)),
         "plan await_marks commit publish",
         stage -> stage.state().catalog().database(DATABASE).options().maxSeries() == 1000),
+    RAISE_TTL(
+        ttlOfDatabase(2),
+        "plan await_marks commit publish",
+        stage -> stage.schema("fleet").ttlNanos() == TimeUnit.DAYS.toNanos(2)),
     DROP_DATABASE(
         new SchemaChange.DropDatabase(DATABASE, false),
         "plan await_marks commit",
@@ -120,7 +126,19 @@ final class EveryStepTest {
       if (this == REPLACE_VIEW || this == DROP_VIEW) {
         stage.await(stage.change(CREATE_VIEW.change));
       }
+      if (this == RAISE_TTL) {
+        stage.await(stage.change(ttlOfDatabase(1)));
+        var inherit = new AlterAction.SetTtl(TimeUnit.DAYS.toNanos(1), TtlOrigin.DATABASE);
+        stage.await(stage.change(Stage.alter(inherit)));
+      }
       return stage;
+    }
+
+    private static SchemaChange ttlOfDatabase(int days) {
+      long ttl = TimeUnit.DAYS.toNanos(days);
+      return new SchemaChange.AlterDatabase(
+          DATABASE,
+          new Database.OptionChanges(null, ttl, null, null, null, null, null, null, null));
     }
 
     private static SchemaChange view(String query, boolean orReplace) {
@@ -178,6 +196,7 @@ final class EveryStepTest {
   @EnumSource(
       names = {
         "LIMIT_DATABASE",
+        "RAISE_TTL",
         "DROP_DATABASE",
         "CREATE_TABLE",
         "ALTER_TABLE",

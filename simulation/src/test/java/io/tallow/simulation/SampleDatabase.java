@@ -23,9 +23,9 @@ final class SampleDatabase {
 
   private static final List<String> TABLES =
       List.of(
-          "CREATE DATABASE $db WITH (regions = 2)",
-          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, m BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '1 hour')",
-          "CREATE TABLE gone (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))",
+          "CREATE DATABASE $db WITH (regions = 2, ttl = '1 hour')",
+          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, m BIGINT, PRIMARY KEY (k, time)) WITH (ttl = 'default')",
+          "CREATE TABLE gone (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time)) WITH (ttl = 'default')",
           "INSERT INTO t VALUES ($now, 'a', 1, 10), ($now, 'b', 2, 20), ($now, 'c', 3, 30), ($old, 'a', 4, 40)",
           "INSERT INTO gone VALUES ($now, 'g', 5)",
           "DROP TABLE gone",
@@ -65,7 +65,7 @@ final class SampleDatabase {
           "TRUNCATE t; INSERT INTO t (time, k, n) VALUES ($now, 'a', 111), ($old, 'f', 112)",
           "CREATE TABLE fresh (time TIMESTAMPTZ, k TEXT, n BIGINT); ALTER TABLE fresh ADD CONSTRAINT fresh_key PRIMARY KEY (k, time); INSERT INTO fresh VALUES ($now, 'z', 113)",
           "ALTER TABLE t RENAME TO former; CREATE TABLE t (time TIMESTAMPTZ, k TEXT, n BIGINT, m BIGINT, PRIMARY KEY (k, time))",
-          "CREATE TABLE IF NOT EXISTS gone (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time))",
+          "CREATE TABLE IF NOT EXISTS gone (time TIMESTAMPTZ, k TEXT, n BIGINT, PRIMARY KEY (k, time)) WITH (ttl = 'default')",
           "ALTER TABLE t ADD COLUMN IF NOT EXISTS extra BIGINT DEFAULT 114",
           "ALTER TABLE t DROP COLUMN m",
           "ALTER TABLE t RENAME COLUMN m TO extra",
@@ -94,6 +94,7 @@ final class SampleDatabase {
           "DROP MATERIALIZED VIEW v",
           "ALTER DATABASE $db SET (undrop_window = 'none')",
           "ALTER DATABASE $db SET (max_series = 1000)",
+          "ALTER DATABASE $db SET (ttl = '2 days')",
           "DROP DATABASE $db");
 
   private static final List<String> DEFINITIONS =

@@ -70,6 +70,8 @@ final class WritePathsTest {
     private final Map<Key, Map<String, Long>> expired = new HashMap<>();
     private Long byDefault;
     private int ttlDays;
+    private int databaseTtlDays;
+    private boolean followsDatabase;
     private int shortestTtlDays;
     private long values;
 
@@ -84,19 +86,23 @@ final class WritePathsTest {
       byDefault = random.nextBoolean() ? null : -1L;
       ttlDays = anyTtl();
       shortestTtlDays = ttlDays;
+      databaseTtlDays = ttlDays;
+      followsDatabase = random.nextBoolean();
     }
 
     int check(Path backup) {
       run(
-          "CREATE DATABASE south WITH (regions = 2, undrop_window = '%s'%s)"
+          "CREATE DATABASE south WITH (regions = 2, ttl = '%d days', undrop_window = '%s'%s)"
               .formatted(
-                  hasWindow ? "1 day" : "none", random.nextBoolean() ? ", max_series = 100" : ""));
+                  ttlDays,
+                  hasWindow ? "1 day" : "none",
+                  random.nextBoolean() ? ", max_series = 100" : ""));
       run(
-          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%d days')"
+          "CREATE TABLE t (time TIMESTAMPTZ, k TEXT, a BIGINT%s, b BIGINT%s, c BIGINT, PRIMARY KEY (k, time)) WITH (ttl = '%s')"
               .formatted(
                   random.nextBoolean() ? " NOT NULL" : "",
                   byDefault == null ? "" : " DEFAULT " + byDefault,
-                  ttlDays));
+                  followsDatabase ? "default" : ttlDays + " days"));
       if (hasView) {
         run(
             "CREATE MATERIALIZED VIEW v AS SELECT date_trunc('hour', time) AS time, k, max(a) AS a, max(b) AS b, max(c) AS c FROM t GROUP BY 1, 2");
@@ -114,8 +120,9 @@ final class WritePathsTest {
     }
 
     private void step() {
-      switch (random.nextInt(14)) {
-        case 0, 1 -> setTtl(anyTtl());
+      switch (random.nextInt(16)) {
+        case 0, 1 -> setTtlOfTable();
+        case 14, 15 -> setTtlOfDatabase();
         case 2 -> {
           sent.add("a minute passes");
           stage.world.runFor(Duration.ofMinutes(1));
@@ -123,6 +130,9 @@ final class WritePathsTest {
         case 3 -> {
           if (hasWindow) {
             run(pick(List.of("DROP TABLE t CASCADE", "TRUNCATE t", "DELETE FROM t")));
+            if (random.nextBoolean()) {
+              setTtlOfDatabase();
+            }
             run("UNDROP TABLE t");
           }
         }
@@ -147,8 +157,22 @@ final class WritePathsTest {
       }
     }
 
-    private void setTtl(int days) {
-      run("ALTER TABLE t SET (ttl = '" + days + " days')");
+    private void setTtlOfTable() {
+      followsDatabase = random.nextInt(3) == 0;
+      int days = followsDatabase ? databaseTtlDays : anyTtl();
+      run("ALTER TABLE t SET (ttl = '%s')".formatted(followsDatabase ? "default" : days + " days"));
+      noteTtl(days);
+    }
+
+    private void setTtlOfDatabase() {
+      databaseTtlDays = anyTtl();
+      run("ALTER DATABASE south SET (ttl = '" + databaseTtlDays + " days')");
+      if (followsDatabase) {
+        noteTtl(Math.max(ttlDays, databaseTtlDays));
+      }
+    }
+
+    private void noteTtl(int days) {
       ttlDays = days;
       shortestTtlDays = Math.min(shortestTtlDays, days);
       if (!hasWindow) {

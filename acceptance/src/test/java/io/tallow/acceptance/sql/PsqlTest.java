@@ -18,10 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PsqlTest {
   private Path psql;
   private final String url;
+  private final String database;
 
   PsqlTest(SqlCluster cluster) throws IOException {
     psql = Tools.require("psql", "postgresql-client");
-    url = "postgresql://operator@" + cluster.postgresAddress() + "/" + cluster.newDatabase();
+    database = cluster.newDatabase();
+    url = "postgresql://operator@" + cluster.postgresAddress() + "/" + database;
   }
 
   @Test
@@ -47,6 +49,22 @@ class PsqlTest {
             2024-07-01 15:00:00+02|00:59:59.876543
             t
             """);
+  }
+
+  @Test
+  void aNewTtlOfTheDatabaseNamesTheTablesThatKeepAnother(SqlCluster cluster) throws IOException {
+    String setTtl = "ALTER DATABASE " + database + " SET (ttl = '%d days')";
+    String create = "CREATE TABLE %s (time TIMESTAMPTZ PRIMARY KEY) WITH (ttl = '%s')";
+    assertThat(run(setTtl.formatted(7))).isEqualTo("ALTER DATABASE\n");
+    run(
+        create.formatted("follows", "default"),
+        create.formatted("\"Own\"", "7 days"),
+        create.formatted("endless", "none"));
+
+    String notice =
+        "These keep a shorter TTL than the database: \"Own\" (7 days). These keep a longer TTL than the database: endless (none). To change one, use ALTER TABLE name SET (ttl = 'default').";
+    assertThat(run(setTtl.formatted(30))).isEqualTo("INFO:  " + notice + "\nALTER DATABASE\n");
+    assertThat(cluster.http().replyTo(database, setTtl.formatted(40)).notice()).contains(notice);
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class Overlap {
 
   public static List<Overlap> all() {
     return Stream.of(
-            List.of(QueueOverlaps.NEW_VIEW),
+            List.of(QueueOverlaps.NEW_VIEW, QueueOverlaps.LONGER_TTL),
             BlockOverlaps.all(),
             CorrectionOverlaps.all(),
             List.of(MomentOverlaps.LATE_OWNERS),

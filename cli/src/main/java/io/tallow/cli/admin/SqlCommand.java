@@ -54,7 +54,7 @@ public final class SqlCommand implements Callable<Integer> {
       return 0;
     }
     for (String each : Script.split(statement != null ? statement : readScript()).all()) {
-      SqlShell.show(client.replyTo(database, each).exactRows(), output);
+      SqlShell.show(client.replyTo(database, each), output);
     }
     return 0;
   }

@@ -2,6 +2,8 @@ package io.tallow.cli.admin;
 
 import io.tallow.cli.common.Output;
 import io.tallow.cli.common.TypedText;
+import io.tallow.client.RefusedException;
+import io.tallow.client.Reply;
 import io.tallow.client.Rows;
 import io.tallow.client.TallowClient;
 import io.tallow.sql.parse.Script;
@@ -41,12 +43,18 @@ final class SqlShell {
     this.output = output;
   }
 
-  static void show(Rows rows, Output output) {
+  /** Returns the number of rows. */
+  static int show(Reply reply, Output output) throws RefusedException {
+    Rows rows = reply.exactRows();
+    if (rows.columns().isEmpty()) {
+      reply.notice().ifPresent(output::warn);
+    }
     if (rows.columns().isEmpty() && !output.isJson()) {
       output.remark("OK");
     } else {
       output.print(rows);
     }
+    return rows.size();
   }
 
   void run() throws IOException {
@@ -123,10 +131,9 @@ final class SqlShell {
     try {
       TypedText.requireDecoded(statement);
       long start = System.nanoTime();
-      Rows rows = client.replyTo(database, statement).exactRows();
+      Reply reply = client.replyTo(database, statement);
       long millis = (System.nanoTime() - start) / 1_000_000;
-      show(rows, output);
-      output.remark("(%d rows, %d ms)".formatted(rows.size(), millis));
+      output.remark("(%d rows, %d ms)".formatted(show(reply, output), millis));
     } catch (IOException failure) {
       inRefusedTransaction =
           BEGIN.matcher(statement).lookingAt() || NO_AUTOCOMMIT.matcher(statement).lookingAt();

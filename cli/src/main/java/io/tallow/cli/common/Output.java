@@ -48,6 +48,10 @@ public final class Output {
     }
   }
 
+  public void warn(String line) {
+    command.commandLine().getErr().println(line);
+  }
+
   public boolean isJson() {
     return json;
   }

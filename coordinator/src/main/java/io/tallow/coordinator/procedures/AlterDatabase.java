@@ -8,19 +8,24 @@ import io.tallow.model.LimitUse;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
 import io.tallow.model.TableSchema;
+import io.tallow.model.draft.SchemaEditor;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
+import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Changes some of a database's options. If gateways or regions go by one of them, every table gets
  * a new version in the same entry, by mark, commit, publish. A region that takes a request thus
- * confirms the options that it was planned under (S5, S6).
+ * confirms the options that it was planned under (S5, S6). A longer TTL reaches the tables that
+ * {@linkplain InheritedTtl follow it} in that entry too.
  */
 sealed interface AlterDatabase extends Task {
 
@@ -33,7 +38,9 @@ sealed interface AlterDatabase extends Task {
       Database.Options options = request.changes().applyTo(old.options());
       CatalogLimits.check(options);
       var altered = new Database(old.id(), old.name(), options);
-      if (options.limitsRequestsLike(old.options())
+      Set<Long> raised = raisedBy(context, altered);
+      if (raised.isEmpty()
+          && options.limitsRequestsLike(old.options())
           && options.undropWindow().equals(old.options().undropWindow())) {
         return context.done(new Change.DatabaseSet(altered));
       }
@@ -42,7 +49,14 @@ sealed interface AlterDatabase extends Task {
       }
       ChangeScope pending = LimitUse.between(old.options(), options);
       return context.next(
-          new AwaitMarks(altered), markAll(context, old.id(), RegionSpec.Mark.LIMITS, pending));
+          new AwaitMarks(altered),
+          markAll(
+              context,
+              old.id(),
+              id ->
+                  raised.contains(id)
+                      ? new Change.TableMarked(id, RegionSpec.Mark.FULL)
+                      : new Change.TableMarked(id, RegionSpec.Mark.LIMITS, pending)));
     }
   }
 
@@ -67,7 +81,11 @@ sealed interface AlterDatabase extends Task {
           .cuts()
           .beforeChangingAll(
               altered.id(),
-              () -> context.next(new Publish(altered.id()), commit(context, altered)));
+              () ->
+                  context.expiryTime() == Probe.UNKNOWN_TIME
+                          && !raisedBy(context, altered).isEmpty()
+                      ? context.waitForTime()
+                      : context.next(new Publish(altered.id()), commit(context, altered)));
     }
 
     @Override
@@ -88,7 +106,8 @@ sealed interface AlterDatabase extends Task {
   record Rollback(long databaseId) implements AlterDatabase, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(markAll(context, databaseId, RegionSpec.Mark.NONE, null));
+      return context.done(
+          markAll(context, databaseId, id -> new Change.TableMarked(id, RegionSpec.Mark.NONE)));
     }
   }
 
@@ -97,21 +116,38 @@ sealed interface AlterDatabase extends Task {
     // A longer window must not reopen a TTL whose rows may have been deleted.
     Duration window = context.catalog().database(altered.id()).options().undropWindow();
     for (TableSchema table : tablesOf(context, altered.id())) {
+      // A leader of 0.5.1 may have planned the change, and marked no table for a longer TTL.
+      boolean mayRise = context.catalog().table(table.id()).mark() == RegionSpec.Mark.FULL;
+      TableSchema next =
+          mayRise
+              ? SchemaEditor.successor(
+                  table,
+                  new InheritedTtl(context, altered.id())
+                      .under(altered.options().ttlNanos(), table),
+                  Expiry.of(context, table, context.expiryTime()),
+                  Set.of(TableChange.Kind.LIMITS))
+              : table.after(TableChange.Kind.LIMITS);
       changes.add(
           new Change.TableAltered(
-              table
-                  .withEachExpiry(each -> each.settledAt(context.expiryTime(), window))
-                  .after(TableChange.Kind.LIMITS)
+              next.withEachExpiry(each -> each.settledAt(context.expiryTime(), window))
                   .storableAt(context.state().version())));
     }
     return changes;
   }
 
+  /** The ids of the tables that get a longer TTL. */
+  private static Set<Long> raisedBy(Context context, Database altered) {
+    var inherited = new InheritedTtl(context, altered.id());
+    return tablesOf(context, altered.id()).stream()
+        .filter(table ->
+            inherited.under(altered.options().ttlNanos(), table).ttlNanos() != table.ttlNanos())
+        .map(TableSchema::id)
+        .collect(Collectors.toSet());
+  }
+
   private static List<Change> markAll(
-      Context context, long databaseId, RegionSpec.Mark mark, @Nullable ChangeScope pending) {
-    return tablesOf(context, databaseId).stream()
-        .<Change>map(table -> new Change.TableMarked(table.id(), mark, pending))
-        .toList();
+      Context context, long databaseId, LongFunction<Change> marking) {
+    return tablesOf(context, databaseId).stream().map(table -> marking.apply(table.id())).toList();
   }
 
   private static Outcome<Task, Change> whenInformed(

@@ -2,7 +2,6 @@ package io.tallow.coordinator.procedures;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Column;
@@ -41,16 +40,21 @@ final class BlockPlan {
     }
   }
 
-  private record Committed(Catalog catalog, long databaseId) implements CatalogDraft.Base {
+  private record Committed(Context context, long databaseId) implements CatalogDraft.Base {
+    @Override
+    public TableSchema admit(TableSchema definition) {
+      return new InheritedTtl(context, databaseId).admit(definition);
+    }
+
     @Override
     public @Nullable TableSchema table(String name) {
-      Table table = catalog.findTable(databaseId, name);
+      Table table = context.catalog().findTable(databaseId, name);
       return table == null ? null : table.schema();
     }
 
     @Override
     public Collection<TableSchema> tables() {
-      return catalog.tablesOf(databaseId).stream()
+      return context.catalog().tablesOf(databaseId).stream()
           .filter(Table::visible)
           .map(Table::schema)
           .toList();
@@ -65,7 +69,7 @@ final class BlockPlan {
 
   BlockPlan(Context context, SchemaChange.Block block) {
     needsClient = block.sender() != null;
-    committed = new Committed(context.catalog(), context.catalog().database(block.database()).id());
+    committed = new Committed(context, context.catalog().database(block.database()).id());
     draft =
         context
             .drafts()

@@ -12,6 +12,7 @@ import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.TtlOrigin;
 import io.tallow.procedure.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +74,15 @@ public sealed interface EnsureTable extends Task {
               .orElse(null);
       long ttlNanos = database.options().ttlNanos();
       return new SchemaChange.CreateTable(
-          database.name(), request.table(), columns, firstTag, 0, ttlNanos, false);
+          database.name(),
+          request.table(),
+          columns,
+          firstTag,
+          0,
+          ttlNanos,
+          false,
+          null,
+          TtlOrigin.DATABASE);
     }
   }
 

@@ -57,7 +57,10 @@ final class SqlReply implements Response.Rest {
         switch (format) {
           case JSON ->
               new JsonResult(
-                  result.command(), result.columns(), "bits".equals(call.header("Tallow-NaN")));
+                  result.command(),
+                  result.notice(),
+                  result.columns(),
+                  "bits".equals(call.header("Tallow-NaN")));
           case CSV -> new CsvResult(result.columns(), !"keep".equals(call.parameter("formulas")));
           case PARQUET ->
               new ParquetResult(result.columns(), call.parameter("note"), backend.mostHeld());

@@ -127,6 +127,9 @@ final class Portal {
           if (prepared.statement() instanceof Statement.CopyOut copy) {
             return copyOut(result, copy.format());
           }
+          if (result.notice() != null) {
+            replies.info(result.notice());
+          }
           if (result.columns().isEmpty()) {
             return completedFuture(finish(result.command()));
           }

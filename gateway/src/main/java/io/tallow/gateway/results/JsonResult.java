@@ -6,6 +6,7 @@ import io.tallow.sql.api.Page;
 import io.tallow.sql.api.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Encodes a result as one JSON document, a piece at a time. */
@@ -20,10 +21,15 @@ public final class JsonResult extends ResultEncoder {
   private int widestRow;
   private boolean hasRows;
 
-  public JsonResult(String command, List<ResultColumn> columns, boolean showsNanBits) {
+  public JsonResult(
+      String command, @Nullable String notice, List<ResultColumn> columns, boolean showsNanBits) {
     this.showsNanBits = showsNanBits;
     this.columns = columns;
-    StringBuilder head = new StringBuilder("{\"command\":\"" + command + "\",\"columns\":[");
+    StringBuilder head = new StringBuilder("{\"command\":\"" + command);
+    if (notice != null) {
+      JsonStringEncoder.getInstance().quoteAsString(notice, head.append("\",\"notice\":\""));
+    }
+    head.append("\",\"columns\":[");
     for (int i = 0; i < columns.size(); i++) {
       head.append(i == 0 ? "{\"name\":\"" : ",{\"name\":\"");
       JsonStringEncoder.getInstance().quoteAsString(columns.get(i).name(), head);

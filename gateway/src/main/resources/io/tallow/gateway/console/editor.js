@@ -185,10 +185,11 @@ async function perform(tab, isRefresh) {
   if (!session.aborted && isChange) refresh();
 }
 
-function outcomeOf({ command, columns: names, rows, cutBy, failed }, time) {
+function outcomeOf({ command, notice, columns: names, rows, cutBy, failed }, time) {
   const shown = count(rows.length, "row");
   if (failed) return ["bad", `failed after ${shown}: ${cutBy}`];
   if (cutBy !== undefined) return ["busy", `only the first ${shown}: ${cutBy}`];
+  if (notice !== undefined) return ["busy", `${command} in ${time}. ${notice}`];
   return ["faint", `${names.length === 0 ? command : shown} in ${time}`];
 }
 

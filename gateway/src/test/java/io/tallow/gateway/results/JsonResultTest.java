@@ -79,7 +79,8 @@ class JsonResultTest {
   }
 
   private static String encode(ValueType type, Vector vector) {
-    JsonResult json = new JsonResult("SELECT", List.of(new ResultColumn("a\"b", type)), false);
+    JsonResult json =
+        new JsonResult("SELECT", null, List.of(new ResultColumn("a\"b", type)), false);
     StringBuilder text = new StringBuilder();
     json.start(new Page(List.of(vector), vector.size(), true));
     while (!json.isComplete()) {

@@ -36,6 +36,11 @@ public final class CatalogDraft {
     @Nullable TableSchema table(String name);
 
     Collection<TableSchema> tables();
+
+    /** Returns a new definition as the database takes it, under its present options. */
+    default TableSchema admit(TableSchema definition) {
+      return definition;
+    }
   }
 
   private final long databaseId;
@@ -196,7 +201,7 @@ public final class CatalogDraft {
   private void create(SchemaChange.CreateTable request) {
     if (rely(request.table()) == null) {
       Checks.checkNotNegative("regions", request.regions());
-      add(SchemaEditor.create(newId(), databaseId, request), request.regions());
+      add(base.admit(SchemaEditor.create(newId(), databaseId, request)), request.regions());
     } else if (!request.ifNotExists()) {
       throw Checks.duplicateTable(request.table());
     }
@@ -221,7 +226,7 @@ public final class CatalogDraft {
           ErrorCode.NOT_SUPPORTED,
           "a primary key can be added only in the transaction that makes the table, before it has rows or views; make a table with the key, and copy the rows");
     }
-    TableSchema altered = SchemaEditor.edit(old, request.actions());
+    TableSchema altered = base.admit(SchemaEditor.edit(old, request.actions()));
     if (altered.equals(old)) {
       return;
     }

@@ -86,7 +86,7 @@ record Rollups(CatalogDraft draft) {
       change(view, rollup -> rollup.goneBefore(Long.MIN_VALUE));
     }
     for (AlterAction action : actions) {
-      if (!(action instanceof AlterAction.SetTtl(long ttlNanos))) {
+      if (!(action instanceof AlterAction.SetTtl(long ttlNanos, _))) {
         throw new TallowException(
             ErrorCode.WRONG_OBJECT_TYPE,
             "\""

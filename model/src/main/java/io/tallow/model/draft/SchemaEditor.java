@@ -14,6 +14,7 @@ import io.tallow.model.TableChange;
 import io.tallow.model.TableDeclaration;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
+import io.tallow.model.TtlOrigin;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +42,6 @@ public final class SchemaEditor {
 
   public static TableSchema create(long id, long databaseId, SchemaChange.CreateTable request) {
     Checks.checkName("table", request.table());
-    Checks.checkNotNegative("ttl", request.ttlNanos());
     var empty =
         new TableSchema(
             id,
@@ -52,9 +52,10 @@ public final class SchemaEditor {
             List.of(),
             TableSchema.NO_TAG,
             0,
-            request.ttlNanos(),
+            0,
             Long.MIN_VALUE);
     var editor = new SchemaEditor(empty);
+    editor.setTtl(request.ttlNanos(), request.ttlOrigin());
     editor.define(request.columns(), request.firstTag());
     TableSchema made = editor.result(empty);
     return request.constraints() == null ? made : edit(made, request.constraints());
@@ -297,11 +298,15 @@ public final class SchemaEditor {
         }
         name = newName;
       }
-      case AlterAction.SetTtl(long newTtlNanos) -> {
-        Checks.checkNotNegative("ttl", newTtlNanos);
-        ttlNanos = newTtlNanos;
-      }
+      case AlterAction.SetTtl(long nanos, TtlOrigin origin) -> setTtl(nanos, origin);
     }
+  }
+
+  /** A table that keeps its rows for ever has no raise to follow. */
+  private void setTtl(long nanos, @Nullable TtlOrigin origin) {
+    Checks.checkNotNegative("ttl", nanos);
+    ttlNanos = nanos;
+    declared = declared.withTtlOrigin(nanos == 0 ? null : origin);
   }
 
   private IndexEditor indexes() {

@@ -2,7 +2,9 @@ package io.tallow.sql.catalog;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tallow.model.AlterAction.SetTtl;
 import io.tallow.model.Database;
+import io.tallow.model.TtlOrigin;
 import io.tallow.model.expression.Interval;
 import io.tallow.model.expression.ValueText;
 import io.tallow.model.expression.ValueType;
@@ -54,14 +56,16 @@ final class Options {
     return changes;
   }
 
-  /** A table's TTL in nanoseconds, or 0 to keep rows for ever. */
-  long ttl(LongSupplier ofDatabase) {
-    Long ttl =
+  /** A table's TTL. Without the option, it keeps its rows for ever. */
+  SetTtl ttl(LongSupplier ofDatabase) {
+    SetTtl ttl =
         read(
             "ttl",
             text ->
-                text.equalsIgnoreCase("default") ? ofDatabase.getAsLong() : length("ttl", text));
-    return requireNonNullElse(ttl, 0L);
+                text.equalsIgnoreCase("default")
+                    ? new SetTtl(ofDatabase.getAsLong(), TtlOrigin.DATABASE)
+                    : new SetTtl(length("ttl", text)));
+    return requireNonNullElse(ttl, new SetTtl(0));
   }
 
   /** The count of a table's regions, or 0 if none is stated. */

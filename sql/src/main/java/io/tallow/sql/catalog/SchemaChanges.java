@@ -63,11 +63,18 @@ public final class SchemaChanges {
     return backend
         .refreshCatalog()
         .thenApply(_ -> changes.bind(definition))
-        .thenCompose(exact -> apply(session, definition, exact, idempotencyKey))
-        .thenApply(_ -> Result.done(command(definition)))
+        .thenCompose(exact ->
+            apply(session, definition, exact, idempotencyKey)
+                .thenApply(_ -> Result.done(command(definition), changes.noticeAfter(exact))))
         .exceptionallyCompose(failure ->
             CompletableFuture.failedFuture(
                 destroys(definition) ? withAdviceOnCase(failure) : failure));
+  }
+
+  private @Nullable String noticeAfter(SchemaChange change) {
+    return change instanceof SchemaChange.AlterDatabase alter && alter.changes().ttlNanos() != null
+        ? UnchangedTtls.notice(backend, alter.database())
+        : null;
   }
 
   private static CompletableFuture<?> apply(
@@ -193,7 +200,7 @@ public final class SchemaChanges {
         // The view has been bound in that zone.
         given.remove("zone");
         Options options = new Options(given);
-        long ttl = options.ttl(() -> ttlOf(database));
+        long ttl = options.ttl(() -> ttlOf(database)).ttlNanos();
         options.refuseOthers("ttl and zone");
         yield new SchemaChange.CreateView(
             database,
@@ -302,7 +309,7 @@ public final class SchemaChanges {
         new NewTable(create, new NewColumns(defaults, backend.isVersionOn(5)), this::readable);
     Options options = new Options(create.options());
     int regions = options.regions();
-    long ttl = options.ttl(() -> ttlOf(database));
+    AlterAction.SetTtl ttl = options.ttl(() -> ttlOf(database));
     options.refuseOthers("regions, ttl");
     return new SchemaChange.CreateTable(
         database,
@@ -310,9 +317,10 @@ public final class SchemaChanges {
         table.columns(),
         table.firstTag(),
         regions,
-        ttl,
+        ttl.ttlNanos(),
         create.ifNotExists(),
-        table.constraints());
+        table.constraints(),
+        ttl.origin());
   }
 
   private TableSchema readable(TableName name) {

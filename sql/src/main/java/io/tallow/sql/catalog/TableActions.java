@@ -101,9 +101,8 @@ final class TableActions {
           out.accept(new AlterAction.DropIndex(name.text(), ifExists));
       case Definition.SetOptions set -> {
         Options options = new Options(set.options());
-        long ttl = options.ttl(defaultTtl);
+        out.accept(options.ttl(defaultTtl));
         options.refuseOthers("ttl");
-        out.accept(new AlterAction.SetTtl(ttl));
       }
     }
   }

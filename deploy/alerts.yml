@@ -85,6 +85,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No backup has succeeded for 26 hours"
+      - alert: ClockInDoubt
+        expr: abs(tallow_expiry_lag_seconds) > 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A lone host's clock is {{ $value | humanizeDuration }} from the time by which rows expire; if it is right, run `tallow clock confirm`"
       - alert: DiskFilling
         expr: tallow_volume_free_bytes / tallow_volume_bytes < 0.1
         for: 5m

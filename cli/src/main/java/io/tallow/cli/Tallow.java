@@ -5,6 +5,7 @@ import io.tallow.bench.demo.DemoCommand;
 import io.tallow.check.scenario.CheckCommand;
 import io.tallow.cli.admin.BackupCommand;
 import io.tallow.cli.admin.BackupsCommand;
+import io.tallow.cli.admin.ClockCommand;
 import io.tallow.cli.admin.CoordinatorsCommand;
 import io.tallow.cli.admin.NodesCommand;
 import io.tallow.cli.admin.ProceduresCommand;
@@ -98,6 +99,7 @@ public final class Tallow {
         RestoreCommand.class,
         ProceduresCommand.class,
         NodesCommand.class,
+        ClockCommand.class,
         RegionsCommand.class,
         TokensCommand.class,
         CoordinatorsCommand.class,

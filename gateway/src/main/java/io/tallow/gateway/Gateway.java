@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.tallow.gateway.console.ConsoleEndpoints;
+import io.tallow.gateway.endpoints.ClockEndpoints;
 import io.tallow.gateway.endpoints.FlushEndpoints;
 import io.tallow.gateway.endpoints.HandshakeEndpoints;
 import io.tallow.gateway.endpoints.IdempotencyKeys;
@@ -119,6 +120,7 @@ public final class Gateway {
     new FlushEndpoints(router).addTo(endpoints);
     new ProcedureEndpoints(router, keys).addTo(endpoints);
     new TokenEndpoints(router).addTo(endpoints);
+    new ClockEndpoints(router).addTo(endpoints);
     new ConsoleEndpoints(router).addTo(endpoints);
     boolean localOnly =
         !authenticator.needsToken() && config.http().getAddress().isLoopbackAddress();

@@ -3,7 +3,6 @@ package io.tallow.model;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.model.version.Since;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param rollups null if it has none
  * @param declared null if it declares nothing beyond its columns
  * @param owed null unless its expiry, or that of a rollup, has changed during a backup
- * @param provisional null unless a doubtful clock has set this very {@code expiredBefore}
+ * @param provisional null unless a doubtful clock of 0.5.1 has set this very {@code expiredBefore}
  */
 public record TableSchema(
     long id,
@@ -230,39 +229,6 @@ public record TableSchema(
             declared,
             others,
             provisional);
-  }
-
-  public TableSchema withProvisional(@Nullable ProvisionalExpiry other) {
-    return new TableSchema(
-        id,
-        databaseId,
-        name,
-        version,
-        additiveSince,
-        columns,
-        firstTagId,
-        nextColumnId,
-        ttlNanos,
-        expiredBefore,
-        view,
-        rowsSince,
-        alteredSince,
-        changes,
-        ttlCut,
-        rollups,
-        declared,
-        owed,
-        other);
-  }
-
-  /** Returns this version with the {@link #expiredBefore} that is right if this is the time. */
-  public TableSchema withLimitAt(long nanos) {
-    return provisional == null ? this : withExpiry(ttlNanos, provisional.limitAt(nanos), ttlCut);
-  }
-
-  /** Whether the clock that set {@link #expiredBefore} has turned out to be ahead. */
-  public boolean hasRefutedLimitAt(long nowNanos) {
-    return provisional != null && provisional.isRefutedAt(nowNanos);
   }
 
   /** Makes the same change to the expiry of the rows and to that of each rollup. */
@@ -629,24 +595,6 @@ public record TableSchema(
         declared,
         owed,
         provisional);
-  }
-
-  /** Returns this version without its {@link TtlCut}, if it is too late to take that back. */
-  public TableSchema settledAt(long nowNanos, Duration undropWindow) {
-    return ttlCut == null
-            || isStaged()
-            || Math.max(0, nowNanos - ttlCut.atNanos()) < undropWindow.toNanos()
-        ? this
-        : withExpiry(ttlNanos, expiredBefore);
-  }
-
-  /** Returns this version with the TTL by which rows are deleted, and not only hidden. */
-  public TableSchema keptAt(long nowNanos, Duration undropWindow) {
-    if (isStaged()) {
-      return withExpiry(0, expiredBefore);
-    }
-    TtlCut cut = settledAt(nowNanos, undropWindow).ttlCut;
-    return cut == null ? this : withExpiry(cut.earlierTtlNanos(), expiredBefore);
   }
 
   /** Returns this version with its earlier TTL, if that was shortened at this time or later. */

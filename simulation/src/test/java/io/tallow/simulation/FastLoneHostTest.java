@@ -6,19 +6,14 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A lone host that starts with its clock ahead hides rows, but no statement makes that final. */
-final class FastLoneHostTest extends SqlStage {
-  private static final Duration YEAR = Duration.ofDays(365);
+/** A lone host that starts with its clock ahead loses no row, whatever statements follow. */
+final class FastLoneHostTest extends LoneHost {
   private static final String RAISE = "ALTER TABLE t SET (ttl = '60 days')";
 
   FastLoneHostTest() {
-    super(new Stage(1, Duration.ofSeconds(3), SimulatedCluster::putOnOneHost));
-    run(
-        "ALTER DATABASE south SET (undrop_window = '5 seconds')",
-        tableWithTtl("30 days"),
-        days(1, 29));
+    super(1);
+    run(tableWithTtl("30 days"), days(1, 29));
   }
 
   @Test
@@ -54,7 +49,7 @@ final class FastLoneHostTest extends SqlStage {
 
   @Test
   void aLongerTtlLosesNoLiveRowAfterAListedDelete() {
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(RAISE);
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(29);
@@ -62,11 +57,11 @@ final class FastLoneHostTest extends SqlStage {
 
   @ParameterizedTest
   @CsvSource({"false, 90 days", "true, 90 days", "false, none", "true, 40 days"})
-  void rowsUnderAProvisionalLimitOutlastUpkeepAndASecondChange(boolean hasView, String ttl) {
+  void rowsOutlastUpkeepAndASecondChange(boolean hasView, String ttl) {
     if (hasView) {
       run(viewWithTtl("none"));
     }
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(RAISE);
     stage.world.runFor(Duration.ofMinutes(5));
     run("ALTER TABLE t SET (ttl = '" + ttl + "')", "ALTER TABLE t ADD m BIGINT");
@@ -80,7 +75,7 @@ final class FastLoneHostTest extends SqlStage {
 
   @Test
   void aWriteJustAfterTheClockIsMendedPurgesNoLiveRow() {
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(RAISE);
     stage.cluster.machines().forEach(machine -> machine.shiftWallClock(Duration.ZERO));
     run(days(0, 0));
@@ -114,8 +109,8 @@ final class FastLoneHostTest extends SqlStage {
 
   @ParameterizedTest
   @CsvSource({"k = 'a', 0", "n > 20, 20"})
-  void aPlainDeleteCoversTheRowsUnderAProvisionalLimit(String condition, long left) {
-    passOverHiddenRows();
+  void aPlainDeleteCoversTheRowsAfterALongerTtl(String condition, long left) {
+    deleteByListOnAFastClock();
     run(RAISE, "DELETE FROM t WHERE " + condition);
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(left);
@@ -123,7 +118,7 @@ final class FastLoneHostTest extends SqlStage {
 
   @Test
   void rowsThatHaveReallyExpiredStayGoneAndGiveWayToABackfill() {
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n > 10 RETURNING n", RAISE, "ALTER TABLE t SET (ttl = '90 days')");
     restartAhead(YEAR.negated());
     restartAhead(Duration.ofDays(10).minusMinutes(20));
@@ -133,30 +128,24 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
-  void aBackfillDoesNotWaitForAProvisionalLimit() {
-    restartAhead(Duration.ofDays(10));
+  void aBackfillFollowsALongerTtlAfterAnOutage() {
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n > 10 RETURNING n", RAISE, days(45, 45));
     assertThat(count("t")).isEqualTo(11);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the write purges the hidden rows, as it must after a year switched off",
-      withExceptions = AssertionError.class)
   void aBackfillBeforeTheClockIsMendedLosesNoLiveRow() {
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(RAISE, days(45, 45));
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(30);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the longer TTL counts only from when the clock is mended",
-      withExceptions = AssertionError.class)
   void aRowOutlivesItsEarlierTtlWhileTheClockIsAhead() {
     run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '3 minutes', 'a', 30)");
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(RAISE);
     stage.world.runFor(Duration.ofMinutes(3));
     restartAhead(Duration.ZERO);
@@ -164,22 +153,16 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the view starts where the correction did",
-      withExceptions = AssertionError.class)
   void aNewViewCountsTheLiveRowsAfterAListedDelete() {
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run(viewWithTtl("none"));
     restartAhead(Duration.ZERO);
     assertThat(count("v")).isEqualTo(29);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the view starts by the leader's time, which stays ahead",
-      withExceptions = AssertionError.class)
   void aNewViewCountsTheLiveRowsAfterTheClockIsMendedWithoutARestart() {
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     setClockAhead(Duration.ZERO);
     run(viewWithTtl("none"));
     assertThat(count("v")).isEqualTo(29);
@@ -187,24 +170,21 @@ final class FastLoneHostTest extends SqlStage {
 
   @Test
   void aNewViewOnAClockThatFellBehindCountsNoDeletedRow() {
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n > 10 RETURNING n");
     setClockAhead(Duration.ZERO);
     run(viewWithTtl("none"));
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     assertThat(count("v")).isEqualTo(10);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a view's limit is never provisional",
-      withExceptions = AssertionError.class)
   void aLongerTtlOfAViewLosesNoLiveBucket() {
     run(viewWithTtl("40 days"));
     awaitUpkeep();
     run("ALTER TABLE t SET (ttl = '10 days')");
     awaitUpkeep();
-    passOverHiddenRows();
+    deleteByListOnAFastClock();
     run("ALTER MATERIALIZED VIEW v SET (ttl = '60 days')");
     restartAhead(Duration.ZERO);
     assertThat(count("v")).isEqualTo(29);
@@ -214,7 +194,7 @@ final class FastLoneHostTest extends SqlStage {
   void aLongerTtlOfAViewCountsNoDeletedRowAfterALongTimeSwitchedOff() {
     run(viewWithTtl("30 days"));
     awaitUpkeep();
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n > 10", "ALTER MATERIALIZED VIEW v SET (ttl = '60 days')");
     assertThat(count("v WHERE hour < now() - INTERVAL '32 days'")).isZero();
   }
@@ -227,7 +207,7 @@ final class FastLoneHostTest extends SqlStage {
       setClockAhead(Duration.ZERO);
     }
     run(emptying, "UNDROP TABLE t");
-    assertThat(count("t")).isEqualTo(isMendedFirst ? 29 : 0);
+    assertThat(count("t")).isEqualTo(29);
     awaitUpkeep();
     restartAhead(Duration.ZERO);
     assertThat(count("t")).isEqualTo(29);
@@ -241,7 +221,7 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
-  void anUndropLeavesALimitProvisional() {
+  void anUndropAfterALongerTtlLosesNoLiveRow() {
     restartAhead(YEAR);
     run("DELETE FROM t WHERE n < 0 RETURNING n", RAISE, "TRUNCATE t", "UNDROP TABLE t");
     awaitUpkeep();
@@ -252,15 +232,12 @@ final class FastLoneHostTest extends SqlStage {
   @ParameterizedTest
   @CsvSource({"n > 10", "n > 25"})
   void aLongerTtlAfterAnUndropBringsNoDeletedRowBack(String condition) {
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE " + condition + " RETURNING n", "TRUNCATE t", "UNDROP TABLE t", RAISE);
     assertThat(count("t WHERE " + condition)).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the kept regions are closed as their TTL changes, so they report no doubt",
-      withExceptions = AssertionError.class)
   void anUndropUnderAnotherTtlLosesNoLiveRow() {
     restartAhead(YEAR);
     setClockAhead(Duration.ZERO);
@@ -270,13 +247,10 @@ final class FastLoneHostTest extends SqlStage {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a flush records that a correction has passed over hidden rows",
-      withExceptions = AssertionError.class)
   void aLongerTtlAfterARestartShowsNoExpiredRowThatADeleteMatched() {
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n > 25 RETURNING n");
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run(RAISE);
     assertThat(count("t WHERE n > 25")).isZero();
   }
@@ -293,9 +267,9 @@ final class FastLoneHostTest extends SqlStage {
 
   @Test
   void aLongerTtlBringsNoDeletedRowBackAfterALongTimeSwitchedOff() {
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run("DELETE FROM t WHERE n % 2 = 0");
-    restartAhead(Duration.ofDays(10));
+    confirmOutageOf(Duration.ofDays(10));
     run(RAISE);
     assertThat(count("t WHERE n % 2 = 0")).isZero();
   }
@@ -313,21 +287,8 @@ final class FastLoneHostTest extends SqlStage {
     assertThat(count("t")).isEqualTo(30);
   }
 
-  private void passOverHiddenRows() {
+  private void deleteByListOnAFastClock() {
     restartAhead(YEAR);
     run(days(0, 0), "DELETE FROM t WHERE n = 0 RETURNING n");
-  }
-
-  private void setClockAhead(Duration lead) {
-    stage.cluster.machines().forEach(machine -> machine.shiftWallClock(lead));
-    awaitUpkeep();
-  }
-
-  private void restartAhead(Duration lead) {
-    for (var machine : stage.cluster.machines()) {
-      stage.killForAWhile(machine, Duration.ofSeconds(1));
-      machine.shiftWallClock(lead);
-    }
-    awaitUpkeep();
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * A replicated log that keeps Raft's guarantees and nothing more. A deposed leader may not know,
@@ -35,6 +36,7 @@ final class IdealConsensus {
   private final List<byte[]> undecided = new ArrayList<>();
   private Replica mirror;
   private Runnable afterCommit = () -> {};
+  private UnaryOperator<byte[]> rewrite = entry -> entry;
   private Participant leader;
   private Duration commitDelay = Duration.ZERO;
   private boolean respectsCuts;
@@ -94,6 +96,10 @@ final class IdealConsensus {
     commitDelay = delay;
   }
 
+  void rewriteEntries(UnaryOperator<byte[]> change) {
+    rewrite = change;
+  }
+
   void afterEachCommit(Runnable action) {
     afterCommit = action;
   }
@@ -145,7 +151,8 @@ final class IdealConsensus {
     participants.values().forEach(Participant::inform);
   }
 
-  private void commit(byte[] entry) {
+  private void commit(byte[] proposed) {
+    byte[] entry = rewrite.apply(proposed);
     entries.add(entry);
     if (mirror != null) {
       mirror.apply(entry);

@@ -63,6 +63,13 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
 
   record ListBackups(String folder) implements AdminRequest<Reports.Backups> {}
 
+  /**
+   * Sets a lone host's time to its clock, if that still reads about this. It is sent only to a
+   * leader that has reported a {@link Reports.Clock}, so it needs no new cluster version.
+   */
+  @Since(value = 6, hint = true)
+  record ConfirmClock(long clockNanos) implements AdminRequest<Reports.Clock> {}
+
   record ListFailovers() implements AdminRequest<Reports.Failovers> {}
 
   /** Answers once the operation is queued, or at once with the one that has the same key. */

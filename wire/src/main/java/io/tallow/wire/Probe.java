@@ -1,5 +1,6 @@
 package io.tallow.wire;
 
+import io.tallow.model.ClusterTime;
 import io.tallow.model.version.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,13 @@ public record Probe(
    * @param deletableNanos outside the held databases, no backup needs the rows that had expired by
    *     this time
    * @param isOnOneHost whether no second host's clock stands behind {@code wallNanos}
+   * @param time all that the leader knows of {@code wallNanos}, or null from a leader of 0.5.1
    */
-  public record Retention(long deletableNanos, boolean isOnOneHost, List<Hold> holds) {}
+  public record Retention(
+      long deletableNanos,
+      boolean isOnOneHost,
+      List<Hold> holds,
+      @Since(value = 6, hint = true) @Nullable ClusterTime time) {}
 
   /** A backup of this database needs the rows that were live at this time. */
   public record Hold(long databaseId, long sinceNanos) {}

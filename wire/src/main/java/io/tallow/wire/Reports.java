@@ -19,8 +19,22 @@ public final class Reports {
   public record Nodes(
       List<Node> nodes,
       @Since(value = 3, hint = true) @Nullable List<String> rackRisks,
-      @Since(value = 5, hint = true) @Nullable List<String> secondFailureRisks)
+      @Since(value = 5, hint = true) @Nullable List<String> secondFailureRisks,
+      @Since(value = 6, hint = true) @Nullable Clock clock)
       implements SharedReply {}
+
+  /**
+   * The cluster's time, by which rows expire, beside what the hosts' clocks say.
+   *
+   * @param remark if the two differ, what that means and what to do
+   */
+  @Since(value = 6, hint = true)
+  public record Clock(long clusterNanos, long clockNanos, @Nullable String remark) {
+    /** It is negative if the clock is behind. */
+    public long lagNanos() {
+      return clockNanos - clusterNanos;
+    }
+  }
 
   /**
    * A node.

@@ -88,27 +88,8 @@ public sealed interface StorageRequest<R> extends Request<R> {
   /** As of {@code index}, the region is not this lease's: it was dropped, split or moved away. */
   record Closure(long regionId, long index) {}
 
-  /**
-   * The answer to a command.
-   *
-   * @param doubts null unless a lone host has cause to doubt its clock
-   */
-  record Applied(
-      List<RegionStatus> regions,
-      @Since(value = 5, hint = true) @Nullable List<ClockDoubt> doubts) {
-    public Applied(List<RegionStatus> regions) {
-      this(regions, null);
-    }
-  }
-
-  /**
-   * A region has no proof that it is as late as its clock says.
-   *
-   * @param provenNanos the time by which it deletes
-   * @param correctedNanos all rows that were live at this time are stored and up to date. It is
-   *     {@code Long.MAX_VALUE} if that holds only for the clock's time.
-   */
-  record ClockDoubt(long regionId, long provenNanos, long correctedNanos) {}
+  /** The answer to a command. */
+  record Applied(List<RegionStatus> regions) {}
 
   /**
    * Confirms a command (S7).

@@ -27,6 +27,7 @@ class DocumentedSqlTest {
     "from-influxdb.md, 2",
     "corrections.md, 8",
     "rollups.md, 4",
+    "expiry.md, 1",
     "constraints.md, 2"
   })
   void everyExampleRunsAndEveryQueryFindsRows(String name, int moreThan, SqlCluster cluster)

@@ -41,6 +41,9 @@ final class StatusCommand implements Callable<Integer> {
           .forEach(risk -> remarks.add("Racks: " + risk));
       Objects.requireNonNullElse(all.secondFailureRisks(), List.<String>of())
           .forEach(risk -> remarks.add("A second failure: " + risk));
+      if (all.clock() != null && all.clock().remark() != null) {
+        remarks.add("Expiry: " + all.clock().remark());
+      }
     } catch (IOException unreachable) {
       remarks.add("No leader: " + unreachable.getMessage());
     }

@@ -7,6 +7,7 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.time.ClusterClock;
+import io.tallow.model.ClusterTime;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
@@ -195,16 +196,19 @@ public final class Prober {
       return;
     }
 
+    ClusterTime time = clock.announced();
     Probe probe =
         new Probe(
             config.self().address(),
             holdMillis,
             line.lease,
             committed.index(),
-            clock.time().earliest(),
+            time.nanos(),
             advisor.adviceFor(node.identity(), line.watch),
             committed.version(),
-            node.role() == Role.STORAGE || node.role() == Role.GATEWAY ? clock.retention() : null);
+            node.role() == Role.STORAGE || node.role() == Role.GATEWAY
+                ? clock.retention(time)
+                : null);
     int number = ++line.probes;
     if (line.destination == null) {
       line.destination = term.destination(node.identity().address());

@@ -72,6 +72,7 @@ final class AdminRequests {
           report(ProcedureListings.bounded(reporter.procedures(r)));
       case AdminRequest.ListDroppedTables r -> report(reporter.droppedTables(r.database()));
       case AdminRequest.ListBackups r -> Backup.list(workspace.context(), r.folder());
+      case AdminRequest.ConfirmClock r -> report(workspace.clock().confirm(r.clockNanos()));
       case AdminRequest.ListFailovers _ -> report(reporter.failovers());
       case AdminRequest.StartOperation r -> start(r.operation(), r.idempotencyKey());
       case AdminRequest.AwaitProcedure r -> await(r.id(), r.waitMillis());

@@ -65,6 +65,11 @@ final class ClusterMetrics {
 
     metrics.add(
         Metric.of(
+            "tallow_expiry_lag_seconds",
+            "How far a lone host's clock is ahead of the time by which rows expire",
+            report.clock() == null ? 0 : Math.rint(report.clock().lagNanos() / 1e9)));
+    metrics.add(
+        Metric.of(
             "tallow_catalog_bytes",
             "What the catalog is charged",
             (double) workspace.state().catalogCharges().total()));

@@ -8,6 +8,7 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Dropped;
 import io.tallow.coordinator.state.Table;
+import io.tallow.model.ClusterTime;
 import io.tallow.model.Database;
 import io.tallow.procedure.Procedure;
 import io.tallow.wire.Probe;
@@ -46,16 +47,16 @@ final class DroppedTableKeeper {
 
   /** Other chores share its timer, so that an idle leader wakes no more often. */
   void start(Runnable alongside) {
-    var limits = new RefutedLimits(workspace);
+    var time = new TimeKeeper(workspace);
     var periods = new RegainedPeriods(workspace);
     workspace
         .term()
         .every(
             PERIOD,
             () -> {
+              time.advance();
               alongside.run();
               periods.advance();
-              limits.advance();
               sweep();
             });
   }
@@ -70,10 +71,10 @@ final class DroppedTableKeeper {
     long started = workspace.term().nanoTime();
     tried.values().removeIf(earlier -> started - earlier > PAUSE_AFTER_A_TRY.toNanos());
     // One wrong clock must not end a window early.
-    long now = workspace.context().expiryTime();
+    ClusterTime time = workspace.clock().time();
+    long now = time.nanos();
     Catalog catalog = workspace.state().catalog();
     for (Database database : catalog.databases()) {
-      long window = database.options().undropWindow().toNanos();
       for (Table table : catalog.droppedOf(database.id())) {
         Dropped dropped = requireNonNull(table.dropped());
         if (!timeWasKnown
@@ -83,12 +84,7 @@ final class DroppedTableKeeper {
               new Change.TableKept(
                   table.schema(),
                   new Dropped(now, dropped.truncatedFrom(), dropped.parked(), dropped.bytes())));
-        } else if (window == 0
-            || (now != Probe.UNKNOWN_TIME
-                && now - dropped.atNanos() > window
-                && workspace
-                    .context()
-                    .isClockSettledFor(table.id(), database.options().undropWindow()))) {
+        } else if (time.expiry(database.options().undropWindow()).isFinal(dropped.atNanos())) {
           if (!workspace.entryIsFull()) {
             workspace.change(new Change.TableRemoved(table.id()));
           }

@@ -8,6 +8,7 @@ import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.Backoff;
+import io.tallow.model.ClusterTime;
 import io.tallow.procedure.Event;
 import io.tallow.wire.Codec;
 import io.tallow.wire.runtime.Loop;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,7 @@ final class EntryWriter {
   private final long termNumber;
   private final long author;
   private final LongSupplier unconfirmedSince;
+  private final Supplier<@Nullable ClusterTime> time;
   private final Runnable beforeClosing;
   private final Runnable afterOverfull;
   private Batch open = new Batch();
@@ -87,6 +90,7 @@ final class EntryWriter {
       long termNumber,
       long sequence,
       LongSupplier unconfirmedSince,
+      Supplier<@Nullable ClusterTime> time,
       Runnable beforeClosing,
       Runnable afterOverfull) {
     this.afterOverfull = afterOverfull;
@@ -95,6 +99,7 @@ final class EntryWriter {
     this.termNumber = termNumber;
     this.sequence = sequence;
     this.unconfirmedSince = unconfirmedSince;
+    this.time = time;
     this.beforeClosing = beforeClosing;
     this.author = term.random().nextLong();
   }
@@ -228,7 +233,8 @@ final class EntryWriter {
             batch.changes,
             batch.events,
             unconfirmedSince.getAsLong(),
-            batch.spentKeys.isEmpty() ? null : batch.spentKeys);
+            batch.spentKeys.isEmpty() ? null : batch.spentKeys,
+            time.get());
     propose(batch);
   }
 

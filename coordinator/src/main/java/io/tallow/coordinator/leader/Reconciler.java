@@ -332,7 +332,6 @@ final class Reconciler {
   private void confirm(
       StorageRequest.ApplyRegions orders, long index, StorageRequest.Applied reply) {
     ClusterState state = workspace.state();
-    workspace.context().clockDoubts().note(reply);
     for (StorageRequest.RegionStatus status : reply.regions()) {
       Region region = state.regions().find(status.regionId());
       if (region == null || region.lease() != orders.lease()) {

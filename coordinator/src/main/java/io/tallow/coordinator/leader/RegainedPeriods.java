@@ -41,15 +41,14 @@ final class RegainedPeriods {
         context.catalog().tablesOf(database.id()).stream()
             .filter(table -> table.visible() && !table.schema().isStaged())
             .map(Table::schema)
-            .forEach(table -> regain(database, table, context.expiryTime()));
+            .forEach(table -> regain(database, table));
       }
     }
   }
 
-  private void regain(Database database, TableSchema table, long nowNanos) {
+  private void regain(Database database, TableSchema table) {
     for (Rollup view : table.allRollups()) {
-      long completeFrom =
-          table.keptAt(nowNanos, database.options().undropWindow()).oldestLiveTime(nowNanos);
+      long completeFrom = workspace.context().expiryIn(database.id()).goneBefore(table);
       if (!new ViewExpiry(table, view).regainingFrom(completeFrom).equals(view)) {
         var change = new SchemaChange.AlterTable(database.name(), view.name(), List.of(), true);
         workspace.executor().submit(SchemaChanges.submission(change, workspace.state()));

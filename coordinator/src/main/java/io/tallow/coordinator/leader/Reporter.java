@@ -63,11 +63,13 @@ final class Reporter {
         describe(state.nodes(), soleHolders()),
         RackRisks.of(
             workspace.context().domains(), workspace.context().strays(), consensus.arbiterVotes()),
-        SecondFailureRisks.of(workspace.context(), consensus.arbiterVotes()));
+        SecondFailureRisks.of(workspace.context(), consensus.arbiterVotes()),
+        workspace.clock().report());
   }
 
   Reports.Nodes gateways() {
-    return new Reports.Nodes(describe(state.nodes(Role.GATEWAY), Set.of()), null, null);
+    return new Reports.Nodes(
+        describe(state.nodes(Role.GATEWAY), Set.of()), null, null, workspace.clock().report());
   }
 
   private List<Reports.Node> describe(Collection<Node> nodes, Set<String> soleHolders) {
@@ -81,18 +83,22 @@ final class Reporter {
 
   Reports.DroppedTables droppedTables(@Nullable String database) {
     List<Reports.DroppedTable> rows = new ArrayList<>();
+    // Drops are dated by the cluster's time, and readers compare them with now().
+    Reports.Clock clock = workspace.clock().report();
+    long lag = clock == null || clock.remark() == null ? 0 : clock.lagNanos();
     for (Database candidate : state.catalog().databases()) {
       if (database == null || database.equals(candidate.name())) {
         long window = candidate.options().undropWindow().toNanos();
         for (Table table : state.catalog().droppedOf(candidate.id())) {
           Dropped dropped = requireNonNull(table.dropped());
-          long until = dropped.atNanos() + Math.min(window, Long.MAX_VALUE - 1 - dropped.atNanos());
+          long at = dropped.atNanos() + lag;
+          long until = at + Math.min(window, Long.MAX_VALUE - 1 - at);
           rows.add(
               new Reports.DroppedTable(
                   candidate.name(),
                   table.schema().name(),
                   dropped.truncatedFrom() != 0,
-                  dropped.atNanos(),
+                  at,
                   until,
                   state.regions().ofTable(table.id()).size(),
                   dropped.bytes()));

@@ -145,7 +145,12 @@ final class RowsForBackups {
   }
 
   private boolean waitsForBackup(TableSchema table, Duration window, Probe.Hold hold) {
-    if (owedFrom(table, hold) < table.keptAt(lastRound, window).oldestLiveTime(hold.sinceNanos())) {
+    if (owedFrom(table, hold)
+        < workspace
+            .context()
+            .expiryIn(table.databaseId())
+            .kept(table)
+            .oldestLiveTime(hold.sinceNanos())) {
       return true;
     }
     TtlCut cut = table.ttlCut();

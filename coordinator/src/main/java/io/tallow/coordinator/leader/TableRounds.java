@@ -158,9 +158,7 @@ final class TableRounds {
             new ApplyTables(call.owner.lease(), committed.index(), call.orders),
             Reconciler.CALL_TIMEOUT,
             (reply, _) -> {
-              if (reply != null) {
-                workspace.context().clockDoubts().note(reply);
-              }
+              if (reply != null) {}
               ended(call, reply == null ? List.of() : reply.regions());
             });
   }

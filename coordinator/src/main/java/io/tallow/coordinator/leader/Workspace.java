@@ -83,7 +83,9 @@ public final class Workspace implements Host<Task, Change> {
     ledger = copy.ledger();
     liveness = new Liveness(term.environment().loop(), state, config);
     fitness = new Fitness(liveness, state, config);
-    clock = new ClusterClock(clocks, state, config.self().host());
+    clock =
+        new ClusterClock(
+            term.environment().loop(), clocks, state, committed::time, config.self().host());
     context = new Context(state, ledger, liveness, fitness, clock, config, term.environment());
     executor = new Executor<>(ledger, this, config.limits());
     writer =
@@ -93,6 +95,7 @@ public final class Workspace implements Host<Task, Change> {
             termNumber,
             committed.sequence(),
             unconfirmedSince,
+            clock::toStore,
             executor::runReadySteps,
             executor::entryClosed);
     priorities = new Priorities(term);
@@ -154,6 +157,11 @@ public final class Workspace implements Host<Task, Change> {
     CompletableFuture<R> future = promise();
     writer.afterBarrier(() -> complete(future, reply));
     return future;
+  }
+
+  /** Writes an entry soon, even an empty one. */
+  void writeEntry() {
+    writer.atLeisure(() -> writer.afterBarrier(() -> {}));
   }
 
   /** For an answer that no client waits for. It shares another's entry, and counts as a chore. */

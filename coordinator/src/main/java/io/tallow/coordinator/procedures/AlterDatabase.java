@@ -4,6 +4,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.ChangeScope;
 import io.tallow.model.Database;
+import io.tallow.model.Expiry;
 import io.tallow.model.LimitUse;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
@@ -13,7 +14,6 @@ import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +77,10 @@ sealed interface AlterDatabase extends Task {
   record Commit(Database altered) implements AlterDatabase, Reversible {
     @Override
     public Outcome<Task, Change> run(Context context) {
+      if (context.expiryTime() == Probe.UNKNOWN_TIME
+          && tablesOf(context, altered.id()).stream().anyMatch(table -> table.ttlCut() != null)) {
+        return context.waitForTime();
+      }
       return context
           .cuts()
           .beforeChangingAll(
@@ -114,7 +118,7 @@ sealed interface AlterDatabase extends Task {
   private static List<Change> commit(Context context, Database altered) {
     List<Change> changes = new ArrayList<>(List.of(new Change.DatabaseSet(altered)));
     // A longer window must not reopen a TTL whose rows may have been deleted.
-    Duration window = context.catalog().database(altered.id()).options().undropWindow();
+    Expiry expiry = context.expiryIn(altered.id());
     for (TableSchema table : tablesOf(context, altered.id())) {
       // A leader of 0.5.1 may have planned the change, and marked no table for a longer TTL.
       boolean mayRise = context.catalog().table(table.id()).mark() == RegionSpec.Mark.FULL;
@@ -124,13 +128,12 @@ sealed interface AlterDatabase extends Task {
                   table,
                   new InheritedTtl(context, altered.id())
                       .under(altered.options().ttlNanos(), table),
-                  Expiry.of(context, table, context.expiryTime()),
+                  TtlChange.of(context, table, expiry),
                   Set.of(TableChange.Kind.LIMITS))
               : table.after(TableChange.Kind.LIMITS);
       changes.add(
           new Change.TableAltered(
-              next.withEachExpiry(each -> each.settledAt(context.expiryTime(), window))
-                  .storableAt(context.state().version())));
+              next.withEachExpiry(expiry::settled).storableAt(context.state().version())));
     }
     return changes;
   }

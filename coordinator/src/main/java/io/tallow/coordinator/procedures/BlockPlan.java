@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.Column;
+import io.tallow.model.Expiry;
 import io.tallow.model.KeyRange;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
@@ -16,7 +17,6 @@ import io.tallow.model.draft.DraftTable;
 import io.tallow.model.draft.NetRows;
 import io.tallow.model.draft.SchemaEditor;
 import io.tallow.wire.Codec;
-import io.tallow.wire.Probe;
 import io.tallow.wire.RegionSpec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class BlockPlan {
   /** A table that keeps its regions, or gets new ones, and needs a new version. */
   private record Revision(TableSchema old, TableSchema definition, Set<Kind> besides) {
-    TableSchema next(Context context, long nowNanos) {
-      return SchemaEditor.successor(old, definition, Expiry.of(context, old, nowNanos), besides);
+    TableSchema next(Context context, Expiry expiry) {
+      return SchemaEditor.successor(old, definition, TtlChange.of(context, old, expiry), besides);
     }
   }
 
@@ -83,10 +83,8 @@ final class BlockPlan {
         .forEach(this::revise);
     draft.touched().forEach(this::addAnchor);
     // The commit waits for the hosts' time if it matters. The marks do not depend on it.
-    long now =
-        context.expiryTime() == Probe.UNKNOWN_TIME ? context.wallNanos() : context.expiryTime();
     for (Revision revision : revisions.values()) {
-      TableSchema next = revision.next(context, now);
+      TableSchema next = revision.next(context, context.expiryIn(revision.old().databaseId()));
       if (next.version() != revision.old().version()) {
         nextVersions.add(next.storableAt(context.state().version()));
       }

@@ -18,6 +18,7 @@ import io.tallow.coordinator.state.Node;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Regions;
 import io.tallow.coordinator.time.ClusterClock;
+import io.tallow.model.Expiry;
 import io.tallow.model.TallowException;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
@@ -26,9 +27,7 @@ import io.tallow.procedure.Submission;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Role;
 import io.tallow.wire.Segment;
-import io.tallow.wire.node.SettledClock;
 import io.tallow.wire.runtime.Environment;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -49,14 +48,11 @@ public final class Context {
   private final FolderCalls folders = new FolderCalls(this);
   private final BackupCuts cuts;
   private final RecentDrafts drafts = new RecentDrafts();
-  private final ClockDoubts clockDoubts = new ClockDoubts();
   private final FailureDomains domains;
   private final Strays strays;
   private final AbsentHosts absentHosts;
   private final FreedNames freedNames;
   private final StalledOpenings stalledOpenings;
-  private final long startedAt;
-  private final long firstOwnId;
   private RegionSizes sizes = RegionSizes.UNKNOWN;
 
   public Context(
@@ -80,8 +76,6 @@ public final class Context {
     this.absentHosts = new AbsentHosts(environment.loop(), state, liveness);
     this.freedNames = new FreedNames(state);
     this.stalledOpenings = new StalledOpenings(environment.loop());
-    this.startedAt = environment.loop().nanoTime();
-    this.firstOwnId = state.nextId();
   }
 
   /** The leader's working state: all that is committed, and all that is on its way to be. */
@@ -95,10 +89,6 @@ public final class Context {
 
   public void takeSizesFrom(RegionSizes survey) {
     sizes = survey;
-  }
-
-  public ClockDoubts clockDoubts() {
-    return clockDoubts;
   }
 
   public AbsentHosts absentHosts() {
@@ -144,27 +134,12 @@ public final class Context {
 
   /** The time by which rows may expire, or {@code Probe.UNKNOWN_TIME}. */
   public long expiryTime() {
-    return clock.time().earliest();
+    return clock.time().nanos();
   }
 
-  /**
-   * A lone host cannot tell a clock that leapt before its start from a long time switched off. So
-   * what is older than this leader is given up only once the clock has stood for a window.
-   */
-  public boolean isClockSettledFor(long tableId, Duration undropWindow) {
-    return tableId >= firstOwnId
-        || environment.loop().nanoTime() - startedAt >= SettledClock.delayFor(undropWindow)
-        || !isOnOneHost();
-  }
-
-  /** A lone host's regions follow its clock back at once, though {@link #expiryTime} does not. */
-  public long timeOfRegions() {
-    return isOnOneHost() ? Math.min(expiryTime(), wallNanos()) : expiryTime();
-  }
-
-  private boolean isOnOneHost() {
-    return state.nodes().stream()
-        .allMatch(node -> node.identity().host().equals(config.self().host()));
+  /** What has expired in a database. While the time is unknown, nothing has. */
+  public Expiry expiryIn(long databaseId) {
+    return clock.time().expiry(catalog().database(databaseId).options().undropWindow());
   }
 
   /** Prepares to place regions on any storage nodes, or returns null if none is usable. */
@@ -273,7 +248,7 @@ public final class Context {
   }
 
   public Outcome<Task, Change> waitForTime() {
-    return waitForNodes("the clock of a second host");
+    return waitForNodes("the clock of a second host, or on one host the times of its rows");
   }
 
   /**

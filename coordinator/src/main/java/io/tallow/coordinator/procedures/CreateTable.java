@@ -48,7 +48,7 @@ sealed interface CreateTable extends Task {
           SchemaEditor.successor(
               old,
               wanted.withExpiry(wanted.ttlNanos(), old.expiredBefore()),
-              Expiry.of(context, old, now),
+              TtlChange.of(context, old, context.expiryIn(databaseId)),
               Set.of());
       context.room().require(databaseId, CatalogBytes.of(next) - CatalogBytes.of(old));
       return next.version() == old.version()

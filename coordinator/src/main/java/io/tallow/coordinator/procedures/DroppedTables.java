@@ -77,7 +77,7 @@ record DroppedTables(Context context, long databaseId) {
 
     if (keeps(purge)) {
       // If the hosts' time is not known yet, DroppedTableKeeper corrects this once it is.
-      long now = context.clock().time().latest();
+      long now = context.clock().latestNanos();
       now = now == Probe.UNKNOWN_TIME ? context.wallNanos() : now;
       changes.add(
           new Change.TableKept(

@@ -417,7 +417,7 @@ public sealed interface Restore extends Task {
                   : source,
               tableId,
               job.databaseOf(copy));
-      TableSchema schema = Expiry.ofBackup().withRegainedPeriods(copied);
+      TableSchema schema = TtlChange.ofBackup().withRegainedPeriods(copied);
       context
           .room()
           .requireInAll(CatalogBytes.of(schema) + (long) copy.parts().size() * CatalogBytes.REGION);

@@ -9,6 +9,7 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.coordinator.state.Tenure;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableChange;
@@ -142,14 +143,11 @@ sealed interface UndropTable extends Task {
           && (kept.schema().ttlNanos() != 0 || !kept.schema().allRollups().isEmpty())) {
         return context.waitForTime();
       }
-      long truncatedAt = Math.min(requireNonNull(kept.dropped()).atNanos(), now);
+      Expiry atTruncation =
+          context.expiryIn(old.databaseId()).asOf(requireNonNull(kept.dropped()).atNanos());
       TableSchema next =
-          Expiry.of(context, old, truncatedAt)
+          TtlChange.of(context, old, atTruncation)
               .withRegionsOf(kept.schema(), old.after(TableChange.Kind.ROWS_REPLACED));
-      long timeOfRegions = context.timeOfRegions();
-      if (timeOfRegions != Probe.UNKNOWN_TIME && next.hasRefutedLimitAt(timeOfRegions)) {
-        next = next.withLimitAt(timeOfRegions);
-      }
       if (kept.schema().declaration().serialInDoubt()) {
         next = next.withDeclaration(next.declaration().withSerialInDoubt());
       }
@@ -190,7 +188,7 @@ sealed interface UndropTable extends Task {
         // No row has been deleted since the drop.
         long droppedAt = requireNonNull(job.kept(context).dropped()).atNanos();
         table =
-            Expiry.of(context, kept, Math.min(droppedAt, context.expiryTime()))
+            TtlChange.of(context, kept, context.expiryIn(kept.databaseId()).asOf(droppedAt))
                 .withRegionsOf(kept, raised);
       }
       List<Change> changes =

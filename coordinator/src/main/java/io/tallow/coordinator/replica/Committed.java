@@ -5,6 +5,7 @@ import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
 import io.tallow.coordinator.state.PackedCatalog;
+import io.tallow.model.ClusterTime;
 import io.tallow.model.version.Since;
 import io.tallow.model.version.VersionRange;
 import io.tallow.procedure.Ledger;
@@ -29,7 +30,8 @@ public final class Committed {
       ClusterState.Image cluster,
       Ledger.Image<Task> ledger,
       @Since(PackedCatalog.SINCE) @Nullable PackedCatalog packed,
-      @Since(value = 5, hint = true) long unconfirmedSince) {
+      @Since(value = 5, hint = true) long unconfirmedSince,
+      @Since(value = 6, hint = true) @Nullable ClusterTime time) {
     public static Snapshot decode(byte[] bytes) {
       Snapshot stored = Codec.decode(bytes, Snapshot.class);
       if (stored.packed == null) {
@@ -47,7 +49,7 @@ public final class Committed {
     }
 
     private Snapshot with(ClusterState.Image image, @Nullable PackedCatalog catalog) {
-      return new Snapshot(format, sequence, image, ledger, catalog, unconfirmedSince);
+      return new Snapshot(format, sequence, image, ledger, catalog, unconfirmedSince, time);
     }
   }
 
@@ -56,15 +58,19 @@ public final class Committed {
   private final CatalogHistory history;
   private long sequence;
   private long unconfirmedSince;
+  private @Nullable ClusterTime time;
 
   public Committed() {
-    this(new Snapshot(FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image(), null, 0));
+    this(
+        new Snapshot(
+            FORMAT, 0, ClusterState.Image.EMPTY, new Ledger<Task>().image(), null, 0, null));
   }
 
   public Committed(Snapshot snapshot) {
     checkFormat(snapshot.format());
     sequence = snapshot.sequence();
     unconfirmedSince = snapshot.unconfirmedSince();
+    time = snapshot.time();
     cluster = new ClusterState(snapshot.cluster());
     ledger = new Ledger<>(snapshot.ledger());
     history = new CatalogHistory(cluster);
@@ -78,6 +84,7 @@ public final class Committed {
     }
     sequence++;
     unconfirmedSince = entry.unconfirmedSince();
+    time = entry.time();
     if (entry.spentKeys() != null) {
       entry.spentKeys().forEach(cluster.spentKeys()::add);
     }
@@ -93,7 +100,8 @@ public final class Committed {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(FORMAT, sequence, cluster.image(), ledger.image(), null, unconfirmedSince);
+    return new Snapshot(
+        FORMAT, sequence, cluster.image(), ledger.image(), null, unconfirmedSince, time);
   }
 
   public ClusterState cluster() {
@@ -115,6 +123,11 @@ public final class Committed {
   /** As in the latest {@link Entry}. */
   public long unconfirmedSince() {
     return unconfirmedSince;
+  }
+
+  /** As in the latest {@link Entry}. */
+  public @Nullable ClusterTime time() {
+    return time;
   }
 
   private static void checkFormat(int format) {

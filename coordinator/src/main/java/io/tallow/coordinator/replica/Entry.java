@@ -3,6 +3,7 @@ package io.tallow.coordinator.replica;
 import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
+import io.tallow.model.ClusterTime;
 import io.tallow.model.version.Since;
 import io.tallow.procedure.Event;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmedSince the catalog's index at the coordinators' start, while no disk node has
  *     confirmed that it was current then; otherwise 0
  * @param spentKeys stands in for {@link Change.KeySpent} before cluster version 5
+ * @param time when it was written. An entry of an earlier release has none, and so voids the last.
  */
 public record Entry(
     int format,
@@ -24,9 +26,10 @@ public record Entry(
     List<Change> changes,
     List<Event<Task>> events,
     @Since(value = 5, hint = true) long unconfirmedSince,
-    @Since(value = 5, hint = true) @Nullable List<SpentKeys.Key> spentKeys) {
+    @Since(value = 5, hint = true) @Nullable List<SpentKeys.Key> spentKeys,
+    @Since(value = 6, hint = true) @Nullable ClusterTime time) {
   public Entry(
       int format, long sequence, long author, List<Change> changes, List<Event<Task>> events) {
-    this(format, sequence, author, changes, events, 0, null);
+    this(format, sequence, author, changes, events, 0, null, null);
   }
 }

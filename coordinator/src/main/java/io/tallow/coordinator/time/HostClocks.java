@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What time it is, by the middle of the hosts' wall clocks. Each clock is kept as its offset from
- * this process's monotonic time. A lone host has only its own past to compare with.
+ * this process's monotonic time.
  */
 public final class HostClocks {
   /** One wrong clock puts neither end on the wrong side of the true time. */
@@ -23,12 +23,6 @@ public final class HostClocks {
 
   private static final Duration SORTING_PERIOD = Duration.ofMillis(100);
 
-  /** A lone host's clock is followed at once if it moves by less. */
-  private static final Duration LEAST_JUMP = Duration.ofSeconds(1);
-
-  /** A jump that lasts was a correction, and ignoring it for good would stop all expiry. */
-  private static final Duration UNTIL_A_JUMP_COUNTS = Duration.ofDays(1);
-
   private record Reading(long offset, long at) {}
 
   private final Loop loop;
@@ -36,14 +30,11 @@ public final class HostClocks {
   private long[] sorted = {};
   private long sortedAt;
   private boolean unsortedHost;
-  private Reading steady;
-  private boolean jumped;
-  private long jumpedAt;
+  private @Nullable Reading followed;
   private long reached = Long.MIN_VALUE;
 
   public HostClocks(Loop loop) {
     this.loop = loop;
-    steady = read(loop.wallNanos());
   }
 
   void heard(String otherHost, long wallNanos) {
@@ -56,7 +47,13 @@ public final class HostClocks {
   public void follow(long leadersTime) {
     if (leadersTime != Probe.UNKNOWN_TIME) {
       reached = leadersTime;
+      followed = read(leadersTime);
     }
+  }
+
+  /** Returns what the last leader's time would be by now, which shows that it has not leapt. */
+  long followedTime() {
+    return followed == null ? Probe.UNKNOWN_TIME : loop.nanoTime() + followed.offset();
   }
 
   /** Notes a time by which a node hides rows. An earlier leader may have told it that time. */
@@ -85,27 +82,6 @@ public final class HostClocks {
     }
     sortedAt = own.at();
     unsortedHost = false;
-  }
-
-  /** Spans this host's clock, and what that would say had it not jumped. */
-  Range alone() {
-    Reading own = read(loop.wallNanos());
-    Duration jump = Duration.ofNanos(own.offset() - steady.offset());
-    if (jump.abs().compareTo(LEAST_JUMP) < 0
-        || (jumped && own.at() - jumpedAt > UNTIL_A_JUMP_COUNTS.toNanos())) {
-      steady = own;
-      jumped = false;
-    } else if (!jumped) {
-      jumped = true;
-      jumpedAt = own.at();
-      LoggerFactory.getLogger(HostClocks.class)
-          .warn(
-              "The clock has jumped by {} s. For a day, or until a restart, rows expire by the earlier time",
-              jump.toSeconds());
-    }
-    return between(
-        own.at() + Math.min(own.offset(), steady.offset()),
-        own.at() + Math.max(own.offset(), steady.offset()));
   }
 
   /** What has expired stays so, unless even the later clock goes back. */

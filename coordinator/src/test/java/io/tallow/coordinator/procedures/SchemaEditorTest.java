@@ -7,6 +7,7 @@ import io.tallow.model.AlterAction;
 import io.tallow.model.ColumnDefinition;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
+import io.tallow.model.Expiry;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -46,7 +47,7 @@ class SchemaEditorTest {
     return SchemaEditor.successor(
         old,
         SchemaEditor.edit(old, actions),
-        new Expiry(now, now, now, now, Duration.ZERO, true, true, List::of),
+        new TtlChange(Expiry.at(now, Duration.ZERO), now, List::of),
         Set.of());
   }
 

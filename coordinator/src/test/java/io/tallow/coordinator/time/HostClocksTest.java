@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostClocksTest {
   private static final Duration YEAR = Duration.ofDays(365);
@@ -62,35 +61,11 @@ class HostClocksTest {
   }
 
   @Test
-  void aLoneHostBelievesAJumpOnlyAfterADay() {
-    // A follower does not look at its clock.
-    world.runFor(Duration.ofDays(2));
-    machine.shiftWallClock(YEAR);
-    assertThat(clocks.alone().earliest()).isEqualTo(world.wallNanos());
-    world.runFor(Duration.ofHours(23));
-    assertThat(clocks.alone()).isEqualTo(new Range(world.wallNanos(), loop.wallNanos()));
-
-    world.runFor(Duration.ofHours(2));
-    assertThat(clocks.alone().earliest()).isEqualTo(loop.wallNanos());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it looks like a long time switched off",
-      withExceptions = AssertionError.class)
-  void aLoneHostThatStartsWithItsClockAheadExpiresNothingEarly() {
-    machine.shiftWallClock(YEAR);
-
-    assertThat(new HostClocks(loop).alone().earliest()).isEqualTo(world.wallNanos());
-  }
-
-  @Test
   void aClockThatFallsBehindTakesBackNoTimeThatWasReached() {
-    long reached = clocks.alone().earliest();
+    long reached = world.wallNanos();
+    clocks.follow(reached);
     machine.shiftWallClock(YEAR.negated());
     world.runFor(Duration.ofSeconds(1));
-    assertThat(clocks.alone()).isEqualTo(new Range(reached, world.wallNanos()));
-
     clocks.heard("host-2", world.wallNanos());
     assertThat(clocks.amongHosts()).isEqualTo(new Range(reached, world.wallNanos()));
   }

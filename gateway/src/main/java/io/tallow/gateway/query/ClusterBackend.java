@@ -17,6 +17,7 @@ import io.tallow.gateway.security.Principal;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -383,8 +384,8 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
-  public long expiryNanos() {
-    return router.expiryNanos();
+  public Expiry expiry(Duration undropWindow) {
+    return router.expiry(undropWindow);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
@@ -177,6 +178,10 @@ public final class Router {
   /** The time by which rows are past their TTL. Collectors drop the lines that are refused. */
   public long expiryNanos() {
     return clock.agreedNanos();
+  }
+
+  public Expiry expiry(Duration undropWindow) {
+    return clock.expiry(undropWindow);
   }
 
   /** See {@link CoordinatorClient#isVersionOn}. */

@@ -192,8 +192,7 @@ public final class SchemaEditor {
         .withExpiry(old.ttlNanos(), old.expiredBefore(), old.ttlCut())
         .withRollups(old.allRollups())
         .withDeclaration(old.declaration())
-        .withOwed(old.allOwed())
-        .withProvisional(old.provisional());
+        .withOwed(old.allOwed());
   }
 
   private void define(List<ColumnDefinition> definitions, @Nullable String firstTag) {

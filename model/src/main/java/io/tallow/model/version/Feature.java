@@ -8,9 +8,6 @@ package io.tallow.model.version;
  * once the {@linkplain VersionRange#OF_THIS_BUILD oldest version of the build} has it.
  */
 public enum Feature {
-  /** The cluster stores the time by which rows expire. */
-  STORED_TIME(6),
-
   /** A flush records its columns' types and defaults, for an accepted loss. */
   FLUSHED_COLUMNS(6),
 

@@ -3,6 +3,7 @@ package io.tallow.sql.api;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.ListingFilter;
 import io.tallow.model.Reliance;
 import io.tallow.model.SchemaChange;
@@ -219,7 +220,12 @@ public interface Backend {
 
   /** The time by which rows expire, which one host's wrong clock does not move. */
   default long expiryNanos() {
-    return wallNanos();
+    return expiry(Duration.ZERO).nowNanos();
+  }
+
+  /** What has expired in a database with this undrop window. */
+  default Expiry expiry(Duration undropWindow) {
+    return Expiry.at(wallNanos(), undropWindow);
   }
 
   /** Monotonic time, for time limits. */

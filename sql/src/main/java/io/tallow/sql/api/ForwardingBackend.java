@@ -1,6 +1,7 @@
 package io.tallow.sql.api;
 
 import io.tallow.model.Database;
+import io.tallow.model.Expiry;
 import io.tallow.model.ListingFilter;
 import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
@@ -132,8 +133,8 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
-  public long expiryNanos() {
-    return cluster.expiryNanos();
+  public Expiry expiry(Duration undropWindow) {
+    return cluster.expiry(undropWindow);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tallow.model.Column;
 import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.expression.Expression;
@@ -30,6 +31,7 @@ import io.tallow.sql.plan.Projection;
 import io.tallow.sql.rewrite.Staging;
 import io.tallow.sql.syntax.Modification;
 import io.tallow.sql.syntax.NamesUsed;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,12 +110,14 @@ record Updates(
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
+    return expiryOf(session, table).settled(table).ttlCut() != null;
+  }
+
+  private static Expiry expiryOf(Session session, TableSchema table) {
     var database = session.backend().database(table.databaseId());
-    return database != null
-        && table
-                .settledAt(session.backend().expiryNanos(), database.options().undropWindow())
-                .ttlCut()
-            != null;
+    return session
+        .backend()
+        .expiry(database == null ? Duration.ZERO : database.options().undropWindow());
   }
 
   private long visibleFrom() {
@@ -221,14 +225,10 @@ record Updates(
       return rule;
     }
     TableSchema table = bound.table();
-    long now = context.session().backend().expiryNanos();
-    var database = context.session().backend().database(table.databaseId());
     // Rows that a shorter TTL only hides can come back, so they are deleted too.
-    TableSchema kept =
-        database == null ? table : table.keptAt(now, database.options().undropWindow());
+    long goneBefore = expiryOf(context.session(), table).goneBefore(table);
     return new Correction.ByRule(
-        Correction.Where.of(rule.where().scanOf(table).notBefore(kept.oldestLiveTime(now))),
-        List.of());
+        Correction.Where.of(rule.where().scanOf(table).notBefore(goneBefore)), List.of());
   }
 
   /** Locks the rows of a statement that will not list them. */

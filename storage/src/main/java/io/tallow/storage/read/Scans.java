@@ -286,7 +286,8 @@ public final class Scans {
               .withoutSeriesOfLostTags(schema);
       // A dashboard's first scan reads an hour of rows, and small scans wait for its totals.
       boolean isWide =
-          request.plan().readsEverySeries() && !services.engine().mayKeepTotals(plan, pinnedAt);
+          request.plan().readsEverySeries()
+              && !services.engine().mayKeepTotals(plan, services.clock().wallNanos());
       Executor workers = pacer.of(job, isWide);
       // A small scan is quickest on the loop, as long as the loop has time for it.
       rows =

@@ -58,6 +58,7 @@ final class Opening {
     region.folder().committed(spec.manifest());
     region.recentBatches().opened(services.loop().nanoTime());
     region.opened(store);
+    new RegionExpiry(region, services.clock()).opened();
     logger.debug(
         "Region {} opened in {} ms",
         spec.regionId(),

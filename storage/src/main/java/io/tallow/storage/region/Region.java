@@ -43,9 +43,6 @@ public final class Region {
   private long writesApplied;
   private long writtenBytes;
   private long scans;
-  private long newestAtOpening = Long.MIN_VALUE;
-  private long purgedLimit = Long.MIN_VALUE;
-  private long passedOverAt = Long.MIN_VALUE;
   private @Nullable RowRules rulesOfNewRows;
   private long versionOfRules = -1;
 
@@ -115,28 +112,6 @@ public final class Region {
 
   public RegionStore store() {
     return Objects.requireNonNull(store);
-  }
-
-  long newestAtOpening() {
-    return newestAtOpening;
-  }
-
-  /** The latest clock time by which a correction or a new constraint has left out expired rows. */
-  long passedOverAt() {
-    return passedOverAt;
-  }
-
-  void passOverRowsExpiredAt(long nanos) {
-    passedOverAt = Math.max(passedOverAt, nanos);
-  }
-
-  /** The limit of expiry whose rows must go at once, since a write waits for their times. */
-  long purgedLimit() {
-    return purgedLimit;
-  }
-
-  void purgeBegan() {
-    purgedLimit = schema().expiredBefore();
   }
 
   public boolean hasOpened() {
@@ -236,7 +211,6 @@ public final class Region {
 
   public void opened(RegionStore replayed) {
     store = replayed;
-    newestAtOpening = replayed.latestArrival();
     settle(RegionState.SERVING);
   }
 

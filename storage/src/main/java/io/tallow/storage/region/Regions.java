@@ -6,7 +6,6 @@ import io.tallow.wire.RegionSpec;
 import io.tallow.wire.StorageRequest.Applied;
 import io.tallow.wire.StorageRequest.ApplyRegions;
 import io.tallow.wire.StorageRequest.ApplyTables;
-import io.tallow.wire.StorageRequest.ClockDoubt;
 import io.tallow.wire.StorageRequest.Closure;
 import io.tallow.wire.StorageRequest.RegionState;
 import io.tallow.wire.StorageRequest.RegionStatus;
@@ -138,19 +137,7 @@ public final class Regions {
       }
     }
     return within(COMMAND_WAIT, awaited)
-        .thenApply(
-            _ -> new Applied(named.stream().flatMap(this::status).toList(), doubtsOf(named)));
-  }
-
-  private @Nullable List<ClockDoubt> doubtsOf(List<Long> named) {
-    List<ClockDoubt> doubts = new ArrayList<>(0);
-    for (long id : named) {
-      Region region = held.get(id);
-      if (region != null) {
-        new RegionExpiry(region, services.clock()).doubt().ifPresent(doubts::add);
-      }
-    }
-    return doubts.isEmpty() ? null : doubts;
+        .thenApply(_ -> new Applied(named.stream().flatMap(this::status).toList()));
   }
 
   private @Nullable RegionSpec lastSpec(long regionId) {

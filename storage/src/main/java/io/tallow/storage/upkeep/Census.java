@@ -127,7 +127,7 @@ public final class Census {
     var groups =
         new ScanPlan.Groups(
             keys, List.of(new Aggregate(Aggregate.Function.MAX, time, null)), Integer.MAX_VALUE);
-    long oldest = schema.oldestLiveTime(services.clock().wallNanos());
+    long oldest = schema.oldestLiveTime(services.clock().agreedNanos());
     return ScanPlan.of(schema, oldest, Long.MAX_VALUE, List.of(), null, null, groups);
   }
 

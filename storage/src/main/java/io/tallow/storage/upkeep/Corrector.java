@@ -301,8 +301,8 @@ public final class Corrector {
     }
 
     /**
-     * After a start, even rows that have most likely just expired count as restorable. They are
-     * corrected if they can be, but must not fail a statement whose client cannot see them.
+     * Expired rows that are only kept, as for a backup, are corrected if they can be. They must not
+     * fail a statement whose client cannot see them.
      */
     private CompletableFuture<Long> stageRestorable(Correction correction, Job job) {
       var expiry = new RegionExpiry(region, services.clock());

@@ -42,7 +42,7 @@ public record Purges(Regions regions, Housekeeper housekeeper) {
     if (!region.schema().holds(target.version(), Reliance.WRITE, null)) {
       return completedFuture(Outcome.STALE_SCHEMA);
     }
-    if (!madeProgress || !housekeeper.rewriterOf(region).beginPurge()) {
+    if (!madeProgress) {
       return completedFuture(Outcome.BUSY);
     }
     if (region.store().oldestStoredTime() >= region.schema().expiredBefore()) {

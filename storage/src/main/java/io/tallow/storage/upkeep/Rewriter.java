@@ -131,10 +131,6 @@ public final class Rewriter {
                 : CompletableFuture.completedFuture(true));
   }
 
-  boolean beginPurge() {
-    return expiry.beginPurge();
-  }
-
   TableSchema keptSchema() {
     return expiry.keptSchema();
   }
@@ -198,7 +194,7 @@ public final class Rewriter {
     return region
         .store()
         .rollUp(
-            new RegionStore.Upkeep(schema, region.schema(), now, full, workersForViews()),
+            new RegionStore.Upkeep(schema, expiry.shownSchema(), now, full, workersForViews()),
             region.sealedTimes().closeBefore(schema.oldestLiveTime(now)));
   }
 

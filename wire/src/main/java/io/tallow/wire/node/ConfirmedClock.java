@@ -1,71 +1,74 @@
 package io.tallow.wire.node;
 
+import io.tallow.model.ClusterTime;
+import io.tallow.model.Expiry;
 import io.tallow.wire.Probe;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time by which rows expire, as the leader's probes tell it. Rows are hidden once most hosts'
- * clocks say so, and deleted once this node's does too. One wrong clock thus loses no row, and
- * shows none that has expired.
+ * A node's copy of the {@link ClusterTime}, as the leader's probes tell it. Rows are hidden by that
+ * time alone, and deleted once this node's clock has reached it too.
  */
 public final class ConfirmedClock {
-  /** How long a reading outweighs earlier times, so that one slow node does not turn it back. */
+  /** How long a reading outweighs earlier times, so that one late probe does not turn it back. */
   private static final Duration PRECEDENCE = Duration.ofSeconds(2);
 
   private final Loop loop;
-  private long reading = Probe.UNKNOWN_TIME;
+  private ClusterTime reading = ClusterTime.UNKNOWN;
   private long readAt;
   private Probe.@Nullable Retention retention;
-  private final SettledClock settled = new SettledClock();
-  private final long startedAt;
+  private long latestInRegions = Probe.UNKNOWN_TIME;
+
+  /** By how much a lone host's clock was ahead of the reading. */
+  private long lagNanos;
 
   public ConfirmedClock(Loop loop) {
     this.loop = loop;
-    startedAt = loop.nanoTime();
   }
 
   public void confirm(Probe probe) {
-    long wallNanos = probe.wallNanos();
     retention = probe.retention();
+    long told = probe.wallNanos();
     long now = loop.nanoTime();
     long age = now - readAt;
-    if (wallNanos != Probe.UNKNOWN_TIME
-        && (reading == Probe.UNKNOWN_TIME
-            || wallNanos >= reading + age
-            || age > PRECEDENCE.toNanos())) {
-      reading = wallNanos;
-      readAt = now;
-      settled.note(wallNanos(), now);
+    if (told == Probe.UNKNOWN_TIME
+        || (told < reading.nanosAfter(age) && age <= PRECEDENCE.toNanos())) {
+      return;
     }
+    if (retention != null && retention.time() != null) {
+      reading = retention.time();
+    } else {
+      reading =
+          reading.isKnown() ? reading.after(age).movedTo(told) : ClusterTime.startingAt(told, true);
+    }
+    readAt = now;
+    lagNanos = isOnOneHost() ? Math.max(0, loop.wallNanos() - told) : 0;
+  }
+
+  /** Notes a time that a region's data shows to have come. */
+  public void regionHasSeen(long nanos) {
+    latestInRegions = Math.max(latestInRegions, nanos);
   }
 
   /**
-   * Returns the time by which rows may be deleted: see {@link SettledClock}.
-   *
-   * @param mayPredateStart whether the rows may be older than this process, which cannot know
-   *     whether the clock leapt before its start
+   * Returns the time by which rows are hidden, and writes refused. A lone host that has stored no
+   * time yet goes by its regions' data, and its leader then starts from that.
    */
-  public long settledNanos(Duration undropWindow, boolean mayPredateStart) {
-    long wallNanos = wallNanos();
-    long now = loop.nanoTime();
-    if (wallNanos == Probe.UNKNOWN_TIME
-        || (mayPredateStart && now - startedAt < SettledClock.delayFor(undropWindow))) {
-      return Probe.UNKNOWN_TIME;
-    }
-    settled.note(wallNanos, now);
-    return settled.wallNanos(now, undropWindow);
-  }
-
-  /** Returns the time by which rows are hidden, and writes refused. */
   public long agreedNanos() {
-    return retention == null || retention.isOnOneHost() ? wallNanos() : leadersNanos();
+    return reading.isKnown() || !isOnOneHost()
+        ? reading.nanosAfter(loop.nanoTime() - readAt)
+        : Math.clamp(loop.wallNanos(), Probe.UNKNOWN_TIME, latestInRegions);
   }
 
-  /** Returns the leader's time, which stays ahead for a day if a lone host's clock is set back. */
-  public long leadersNanos() {
-    return reading == Probe.UNKNOWN_TIME ? reading : reading + (loop.nanoTime() - readAt);
+  public Expiry expiry(Duration undropWindow) {
+    return time().expiry(undropWindow);
+  }
+
+  /** Returns the time by which rows may be deleted, unless a backup needs them. */
+  public long settledNanos(Duration undropWindow) {
+    return Math.min(time().deletableNanos(undropWindow), loop.wallNanos());
   }
 
   /** Returns a time from which on a backup may need every row that was live. */
@@ -78,22 +81,20 @@ public final class ConfirmedClock {
             .reduce(retention.deletableNanos(), Math::min);
   }
 
-  /** Returns how long this process has run, which no wall clock affects. */
-  public long runningNanos() {
-    return loop.nanoTime() - startedAt;
-  }
-
   public boolean isOnOneHost() {
     return retention != null && retention.isOnOneHost();
   }
 
   /**
-   * Returns the time that both this node's clock and the leader's reading have reached. Until there
-   * is a reading, this is {@link Probe#UNKNOWN_TIME}, by which nothing has expired.
+   * Returns the time that says which rows are recent, for compactions and views. Nothing expires by
+   * it. On a lone host it follows the clock, as new rows do, however far the cluster's time lags.
+   * Until there is a reading, it is {@link Probe#UNKNOWN_TIME}.
    */
   public long wallNanos() {
-    return reading == Probe.UNKNOWN_TIME
-        ? Probe.UNKNOWN_TIME
-        : Math.min(loop.wallNanos(), leadersNanos());
+    return Math.min(loop.wallNanos(), reading.nanosAfter(loop.nanoTime() - readAt)) + lagNanos;
+  }
+
+  private ClusterTime time() {
+    return reading.after(loop.nanoTime() - readAt);
   }
 }

@@ -1,0 +1,161 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Mixes outages and wrong clocks with changes of TTL, corrections, views and undone truncations.
+ * The table must equal a model in which only a confirmed, right clock lets days pass (S24).
+ */
+final class LoneHostModelTest {
+  @Test
+  void rowsExpireByTheStoredTimeAlone() {
+    assertThat(
+            SimulationTest.failuresOf(SimulationTest.seeds("1-24"), seed -> new Run(seed).check()))
+        .isEmpty();
+  }
+
+  private static final class Run extends LoneHost {
+    private static final int STEPS = 20;
+
+    private final Random random;
+    private final Instant start;
+    private final List<String> steps = new ArrayList<>();
+
+    /** Each row's {@code n} is its day, counted from the start. Its time is half a day later. */
+    private final TreeSet<Long> live = new TreeSet<>();
+
+    /** The days whose rows have expired since the view was made, or null before that. */
+    private Set<Long> onlyInView;
+
+    private long ttlDays = 30;
+    private long trueDay;
+    private long clusterDay;
+    private long clockError;
+    private long everExpiredBefore = Long.MIN_VALUE;
+
+    Run(long seed) {
+      super(seed);
+      random = new Random(seed);
+      start = Instant.EPOCH.plusNanos(stage.world.wallNanos());
+    }
+
+    String check() {
+      run(tableWithTtl(ttlDays + " days"));
+      write(-25, 0);
+      for (int step = 0; step < STEPS; step++) {
+        step();
+        expire();
+        assertThat(daysIn("t")).as("after %s", steps).isEqualTo(List.copyOf(live));
+        if (onlyInView != null) {
+          Set<Long> buckets = new TreeSet<>(onlyInView);
+          buckets.addAll(live);
+          assertThat(daysIn("v")).as("the view after %s", steps).isEqualTo(List.copyOf(buckets));
+        }
+      }
+      return steps.toString();
+    }
+
+    private void step() {
+      switch (random.nextInt(11)) {
+        case 0, 1 -> {
+          trueDay += random.nextInt(8);
+          clockError = anyError();
+          restart(noteClock("restart"));
+        }
+        case 2 -> {
+          clockError = anyError();
+          shiftClock(noteClock("jump"));
+        }
+        case 3 -> {
+          clockError = 0;
+          shiftClock(noteClock("confirm"));
+          confirmClock();
+          clusterDay = trueDay;
+          // Until the window ends, corrections also change the buckets of the rows that this hid.
+          stage.world.runFor(Duration.ofSeconds(6));
+        }
+        case 4, 5 -> write(trueDay - random.nextInt(40), trueDay);
+        case 6 -> changeTtl("", "");
+        case 7 -> changeTtl("TRUNCATE t", "UNDROP TABLE t");
+        case 8 -> {
+          int rest = random.nextInt(4);
+          String returning = random.nextBoolean() ? " RETURNING n" : "";
+          send("DELETE FROM t WHERE (n + 400) % 4 = " + rest + returning);
+          live.removeIf(day -> Math.floorMod(day, 4) == rest);
+        }
+        case 9 -> {
+          if (onlyInView == null) {
+            send(viewWithTtl("none"));
+            onlyInView = new TreeSet<>();
+          }
+        }
+        default -> {
+          steps.add("upkeep");
+          stage.world.runFor(Duration.ofSeconds(20));
+          compact();
+        }
+      }
+    }
+
+    private long anyError() {
+      return List.of(0, 0, 3, 365, -3, -365).get(random.nextInt(6));
+    }
+
+    private Duration noteClock(String what) {
+      steps.add("%s on day %d, %+d".formatted(what, trueDay, clockError));
+      return Duration.ofDays(trueDay + clockError);
+    }
+
+    private void changeTtl(String before, String after) {
+      long wanted = random.nextInt(5, 60);
+      // A time that stands still ends no window, so a shorter TTL would stay open to be taken back.
+      ttlDays = trueDay + clockError < clusterDay + 1 && clockError != 0 ? ttlDays + 1 : wanted;
+      send(before, "ALTER TABLE t SET (ttl = '" + ttlDays + " days')", after);
+      stage.world.runFor(Duration.ofSeconds(20));
+    }
+
+    private void write(long first, long last) {
+      long from = Math.max(first, onlyInView == null ? clusterDay - ttlDays : everExpiredBefore);
+      send(
+          "INSERT INTO t SELECT TIMESTAMPTZ '%s' + (24 * g + 12) * INTERVAL '1 hour', 'a', g FROM generate_series(%d, %d) g"
+              .formatted(start, from, last));
+      for (long day = from; day <= last; day++) {
+        live.add(day);
+      }
+    }
+
+    private void expire() {
+      Set<Long> expired = live.headSet(clusterDay - ttlDays);
+      if (onlyInView != null) {
+        onlyInView.addAll(expired);
+      }
+      everExpiredBefore = Math.max(everExpiredBefore, clusterDay - ttlDays);
+      expired.clear();
+    }
+
+    private void send(String... statements) {
+      for (String statement : statements) {
+        if (!statement.isEmpty()) {
+          steps.add(statement);
+          assertThat(errorOf(statement)).as("%s", steps).isEmpty();
+        }
+      }
+    }
+
+    private List<Long> daysIn(String from) {
+      return rows("SELECT n::bigint FROM " + from + " ORDER BY 1").stream()
+          .map(row -> (Long) row.getFirst())
+          .collect(Collectors.toList());
+    }
+  }
+}

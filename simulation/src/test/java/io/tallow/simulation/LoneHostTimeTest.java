@@ -1,0 +1,145 @@
+package io.tallow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallow.wire.AdminRequest;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lone host goes on from its stored time, and serves as usual while that lags (S24). */
+final class LoneHostTimeTest extends LoneHost {
+  private static final Duration WEEKEND = Duration.ofDays(2);
+
+  LoneHostTimeTest() {
+    super(2);
+    run(tableWithTtl("30 days"), days(1, 30));
+  }
+
+  @Test
+  void afterAWeekendItTakesNewRowsAndAnswersForTheLastHour() {
+    run(viewWithTtl("none"));
+    restart(WEEKEND);
+    run(
+        "INSERT INTO t SELECT now() - g * INTERVAL '1 minute', 'b', 1 FROM generate_series(0, 299) g");
+    assertThat(count("t WHERE time > now() - INTERVAL '59.5 minutes'")).isEqualTo(60);
+    awaitUpkeep();
+    assertThat(rows("SELECT sum(n)::bigint FROM v WHERE k = 'b'")).hasToString("[[300]]");
+    assertThat(count("t WHERE k = 'a'")).isEqualTo(30);
+    assertThat(clock().remark()).contains("1 d 23 h 59 min ahead", "tallow clock confirm");
+  }
+
+  @Test
+  void aConfirmedOutageHidesRowsAtOnceAndDeletesThemAfterTheWindow() {
+    run("ALTER DATABASE south SET (undrop_window = '2 minutes')");
+    restartAhead(YEAR);
+    confirmClock();
+    assertThat(count("t")).isZero();
+    assertThat(clock().remark()).isNull();
+    restartAhead(YEAR);
+    assertThat(count("t")).isZero();
+    assertThat(bytesAfterCompaction()).isPositive();
+    awaitUpkeep();
+    assertThat(bytesAfterCompaction()).isZero();
+  }
+
+  @Test
+  void aWrongConfirmationCanBeTakenBack() {
+    run("ALTER DATABASE south SET (undrop_window = '1 hour')");
+    run("CREATE TABLE u AS SELECT * FROM t", "DROP TABLE u");
+    confirmOutageOf(YEAR);
+    assertThat(bytesAfterCompaction()).isPositive();
+    restartAhead(Duration.ZERO);
+    assertThat(clock().remark()).contains("behind");
+    confirmClock();
+    run(days(0, 0), "UNDROP TABLE u");
+    assertThat(count("t")).isEqualTo(31);
+  }
+
+  @Test
+  void aConfirmationOfAnotherReadingIsRefused() {
+    long seen = clock().clockNanos();
+    setClockAhead(YEAR);
+    assertThatThrownBy(() -> stage.await(stage.ask(new AdminRequest.ConfirmClock(seen))))
+        .hasMessageContaining("the clock now says");
+    assertThat(count("t")).isEqualTo(30);
+  }
+
+  @Test
+  void windowsLastAsLongAsStatedAcrossAConfirmation() {
+    run("ALTER DATABASE south SET (undrop_window = '50 seconds')");
+    restartAhead(WEEKEND);
+    run("CREATE TABLE u AS SELECT * FROM t", "DROP TABLE u", "ALTER TABLE t SET (ttl = '3 days')");
+    assertThat(count("system.dropped_tables WHERE kept_until > now()")).isEqualTo(1);
+    confirmClock();
+    run("UNDROP TABLE u", "ALTER TABLE t SET (ttl = '30 days')");
+    assertThat(count("t")).isEqualTo(28);
+  }
+
+  @Test
+  void windowsEndWhileTheTimeLags() {
+    restartAhead(WEEKEND);
+    run("CREATE TABLE u AS SELECT * FROM t", "DROP TABLE u", "ALTER TABLE t SET (ttl = '1 hour')");
+    awaitUpkeep();
+    assertThat(count("system.dropped_tables")).isZero();
+    assertThat(bytesAfterCompaction()).isZero();
+  }
+
+  @Test
+  void aQuickRestartLeavesNoLag() {
+    restartAhead(Duration.ofSeconds(45));
+    assertThat(Duration.ofNanos(clock().lagNanos()).abs()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 0, 365})
+  void aCrashShowsNoRowThatHadExpired(int daysAhead) {
+    run(
+        "CREATE TABLE s (time TIMESTAMPTZ PRIMARY KEY) WITH (ttl = '1 minute')",
+        "INSERT INTO s SELECT now() - g * INTERVAL '0.1 s' FROM generate_series(-600, 500) g");
+    for (int crash = 0; crash < 3; crash++) {
+      stage.world.runFor(Duration.ofMillis(12_700));
+      long before = count("s");
+      long crashedAt = stage.world.wallNanos();
+      restart(Duration.ofDays(daysAhead));
+      long after = count("s");
+      Duration allowed = Duration.ofNanos(stage.world.wallNanos() - crashedAt).plusSeconds(10);
+      assertThat(after).isBetween(before - allowed.toMillis() / 100 - 1, before);
+    }
+  }
+
+  @Test
+  void aClockThatStartsIn1970AndIsThenSetNeedsNoOperator() {
+    restartAhead(Duration.ofNanos(-stage.world.wallNanos()).plusSeconds(1));
+    String line = "t,k=b n=0i " + stage.world.wallNanos();
+    assertThat(stage.await(client.write(DATABASE, line)).error()).isEmpty();
+    assertThat(count("t")).isEqualTo(31);
+    setClockAhead(Duration.ZERO);
+    assertThat(clock().remark()).isNull();
+  }
+
+  @Test
+  void anUpgradeStartsFromTheNewestRow() {
+    run("INSERT INTO t VALUES (now() - INTERVAL '30 days' + INTERVAL '5 s', 'a', 0)");
+    awaitUpkeep();
+    run(
+        "INSERT INTO t VALUES (now(), 'b', 0)",
+        "ALTER DATABASE south SET (undrop_window = 'none')");
+    awaitUpkeep();
+    upgrade(YEAR);
+    assertThat(count("t")).isEqualTo(31);
+    awaitUpkeep();
+    assertThat(bytesAfterCompaction()).isPositive();
+    assertThat(count("t")).isEqualTo(31);
+    assertThat(Duration.ofNanos(clock().lagNanos()).minus(YEAR).abs())
+        .isLessThan(Duration.ofMinutes(2));
+  }
+
+  private long bytesAfterCompaction() {
+    compact();
+    return (Long)
+        rows("SELECT bytes FROM system.tables WHERE table_name = 't'").getFirst().getFirst();
+  }
+}

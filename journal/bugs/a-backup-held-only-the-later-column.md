@@ -4,11 +4,8 @@
 
 **Cause.** In a last pass, each table kept the columns that it had when it was copied.
 
-**Fix.** When a copy takes in new columns, so do the other tables of the pass.
+**First fix.** When a copy took in new columns, so did the other tables of the pass. A pass cannot take in an earlier `DROP COLUMN` in that way, so such a pass was repeated, but only eight times: every `UPDATE` counts as another change, and steady new fields beside steady updates would have left no backup at all.
 
-A pass cannot take in an earlier `DROP COLUMN` in that way. So a pass that takes in a column after any other change is repeated.
+**Fix.** The pass keeps the schemas of its cut, and takes in nothing. The ids of later fields are reserved, so that no column of the restored table shows their cells. A later tag cannot be left out, since rows that differ only in it would share a key, so it repeats the pass.
 
-**What remains.** From the ninth pass on, such a pass is kept (`aNewColumnIsInTheBackupOnlyWithAnEarlierDropThoughEveryPassHasBoth`). It has every row. Otherwise a backup under steady change would fail, or collectors' new fields would wait for it.
-Repeating all 16 passes was tried, and passes that test. It was not kept: every `UPDATE` counts as another change, so steady new fields beside steady updates would leave no backup at all.
-
-**Test.** `BackupsUnderChangeTest.aNewColumnIsInTheBackupOnlyWithTheEarlierOnes` and `aNewColumnIsInTheBackupOnlyWithAnEarlierDrop`.
+**Test.** `BackupsUnderChangeTest.aNewColumnIsInTheBackupOnlyWithTheEarlierOnes` and the three tests after it.

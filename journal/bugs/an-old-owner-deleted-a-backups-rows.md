@@ -8,7 +8,7 @@
 
 **Rejected.** Refusing the commit would stop the region's flushes, including the one that the backup needs. Delaying the `ALTER` would hold the table's lock for the whole backup.
 
-**What remains.** Such an owner also deletes the rows that expire during the backup under an unchanged TTL (`backup_lacks_rows_that_old_owner_expires.py`). Only `restore --ttl none` would have shown them.
+**What remains.** Such an owner also deletes the rows that expire during the backup under an unchanged TTL. Only `restore --ttl none` would have shown them.
 The leader cannot prevent that, since the owner hides and deletes by the same clock: an earlier time would show expired rows. Cancelling here too would fail every backup of a table with a TTL during an upgrade, because the backup's own flush may delete.
 
 **Test.** `ExpiryBoundariesTest.aBackupFailsIfAnEarlierReleaseMayHaveDeletedItsRowsByAShorterTtl`.

@@ -571,6 +571,45 @@ final class BackupsTest {
   }
 
   @Test
+  void aBackupSaysSoIfItCouldNotDeleteTheEarlierOnes() throws IOException {
+    Scene scene = new Scene(16, folders);
+    scene.write("east", "t", 0, 100);
+    assertThat(scene.run(scene.add("east", 1))).isEmpty();
+    Path object = Collections.min(scene.objects().keySet());
+    scene.ask("TRUNCATE t");
+    scene.write("east", "t", 0, 10);
+    // No user can delete a folder that holds something as if it were a file.
+    Files.delete(object);
+    Files.createDirectories(object.resolve("obstacle"));
+
+    assertThat(scene.run(scene.add("east", 1))).contains("is complete", "could not be deleted");
+    assertThat(scene.restore(0, null)).isEqualTo("[[10]]");
+  }
+
+  @Test
+  void aBackupsTokensAreKnownFromTheStartOfItsRestoreUntilItsRollback() {
+    Scene scene = new Scene(3, folders);
+    Stage stage = scene.stage;
+    scene.write("west", "t", 0, 30);
+    stage.await(stage.ask(new AdminRequest.CreateToken("meters", "west", Token.Right.WRITE, "a")));
+    stage.await(stage.ask(new AdminRequest.CreateToken("screens", null, Token.Right.READ, "b")));
+    stage.await(stage.change(new SchemaChange.DropDatabase(Stage.DATABASE, false)));
+    assertThat(scene.run(scene.add(null, 0))).isEmpty();
+    Stage other = new Stage(4);
+    other.await(other.ask(new AdminRequest.CreateToken("own", null, Token.Right.READ, "c")));
+    other.await(other.ask(new AdminRequest.HoldStep("await_regions", null, true)));
+
+    var all = new Operation.RestoreAll(List.of("east", "west"), scene.folder, 1, null);
+    long id = other.await(other.start(all)).id();
+    other.until("the copying", () -> other.isAt("restore", "await_regions"));
+    assertThat(other.state().catalog().tokens()).extracting(Token::hash).contains("a", "b", "c");
+
+    other.await(other.ask(new AdminRequest.CancelProcedure(id)));
+    other.until("the rollback", () -> other.ledger().result(id) != null);
+    assertThat(other.state().catalog().tokens()).extracting(Token::hash).containsExactly("c");
+  }
+
+  @Test
   void aWholeClusterComesBackWithItsTokensOrNotAtAll() throws IOException {
     Scene scene = new Scene(3, folders);
     scene.write("west", "t", 0, 30);

@@ -7,7 +7,6 @@ import io.tallow.coordinator.procedures.Backup;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Table;
 import io.tallow.model.SchemaChange;
-import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.Operation;
@@ -16,15 +15,12 @@ import io.tallow.wire.Request;
 import io.tallow.wire.Role;
 import io.tallow.wire.Token;
 import io.tallow.wire.simulated.Machine;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,8 +87,8 @@ final class BackupsUnderChangeTest {
     scene.finish();
 
     scene.assertRestoresWhole();
-    assertThat(scene.sql("DESCRIBE copy.t3")).contains("later");
-    assertThat(scene.sql("DESCRIBE copy.t0")).contains("earlier");
+    assertThat(scene.sql("DESCRIBE copy.t3")).doesNotContain("later");
+    assertThat(scene.sql("DESCRIBE copy.t0")).doesNotContain("earlier");
   }
 
   @Test
@@ -103,23 +99,37 @@ final class BackupsUnderChangeTest {
 
     scene.sql("ALTER TABLE t0 DROP COLUMN earlier");
     scene.sql("ALTER TABLE t3 ADD COLUMN later TEXT");
+    scene.sql("INSERT INTO t3 (time, k, later) VALUES ('2020-01-01', 'k1', 'too late')");
     scene.finish();
 
     scene.assertRestoresWhole();
-    assertThat(scene.sql("DESCRIBE copy.t3")).contains("later");
-    assertThat(scene.sql("DESCRIBE copy.t0")).doesNotContain("earlier");
+    assertThat(scene.sql("DESCRIBE copy.t3")).doesNotContain("later");
+    assertThat(scene.sql("DESCRIBE copy.t0")).contains("earlier");
+    scene.sql("ALTER TABLE copy.t3 ADD COLUMN fresh TEXT");
+    assertThat(scene.sql("SELECT count(fresh) FROM copy.t3")).isEqualTo("[[0]]");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after eight passes, a backup is completed rather than repeated",
-      withExceptions = AssertionError.class)
+  void aTagThatIsAddedBeforeItsTablesCopyIsInTheBackup() {
+    Scene scene = new Scene(-2);
+    scene.holdInSecondPass("east");
+
+    assertThat(scene.stage.await(scene.client.write("east", "t3,k=k1,site=x w=1 1")).error())
+        .isEmpty();
+    scene.finish();
+
+    scene.halfwayAtTheEnd = "t3";
+    scene.assertRestoresWhole();
+    assertThat(scene.sql("SELECT k FROM copy.t3 WHERE site = 'x'")).isEqualTo("[[k1]]");
+  }
+
+  @Test
   void aNewColumnIsInTheBackupOnlyWithAnEarlierDropThoughEveryPassHasBoth() {
     Scene scene = new Scene(-2);
     scene.sql("ALTER TABLE t0 ADD COLUMN c0 TEXT");
     scene.holdInSecondPass("east");
     scene.suspend(false);
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < 8 && scene.isCopying(); i++) {
       scene.duringPass(
           "ALTER TABLE t0 DROP COLUMN c%d, ADD COLUMN c%d TEXT".formatted(i, i + 1),
           "ALTER TABLE t3 ADD COLUMN c%d TEXT".formatted(i));
@@ -127,8 +137,11 @@ final class BackupsUnderChangeTest {
     scene.finish();
 
     scene.assertRestoresWhole();
-    assertThat(scene.sql("DESCRIBE copy.t3")).contains("c7");
-    assertThat(scene.sql("DESCRIBE copy.t0")).doesNotContain("c7");
+    for (int i = 0; i < 8; i++) {
+      String column = "c" + i;
+      assertThat(List.of(scene.sql("DESCRIBE copy.t0"), scene.sql("DESCRIBE copy.t3")))
+          .anyMatch(columns -> !columns.contains(column));
+    }
   }
 
   @Test
@@ -464,54 +477,6 @@ final class BackupsUnderChangeTest {
     assertThat(asked)
         .noneMatch(request ->
             request instanceof RegionRequest.Export export && export.filedUnder() == region.id());
-  }
-
-  /** It would file the objects under names that the backup does not look for. */
-  @Test
-  void aPassOfABackupThatBeganAgainAsksNothingOfAnOlderOwner() {
-    Scene scene = new Scene(-2, RebootedCoordinatorsTest.atVersion(3));
-    Stage stage = scene.stage;
-    scene.begin("east");
-    RebootedCoordinatorsTest.reboot(stage, stage.cluster.machines());
-    scene.sql("DROP TABLE t0 CASCADE");
-    stage.cluster.machines(Role.STORAGE).forEach(node -> node.slowDisk(Duration.ofMillis(100)));
-    scene.suspend(false);
-    scene.awaitProgress("last pass");
-    scene.suspend(true);
-    for (Machine node : stage.cluster.machines(Role.STORAGE)) {
-      stage.cluster.restartAs(node, new VersionRange(2, 3));
-    }
-    stage.world.runFor(Duration.ofSeconds(20));
-    List<Request<?>> asked = new ArrayList<>();
-    stage.world.links().observeWith((_, request, _, _) -> asked.add(request));
-
-    scene.sql("DROP TABLE t3 CASCADE");
-    scene.finish();
-
-    assertThat(asked).noneMatch(RegionRequest.Export.class::isInstance);
-    assertThat(stage.ledger().result(scene.backup).failure()).asString().contains("run it again");
-  }
-
-  /** A leader of 0.3.0 takes a region that is older than the note says for an UNDROP. */
-  @Test
-  void theNotesOfABackupThatBeganAgainNameRealRegions() throws IOException {
-    Scene scene = new Scene(-2, RebootedCoordinatorsTest.atVersion(3));
-    Stage stage = scene.stage;
-    scene.begin("east");
-    RebootedCoordinatorsTest.reboot(stage, stage.cluster.machines());
-    scene.suspend(false);
-    stage.until("the copies", () -> stage.isAt("backup", "write_schemas"));
-
-    try (Stream<Path> files = Files.walk(folders)) {
-      assertThat(files.map(file -> file.getFileName().toString()))
-          .filteredOn(name -> name.matches("\\d+(_-?\\d+){4}"))
-          .hasSizeGreaterThanOrEqualTo(TABLES)
-          .allSatisfy(name -> {
-            long table = Long.parseLong(name.substring(0, name.indexOf('_')));
-            var ids = stage.state().regions().ofTable(table).stream().mapToLong(Region::id);
-            assertThat(name).endsWith("_" + ids.min().orElse(0));
-          });
-    }
   }
 
   @Test

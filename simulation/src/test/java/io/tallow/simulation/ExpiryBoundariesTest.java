@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements agree on which rows and buckets have expired, also if one clock is wrong. */
 final class ExpiryBoundariesTest extends SqlStage {
@@ -330,13 +329,23 @@ final class ExpiryBoundariesTest extends SqlStage {
         "DELETE FROM t WHERE time < (SELECT min(time) FROM t)",
         "UPDATE t SET n = CASE WHEN n IN (SELECT n FROM t) THEN n ELSE 0 END",
         "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM t u WHERE u.n >= t.n) RETURNING n",
-        "BEGIN; ALTER TABLE t ADD m BIGINT; DELETE FROM t WHERE n NOT IN (SELECT n FROM t); COMMIT"
+        "UPDATE t SET n = n + 0 / (n - 99) RETURNING n"
       })
-  void aBackupKeepsTheRowsWhosePartnersHaveExpiredToo(String statement, @TempDir Path folder) {
+  void aBackupFailsIfACorrectionCannotJudgeItsExpiredRows(String statement, @TempDir Path folder) {
     run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
     suspendBackupOf(DATABASE, folder);
     shortenWithWindow();
     run(statement);
+    assertBackupFailsAsUncorrected();
+  }
+
+  @Test
+  void aBackupKeepsTheRowsWhosePartnersHaveExpiredToo(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100));
+    suspendBackupOf(DATABASE, folder);
+    shortenWithWindow();
+    run(
+        "BEGIN; ALTER TABLE t ADD m BIGINT; DELETE FROM t WHERE n NOT IN (SELECT n FROM t); COMMIT");
     finishBackupAndRestore(folder);
     assertThat(client.decide("copy", "SELECT n FROM t WHERE n > 0").rows().rows()).hasSize(100);
   }
@@ -356,8 +365,7 @@ final class ExpiryBoundariesTest extends SqlStage {
       strings = {
         "DELETE FROM t WHERE n % 2 = 0 RETURNING n",
         RESTORE + "; UPDATE t SET n = 0 WHERE n % 2 = 0 RETURNING n",
-        "CREATE TABLE c (r BIGINT PRIMARY KEY); INSERT INTO c VALUES (0); DELETE FROM t USING c WHERE n % 2 = r",
-        "UPDATE t SET n = n + 0 / (n - 99) RETURNING n; DELETE FROM t WHERE n % 2 = 0"
+        "CREATE TABLE c (r BIGINT PRIMARY KEY); INSERT INTO c VALUES (0); DELETE FROM t USING c WHERE n % 2 = r"
       })
   void aListedCorrectionCoversTheExpiredRowsThatABackupHolds(
       String statements, @TempDir Path folder) {
@@ -372,26 +380,46 @@ final class ExpiryBoundariesTest extends SqlStage {
     assertThat(rows("DELETE FROM t WHERE n % 2 = 0 RETURNING n")).hasSize(15);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only a change of TTL tells the gateway of the backup",
-      withExceptions = AssertionError.class)
-  void aListedCorrectionCoversABackupsRowsThatExpiredWithoutAChangeOfTtl(@TempDir Path folder) {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET n = 2 RETURNING n",
+        "DELETE FROM t USING t u WHERE t.n = u.n",
+        "BEGIN; ALTER TABLE t ADD m BIGINT; UPDATE t SET m = n; COMMIT"
+      })
+  void aBackupFailsIfAListedCorrectionPassesOverRowsThatExpiredMeanwhile(
+      String statement, @TempDir Path folder) {
     run(NO_WINDOW, tableWithTtl("20 seconds"), "INSERT INTO t VALUES (now(), 'a', 1)");
     suspendBackupOf(DATABASE, folder);
     awaitUpkeep();
-    run("UPDATE t SET n = 2 RETURNING n");
-    finishBackupAndRestore(folder);
-    assertThat(client.decide("copy", "SELECT n FROM t").rows().rows()).hasToString("[[2]]");
+    run("INSERT INTO t VALUES (now(), 'b', 1)", statement);
+    assertBackupFailsAsUncorrected();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it would change the view's buckets of expired rows",
-      withExceptions = AssertionError.class)
-  void aCorrectionBesideAViewCoversTheExpiredRowsThatABackupHolds(@TempDir Path folder) {
-    aCorrectionCoversTheExpiredRowsThatABackupHolds(
-        viewWithTtl("none") + "; DELETE FROM t WHERE n % 2 = 0", folder);
+  void aBackupFailsIfACorrectionBesideAViewPassesOverItsExpiredRows(@TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("1 year"), days(1, 100), viewWithTtl("none"));
+    suspendBackupOf(DATABASE, folder);
+    run(SHORTEN, "DELETE FROM t WHERE n % 2 = 0");
+    assertBackupFailsAsUncorrected();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n = 10, 1 year", "time > now() - INTERVAL '11 days' AND n = 10, 30 days"})
+  void aCorrectionThatPassesOverNoRowOfABackupLeavesItWhole(
+      String condition, String ttl, @TempDir Path folder) {
+    run(NO_WINDOW, tableWithTtl("2 years"), days(1, 100), viewWithTtl("none"));
+    suspendBackupOf(DATABASE, folder);
+    run("ALTER TABLE t SET (ttl = '" + ttl + "')", "DELETE FROM t WHERE " + condition);
+    run("UPDATE t SET n = 0 WHERE " + condition.replace("= 10", "= 9") + " RETURNING n");
+    finishBackupAndRestore(folder);
+    assertThat(client.decide("copy", "SELECT n FROM t WHERE n > 0").rows().rows()).hasSize(98);
+  }
+
+  private void assertBackupFailsAsUncorrected() {
+    stage.await(stage.ask(new AdminRequest.SuspendProcedure(stage.running("backup").id(), false)));
+    stage.until("the backup ends", () -> !stage.results("backup").isEmpty());
+    assertThat(stage.results("backup")).singleElement().asString().contains("\"t\"", "had expired");
   }
 
   @Test

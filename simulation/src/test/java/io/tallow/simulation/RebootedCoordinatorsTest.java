@@ -77,21 +77,6 @@ final class RebootedCoordinatorsTest {
   }
 
   @Test
-  void aBackupThatBeginsAgainFailsOnAnOlderStorageNode() {
-    var stage = atVersion(3);
-    stage
-        .cluster
-        .machines(Role.STORAGE)
-        .forEach(node -> stage.cluster.install(node, new VersionRange(2, 3)));
-
-    Result result = secondBackupWithABlackoutAt("write_schemas", stage);
-
-    assertThat(String.valueOf(result.failure())).contains("apart", "run it again");
-    assertThat(stage.run(restoreOf(1)).failure()).isNull();
-    assertThat(stage.run(backupKeepingOne()).failure()).isNull();
-  }
-
-  @Test
   void aBackupThatBeganAgainSharesNoObjectAndTheNextPrunesIt() throws IOException {
     var stage = new Stage(1);
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param correction an encoded {@code Correction}, or null to empty the table as TRUNCATE does
  * @param countedRows rows to report besides those that the regions count
  * @param isWrite whether it stores a plain INSERT, for which queries wait while it is staged
+ * @param passesOverFrom see {@code Correction.passesOverFrom}
  */
 @Since(5)
 public record CorrectionOrder(
@@ -24,7 +25,8 @@ public record CorrectionOrder(
     byte @Nullable [] correction,
     long countedRows,
     Sender sender,
-    @Since(value = 5, hint = true) boolean isWrite) {
+    @Since(value = 5, hint = true) boolean isWrite,
+    @Since(value = 6, hint = true) @Nullable Long passesOverFrom) {
 
   /** Where to ask whether the statement's client still waits. */
   @Since(5)

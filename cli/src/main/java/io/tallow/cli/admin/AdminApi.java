@@ -68,6 +68,9 @@ public final class AdminApi {
       throw new IOException(
           "procedure " + procedure.id() + " " + procedure.state() + ": " + procedure.error());
     }
+    if (procedure.error() != null) {
+      throw new IOException("procedure " + procedure.id() + ": " + procedure.error());
+    }
     System.out.println(procedure.type() + " of " + procedure.target() + " succeeded");
   }
 

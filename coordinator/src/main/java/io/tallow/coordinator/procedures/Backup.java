@@ -13,11 +13,10 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.StagedName;
 import io.tallow.model.version.Since;
-import io.tallow.model.version.VersionRange;
+import io.tallow.procedure.Failure;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Done;
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Operation;
 import io.tallow.wire.RegionRequest;
 import io.tallow.wire.Reports;
@@ -77,8 +76,8 @@ public sealed interface Backup extends Task {
    * complete deletes no more.
    */
   static Task apartFromOriginal(Context context, Task step) {
-    if (step instanceof Prune(Job job)) {
-      return new Prune(job.keepingAll());
+    if (step instanceof Prune(Job job, String refusal)) {
+      return new Prune(job.keepingAll(), refusal);
     }
     return step instanceof Writing writing
         ? new Claim(writing.job().anewAs(Long.toHexString(context.random().nextLong())))
@@ -216,16 +215,6 @@ public sealed interface Backup extends Task {
           .filter(region -> parts.stream().noneMatch(p -> p.range().overlaps(region.range())));
     }
 
-    /** An owner of a release before 0.4.0 would ignore the alias. */
-    boolean canExport(Context context, Region region) {
-      if (!isApart() || context.state().version() >= 4) {
-        return true;
-      }
-      NodeIdentity owner = context.state().leases().get(region.lease()).node();
-      VersionRange versions = context.state().versionsOf(owner);
-      return versions != null && versions.contains(4);
-    }
-
     RegionRequest.Export export(Context context, Region region, long cut) {
       return new RegionRequest.Export(
           RegionSteps.target(context, region), folder, id, cut, alias(context, region));
@@ -240,7 +229,7 @@ public sealed interface Backup extends Task {
     private long alias(Context context, Region region) {
       Table table = context.catalog().table(region.tableId());
       boolean mayBeBack = table.id() >= region.id() || table.truncations() >= 2;
-      if (!isApart() && !(mayBeBack && context.state().version() >= 4)) {
+      if (!isApart() && !mayBeBack) {
         return 0;
       }
       long life =
@@ -266,10 +255,9 @@ public sealed interface Backup extends Task {
 
     /** These tables as the backup holds them, and those of the views that read no others. */
     SequencedMap<Database, List<TableSchema>> schemas(
-        List<Database> databases, Stream<Table> tables) {
+        List<Database> databases, Stream<TableSchema> tables) {
       Map<Long, List<TableSchema>> held =
           tables
-              .map(Table::schema)
               .map(this::withRowsOfItsStart)
               .collect(Collectors.groupingBy(TableSchema::databaseId));
       SequencedMap<Database, List<TableSchema>> schemas = new LinkedHashMap<>();
@@ -365,8 +353,7 @@ public sealed interface Backup extends Task {
   record Claim(Job job) implements Writing {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      // An earlier release would take the file that names the cluster for a stranger's.
-      String clusterId = context.state().version() >= 3 ? context.config().clusterId() : null;
+      String clusterId = context.config().clusterId();
       Set<String> names = BackupContents.names(context, job);
       return context
           .folders()
@@ -429,7 +416,6 @@ public sealed interface Backup extends Task {
       }
       return export(
           context,
-          job,
           next,
           region -> job.export(context, region, 0),
           progress,
@@ -473,16 +459,10 @@ public sealed interface Backup extends Task {
     private Outcome<Task, Change> fill(Context context, BackupCut cut) {
       List<Region> next = cut.lackingRegions().limit(REGIONS_AT_ONCE).toList();
       if (next.isEmpty()) {
-        return complete(
-            context,
-            cut.schemas(),
-            cut.tokens(),
-            (_, tableId) -> completedFuture(cut.partsOf(tableId)),
-            () -> context.cuts().replaces(cut));
+        return requireCorrected(context, cut, cut.passedOver());
       }
       return export(
           context,
-          job,
           next,
           cut::export,
           cut.progress(),
@@ -492,6 +472,37 @@ public sealed interface Backup extends Task {
             }
             return context.next(this);
           });
+    }
+
+    /** Fails if the cut holds a row that had expired when a correction came, and so escaped it. */
+    private Outcome<Task, Change> requireCorrected(
+        Context context, BackupCut cut, List<Table> tables) {
+      if (tables.isEmpty()) {
+        return complete(
+            context,
+            cut.schemas(),
+            cut.tokens(),
+            (_, tableId) -> completedFuture(cut.partsOf(tableId)),
+            () -> context.cuts().replaces(cut));
+      }
+      Table table = tables.getFirst();
+      TableSchema held = job.withRowsOfItsStart(table.schema());
+      var copy = new BackupIndex.TableCopy(held, cut.partsOf(table.id()), 0);
+      return new BackupSearch(context, job.folder(), copy, "the expired rows of " + held.name())
+          .anyRow(
+              held,
+              held.expiredBefore(),
+              table.schema().oldestLiveTime(table.passedOverAt()),
+              found -> {
+                if (found) {
+                  throw new TallowException(
+                      ErrorCode.INVALID_VALUE,
+                      ("an UPDATE or DELETE of \"%s\" passed over rows that had expired since this"
+                              + " backup began, so it would hold them uncorrected; run it again")
+                          .formatted(held.name()));
+                }
+                return requireCorrected(context, cut, tables.subList(1, tables.size()));
+              });
     }
 
     private Outcome<Task, Change> complete(
@@ -517,20 +528,25 @@ public sealed interface Backup extends Task {
                   : calls.call(
                       job.folder(),
                       index -> index.complete(job, header),
-                      _ -> context.next(new Prune(job))));
+                      _ -> context.next(new Prune(job, null))));
     }
   }
 
-  /** The backup is complete whatever happens here. What cannot be deleted stays, and is logged. */
-  record Prune(Job job) implements Backup, Final {
+  /**
+   * The backup is complete whatever happens here.
+   *
+   * @param refusal why the earlier backups could not be deleted, once that has been tried
+   */
+  record Prune(Job job, @Since(value = 6, hint = true) @Nullable String refusal)
+      implements Backup, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      // Before version 4, UNDROP brings objects back under the names that are being deleted.
-      boolean mayBeLate = job.keep() == 0 || context.state().version() >= 4;
+      if (refusal != null) {
+        return context.done();
+      }
       return tidy(
           context,
           job,
-          mayBeLate,
           index ->
               job.keep() == 0
                   ? index.leave(job).thenCompose(_ -> index.endFirstTry(job))
@@ -539,7 +555,17 @@ public sealed interface Backup extends Task {
                       .thenCompose(found ->
                           index
                               .leave(job)
-                              .thenCompose(_ -> new BackupPruning(index, job, found).run())));
+                              .thenCompose(_ -> new BackupPruning(index, job, found).run())),
+          reason -> job.keep() == 0 ? context.done() : context.next(new Prune(job, reason)));
+    }
+
+    @Override
+    public @Nullable Failure shortfall() {
+      return refusal == null
+          ? null
+          : new Failure(
+              ErrorCode.INVALID_VALUE.name(),
+              "the backup is complete, but earlier ones could not be deleted: " + refusal);
     }
   }
 
@@ -547,13 +573,12 @@ public sealed interface Backup extends Task {
   record Rollback(Job job) implements Backup, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return tidy(context, job, true, index -> index.withdraw(job));
+      return tidy(context, job, index -> index.withdraw(job), _ -> context.done());
     }
   }
 
   private static Outcome<Task, Change> export(
       Context context,
-      Job job,
       List<Region> regions,
       Function<Region, RegionRequest.Export> requests,
       String progress,
@@ -569,13 +594,6 @@ public sealed interface Backup extends Task {
           List<Function<Environment, CompletableFuture<BackupIndex.Part>>> calls =
               new ArrayList<>();
           for (Region region : regions) {
-            if (!job.canExport(context, region)) {
-              throw new TallowException(
-                  ErrorCode.NOT_SUPPORTED,
-                  "the cluster was rebooted, moved or copied during this backup, and a storage node"
-                      + " of an earlier release cannot keep its files apart from an original's;"
-                      + " run it again");
-            }
             RegionRequest.Export request = requests.apply(region);
             calls.add(
                 context
@@ -591,29 +609,28 @@ public sealed interface Backup extends Task {
   private static Outcome<Task, Change> tidy(
       Context context,
       Job job,
-      boolean mayBeLate,
-      Function<BackupIndex, CompletableFuture<Done>> work) {
+      Function<BackupIndex, CompletableFuture<Done>> work,
+      Function<String, Outcome<Task, Change>> ifRefused) {
     context.cuts().end(job);
     FolderCalls calls = context.folders();
     return calls.call(
         job.folder(),
         index ->
             calls
-                .forAWhile(
-                    job.folder(),
-                    mayBeLate
-                        ? calls.leavingItIfSlow(index.folder(), work.apply(index))
-                        : work.apply(index))
-                .exceptionally(failure -> {
+                .forAWhile(job.folder(), calls.leavingItIfSlow(index.folder(), work.apply(index)))
+                .handle((_, failure) -> {
+                  if (failure == null) {
+                    return Optional.<String>empty();
+                  }
                   TallowException error = TallowException.of(failure);
                   if (error.code().isTemporary()) {
                     throw error;
                   }
                   LoggerFactory.getLogger(Backup.class)
                       .warn("Could not tidy up: {}", error.getMessage());
-                  return Done.DONE;
+                  return Optional.of(String.valueOf(error.getMessage()));
                 }),
-        _ -> context.done());
+        refusal -> refusal.map(ifRefused).orElseGet(context::done));
   }
 
   /** The next of the tables that were there at the start, until it is catching up. */

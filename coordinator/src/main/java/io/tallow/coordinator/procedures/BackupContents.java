@@ -92,7 +92,8 @@ final class BackupContents {
     return job.schemas(
         job.databases(context),
         job.tables(context)
-            .filter(table -> table.schema().isView() || copies.containsKey(table.id())));
+            .map(Table::schema)
+            .filter(table -> table.isView() || copies.containsKey(table.id())));
   }
 
   BackupIndex.Copied latestCopy(long tableId) {

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * The tables, views and tokens of one moment, for a backup that the catalog does not wait for. Each
- * table is copied after that moment, and before it next changes other than by growing. So the cut
- * has every row that any table had then, wherever the rows move later.
+ * table is copied after that moment, and before it next changes other than by new rows and fields.
+ * So the cut has every row that any table had then, wherever the rows move later.
  */
 final class BackupCut {
   private final Context context;
@@ -36,10 +36,10 @@ final class BackupCut {
   private final List<Token> tokens;
   private final Map<Long, Table> tables = new LinkedHashMap<>();
   private final Map<Long, List<Part>> parts = new HashMap<>();
+  private final Map<Long, Integer> columnIdsOfCopies = new HashMap<>();
   private final Set<Long> lacking = new LinkedHashSet<>();
   private final Set<Long> dropped = new HashSet<>();
   private boolean regained;
-  private boolean mixesMoments;
   private boolean givenUp;
 
   /** The number counts the job's cuts, from 1. */
@@ -65,11 +65,6 @@ final class BackupCut {
 
   int number() {
     return number;
-  }
-
-  /** Whether it has taken in a new column, but not some other change that may have come first. */
-  boolean mixesMoments() {
-    return mixesMoments;
   }
 
   void giveUp() {
@@ -111,10 +106,6 @@ final class BackupCut {
         : job.lackingRegions(context, tableId, partsOf(tableId));
   }
 
-  boolean canExport(Region region) {
-    return job.canExport(context, region);
-  }
-
   RegionRequest.Export export(Region region) {
     return job.export(context, region, id);
   }
@@ -127,24 +118,16 @@ final class BackupCut {
     }
     partsOf(tableId).add(part);
     if (job.lackingRegions(context, tableId, partsOf(tableId)).findAny().isEmpty()) {
-      if (context.catalog().table(tableId).schema().version()
-          != requireNonNull(tables.get(tableId)).schema().version()) {
-        takeInNewColumns();
-      }
+      columnIdsOfCopies.put(tableId, context.catalog().table(tableId).schema().nextColumnId());
       lacking.remove(tableId);
     }
   }
 
-  /**
-   * A copy may hold columns that were added since the cut. The other tables then get theirs too, or
-   * the backup would have a later change without an earlier one.
-   */
-  private void takeInNewColumns() {
-    mixesMoments |= versions != BackupContents.versions(visibleTables());
-    tables.replaceAll((tableId, table) ->
-        parts.containsKey(tableId) && hasOnlyGrown(tableId)
-            ? context.catalog().table(tableId)
-            : table);
+  /** The tables whose corrections may have passed over rows that the backup holds. */
+  List<Table> passedOver() {
+    return tables.values().stream()
+        .filter(table -> table.passedOverAt() > job.expiryTime())
+        .toList();
   }
 
   List<Part> partsOf(long tableId) {
@@ -152,7 +135,16 @@ final class BackupCut {
   }
 
   SequencedMap<Database, List<TableSchema>> schemas() {
-    return job.schemas(databases, tables.values().stream());
+    return job.schemas(
+        databases, tables.values().stream().map(table -> reservingLaterIds(table.schema())));
+  }
+
+  /** A copy may hold cells of fields that came after the cut, which no new column may show. */
+  private TableSchema reservingLaterIds(TableSchema table) {
+    return table.redefined(
+        table.name(),
+        table.columns(),
+        columnIdsOfCopies.getOrDefault(table.id(), table.nextColumnId()));
   }
 
   List<Token> tokens() {
@@ -166,11 +158,13 @@ final class BackupCut {
 
   private boolean hasOnlyGrown(long tableId) {
     Table now = context.catalog().findTable(tableId);
+    TableSchema then = requireNonNull(tables.get(tableId)).schema();
     return now != null
-        && now.schema().holds(requireNonNull(tables.get(tableId)).schema(), Reliance.WRITE, null)
+        && now.schema().holds(then, Reliance.WRITE, null)
+        // Without a later tag, the rows that differ only in it would share one key.
+        && (now.schema().version() == then.version() || now.schema().key().equals(then.key()))
         // With an older count, a restored serial column would give out values that its rows have.
-        && now.schema().declaration().lastSerial()
-            == requireNonNull(tables.get(tableId)).schema().declaration().lastSerial();
+        && now.schema().declaration().lastSerial() == then.declaration().lastSerial();
   }
 
   private Stream<Table> visibleTables() {

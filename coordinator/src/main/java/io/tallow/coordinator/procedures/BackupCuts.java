@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class BackupCuts {
   private static final int MOST = 16;
 
-  /** A cut that mixes moments has all rows, so it is better than a backup that fails. */
-  private static final int MOST_MIXED = MOST / 2;
-
   /** A folder that is slow or away must not hold up a DROP that would free a full disk. */
   private static final Duration LONGEST_DELAY = Duration.ofSeconds(10);
 
@@ -96,7 +93,7 @@ final class BackupCuts {
 
   /** Gives the cut up if another would be better. A job that may make no more then fails. */
   boolean replaces(BackupCut cut) {
-    boolean replaces = cut.isOvertaken() || (cut.mixesMoments() && cut.number() <= MOST_MIXED);
+    boolean replaces = cut.isOvertaken();
     if (replaces) {
       cut.giveUp();
     }
@@ -138,7 +135,7 @@ final class BackupCuts {
       if (regions.isEmpty()) {
         continue;
       }
-      if (mayStillWait(regions.getFirst(), since) && regions.stream().allMatch(cut::canExport)) {
+      if (mayStillWait(regions.getFirst(), since)) {
         return copy(cut, regions, () -> beforeChanging(tableIds, since, commit));
       }
       cut.giveUp();

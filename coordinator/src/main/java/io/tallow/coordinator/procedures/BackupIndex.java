@@ -138,7 +138,7 @@ record BackupIndex(BackupFolder folder) {
   }
 
   /** Claims the folder, or joins the backups in it. */
-  CompletableFuture<Done> begin(Backup.Job job, @Nullable String clusterId, Set<String> names) {
+  CompletableFuture<Done> begin(Backup.Job job, String clusterId, Set<String> names) {
     CompletableFuture<Done> entered =
         job.earlier() > 0
             ? join(job)

@@ -238,7 +238,7 @@ final class BlockPlan {
     return withRows()
         .filter(NetRows::hasCorrection)
         .map(table ->
-            new CorrectRows.Job(
+            CorrectRows.Job.ofBlock(
                 id,
                 table.schema().id(),
                 new NetRows(table)

@@ -56,7 +56,7 @@ sealed interface ChangeTables extends Task {
           marked,
           prepared,
           corrections.stream()
-              .map(each -> new CorrectRows.Job(id, each.tableId(), each.keys()))
+              .map(each -> CorrectRows.Job.ofBlock(id, each.tableId(), each.keys()))
               .toList());
     }
   }
@@ -236,10 +236,7 @@ sealed interface ChangeTables extends Task {
           : commit(context, plan);
     }
 
-    /**
-     * A cut takes in the columns that a table gains before its copy. Those of a block with other
-     * changes would be half of that block.
-     */
+    /** A cut leaves out the fields that a table gains before its copy, so those need not wait. */
     private List<Long> reshaped(Context context) {
       if (job.block().changes().size() > 1) {
         return job.marked();

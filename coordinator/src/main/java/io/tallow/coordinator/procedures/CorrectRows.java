@@ -11,7 +11,9 @@ import io.tallow.model.version.Since;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CorrectionOrder;
+import io.tallow.wire.Probe;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes or updates rows, in all of their regions or in none (S20).
@@ -41,12 +43,18 @@ public sealed interface CorrectRows extends Task {
    * A later correction has a higher id.
    *
    * @param isWrite see {@link CorrectionOrder}
+   * @param passesOverFrom see {@link CorrectionOrder}
    */
   @Since(5)
   record Job(
-      long id, long tableId, List<KeyRange> keys, @Since(value = 5, hint = true) boolean isWrite) {
-    Job(long id, long tableId, List<KeyRange> keys) {
-      this(id, tableId, keys, false);
+      long id,
+      long tableId,
+      List<KeyRange> keys,
+      @Since(value = 5, hint = true) boolean isWrite,
+      @Since(value = 6, hint = true) @Nullable Long passesOverFrom) {
+    /** A block lists only the rows that it can see. */
+    static Job ofBlock(long id, long tableId, List<KeyRange> keys) {
+      return new Job(id, tableId, keys, false, Long.MIN_VALUE);
     }
 
     List<Region> regions(Context context) {
@@ -57,9 +65,15 @@ public sealed interface CorrectRows extends Task {
 
     /** Counts it in its table, unless that is gone. */
     List<Change> counting(Context context) {
-      return context.catalog().findTable(tableId) == null
-          ? List.of()
-          : List.of(new Change.CorrectionCounted(tableId));
+      Table table = context.catalog().findTable(tableId);
+      if (table == null) {
+        return List.of();
+      }
+      long now =
+          context.expiryTime() == Probe.UNKNOWN_TIME ? context.wallNanos() : context.expiryTime();
+      boolean passesOver =
+          passesOverFrom != null && passesOverFrom < table.schema().oldestLiveTime(now);
+      return List.of(new Change.CorrectionCounted(tableId, passesOver ? now : 0));
     }
   }
 
@@ -116,7 +130,13 @@ public sealed interface CorrectRows extends Task {
     }
 
     private Outcome<Task, Change> begin(Context context) {
-      var job = new Job(context.state().nextId(), order.tableId(), order.keys(), order.isWrite());
+      var job =
+          new Job(
+              context.state().nextId(),
+              order.tableId(),
+              order.keys(),
+              order.isWrite(),
+              order.passesOverFrom());
       return context.next(new AwaitRegions(job, order), new Change.CorrectionBegun(job.id()));
     }
   }
@@ -150,10 +170,7 @@ public sealed interface CorrectRows extends Task {
                   .cuts()
                   .beforeChanging(
                       List.of(job.tableId()),
-                      () ->
-                          context.next(
-                              new Publish(job, rows),
-                              new Change.CorrectionCounted(job.tableId()))));
+                      () -> context.next(new Publish(job, rows), job.counting(context))));
     }
 
     @Override

@@ -78,7 +78,8 @@ record EmptyTable(
   }
 
   private Outcome<Task, Change> begin(Context context, long tableId) {
-    var counting = new CorrectRows.Job(context.state().nextId(), tableId, List.of(KeyRange.ALL));
+    var counting =
+        new CorrectRows.Job(context.state().nextId(), tableId, List.of(KeyRange.ALL), false, null);
     return context.next(
         new EmptyTable(truncation, sender, rows, new Hold(counting, context.wallNanos())),
         List.of(

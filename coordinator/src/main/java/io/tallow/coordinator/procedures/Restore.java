@@ -8,7 +8,6 @@ import io.tallow.coordinator.state.Catalog;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.Region;
 import io.tallow.coordinator.state.Tenure;
-import io.tallow.model.Column;
 import io.tallow.model.Database;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.ObjectName;
@@ -16,11 +15,9 @@ import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.model.draft.SchemaEditor;
-import io.tallow.model.expression.Expression;
-import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.RollupQuery;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.ViewExpiry;
+import io.tallow.model.version.Since;
 import io.tallow.procedure.Failure;
 import io.tallow.procedure.Ledger;
 import io.tallow.procedure.Lock;
@@ -131,8 +128,14 @@ public sealed interface Restore extends Task {
     }
   }
 
-  /** The backup's number, and how many databases it has. */
-  record Whole(int number, int databases) {}
+  /**
+   * The backup's number, and how many databases it has.
+   *
+   * @param tokens how many tokens were added with them, under the next ids. It is null if 0.5.1
+   *     began the restore, which adds them at the end.
+   */
+  record Whole(
+      int number, int databases, @Since(value = 6, hint = true) @Nullable Integer tokens) {}
 
   /** A step after the database was made. */
   sealed interface Filling extends Restore, Reversible {
@@ -140,7 +143,9 @@ public sealed interface Restore extends Task {
 
     @Override
     default Task rollback() {
-      return new Rollback(job().databaseId(), job().databaseIds().size() - 1);
+      Whole whole = job().whole();
+      int tokens = whole == null ? 0 : requireNonNullElse(whole.tokens(), 0);
+      return new Rollback(job().databaseId(), job().databaseIds().size() - 1, tokens);
     }
   }
 
@@ -202,15 +207,18 @@ public sealed interface Restore extends Task {
           "databases",
           (long) context.catalog().databases().size() + count,
           CatalogLimits.DATABASES);
+      long firstId = context.state().nextId();
+      // Collectors throw their rows away on a 401. With a known token they get a 503, and wait.
+      List<Change> tokens = tokens(context, header, firstId, firstId + count);
       Job job =
           new Job(
-              context.state().nextId(),
+              firstId,
               request.folder(),
               header.edition(),
               header.tables(),
               request.ttl() == Ttl.NONE,
               0,
-              new Whole(request.number(), count));
+              new Whole(request.number(), count, tokens.size()));
       List<Change> changes = new ArrayList<>();
       for (BackupIndex.Member member : header.databases()) {
         Database made =
@@ -219,8 +227,7 @@ public sealed interface Restore extends Task {
             new Change.DatabaseSet(
                 new Database(job.databaseId() + changes.size(), made.name(), made.options())));
       }
-      // A name that is taken is better found now than after the copy.
-      var _ = tokens(context, job, header);
+      changes.addAll(tokens);
       return context.next(firstStep(job, request.ttl()), changes);
     }
   }
@@ -232,12 +239,13 @@ public sealed interface Restore extends Task {
   }
 
   /** Adds the backup's tokens, apart from those that the cluster has already. */
-  private static List<Change> tokens(Context context, Job job, BackupIndex.Header header) {
+  private static List<Change> tokens(
+      Context context, BackupIndex.Header header, long firstDatabaseId, long firstTokenId) {
     Map<Long, Long> databases = new HashMap<>(Map.of(Token.ALL_DATABASES, Token.ALL_DATABASES));
     header
         .databases()
         .forEach(member ->
-            databases.put(member.database().id(), job.databaseId() + databases.size() - 1));
+            databases.put(member.database().id(), firstDatabaseId + databases.size() - 1));
     Map<String, Token> present =
         context.catalog().tokens().stream().collect(Collectors.toMap(Token::name, token -> token));
     List<Change> changes = new ArrayList<>();
@@ -248,7 +256,7 @@ public sealed interface Restore extends Task {
         changes.add(
             new Change.TokenAdded(
                 new Token(
-                    context.state().nextId() + changes.size(),
+                    firstTokenId + changes.size(),
                     token.name(),
                     databaseId,
                     token.right(),
@@ -277,14 +285,11 @@ public sealed interface Restore extends Task {
           copy ->
               copy.schema().ttlNanos() == 0
                   ? checkViews(context, copy, 0)
-                  : findOldest(context, copy));
+                  : search(context, copy).oldestTime(oldest -> judge(context, copy, oldest)));
     }
 
-    private Outcome<Task, Change> findOldest(Context context, BackupIndex.TableCopy copy) {
-      return ask(
-          context,
-          new RegionRequest.FindOldest(job.folder(), copy.sources()),
-          oldest -> judge(context, copy, oldest.time()));
+    private BackupSearch search(Context context, BackupIndex.TableCopy copy) {
+      return new BackupSearch(context, job.folder(), copy, job.progress(number));
     }
 
     private Outcome<Task, Change> judge(
@@ -298,23 +303,24 @@ public sealed interface Restore extends Task {
       if (Math.max(oldestStored, table.expiredBefore()) >= oldestLive) {
         return checkViews(context, copy, 0);
       }
-      if (oldestStored >= table.expiredBefore() || context.state().version() < 5) {
+      if (oldestStored >= table.expiredBefore()) {
         return refuse("table", table.name(), oldestLive);
       }
       // Its objects also hold rows that had expired before the backup, so their bounds cannot tell.
-      return search(
-          context,
-          copy,
-          anyRow(table, table.expiredBefore(), oldestLive),
-          found ->
-              found ? refuse("table", table.name(), oldestLive) : checkViews(context, copy, 0));
+      return search(context, copy)
+          .anyRow(
+              table,
+              table.expiredBefore(),
+              oldestLive,
+              found ->
+                  found ? refuse("table", table.name(), oldestLive) : checkViews(context, copy, 0));
     }
 
     /** A materialized view may be all that is left of its rows. */
     private Outcome<Task, Change> checkViews(
         Context context, BackupIndex.TableCopy copy, int from) {
       TableSchema table = copy.schema();
-      if (from == table.allRollups().size() || context.state().version() < Rollup.SINCE) {
+      if (from == table.allRollups().size()) {
         return next(context);
       }
       Rollup view = table.allRollups().get(from);
@@ -330,43 +336,15 @@ public sealed interface Restore extends Task {
       if (oldestLive <= oldestHeld) {
         return checkViews(context, copy, from + 1);
       }
-      return search(
-          context,
-          copy,
-          anyRow(RollupQuery.tableOf(table, view), oldestHeld, oldestLive),
-          found ->
-              found
-                  ? refuse("materialized view", view.name(), oldestLive)
-                  : checkViews(context, copy, from + 1));
-    }
-
-    private static ScanPlan anyRow(TableSchema table, long from, long before) {
-      Column time = table.timeColumn();
-      var oneTime =
-          new ScanPlan.RawRows(
-              List.of(new Expression.Column(time.id(), ValueType.of(time))), List.of(), 1, 1);
-      return ScanPlan.of(table, from, before - 1, List.of(), null, null, oneTime);
-    }
-
-    private Outcome<Task, Change> search(
-        Context context,
-        BackupIndex.TableCopy copy,
-        ScanPlan plan,
-        Function<Boolean, Outcome<Task, Change>> then) {
-      return ask(
-          context,
-          new RegionRequest.SearchBackup(job.folder(), copy.sources(), plan),
-          search -> then.apply(search.found()));
-    }
-
-    private <R> Outcome<Task, Change> ask(
-        Context context, RegionRequest<R> request, Function<R, Outcome<Task, Change>> then) {
-      OwnerChooser workers = context.owners(1);
-      if (workers == null) {
-        return context.waitForNodes("a storage node");
-      }
-      long worker = workers.choose(new Region.Group(job.databaseId(), 0));
-      return context.call(job.progress(number), context.folders().copy(worker, request), then);
+      return search(context, copy)
+          .anyRow(
+              RollupQuery.tableOf(table, view),
+              oldestHeld,
+              oldestLive,
+              found ->
+                  found
+                      ? refuse("materialized view", view.name(), oldestLive)
+                      : checkViews(context, copy, from + 1));
     }
 
     private static Outcome<Task, Change> refuse(String kind, String name, long oldestLive) {
@@ -390,10 +368,8 @@ public sealed interface Restore extends Task {
         return context.next(new AwaitRegions(job));
       }
       int version = context.state().version();
-      // Nothing is copied before all tables have passed. Each is checked again in its turn, since
-      // an
-      // earlier release may have begun the restore.
-      int end = number == job.firstTable() ? job.tables() : number + 1;
+      // Nothing is copied before all tables have passed.
+      int end = number == job.firstTable() ? job.tables() : number;
       return context.call(
           job.progress(number),
           io -> {
@@ -515,14 +491,17 @@ public sealed interface Restore extends Task {
     @Override
     public Outcome<Task, Change> run(Context context) {
       Whole whole = job.whole();
-      return whole == null
+      return whole == null || whole.tokens() != null
           ? show(context, List.of())
           : context
               .folders()
               .call(
                   job.folder(),
                   index -> index.readHeader(whole.number()),
-                  header -> show(context, tokens(context, job, header)));
+                  header ->
+                      show(
+                          context,
+                          tokens(context, header, job.databaseId(), context.state().nextId())));
     }
 
     private Outcome<Task, Change> show(Context context, List<Change> tokens) {
@@ -537,14 +516,19 @@ public sealed interface Restore extends Task {
     }
   }
 
-  /** Removes a database, and so many more after it. */
-  record Rollback(long databaseId, int more) implements Restore, Final {
+  /** Removes a database, so many more after it, and the tokens after those. */
+  record Rollback(long databaseId, int more, @Since(value = 6, hint = true) int tokens)
+      implements Restore, Final {
     @Override
     public Outcome<Task, Change> run(Context context) {
-      return context.done(
-          LongStream.rangeClosed(databaseId, databaseId + more)
-              .<Change>mapToObj(Change.DatabaseRemoved::new)
-              .toList());
+      long last = databaseId + more;
+      List<Change> changes = new ArrayList<>();
+      LongStream.rangeClosed(last + 1, last + tokens)
+          .filter(id -> context.catalog().findToken(id) != null)
+          .forEach(id -> changes.add(new Change.TokenRemoved(id)));
+      LongStream.rangeClosed(databaseId, last)
+          .forEach(id -> changes.add(new Change.DatabaseRemoved(id)));
+      return context.done(changes);
     }
   }
 }

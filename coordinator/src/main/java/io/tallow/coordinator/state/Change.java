@@ -136,7 +136,8 @@ public sealed interface Change {
 
   /** A delete or an update has committed, or has now taken effect in every region. */
   @Since(5)
-  record CorrectionCounted(long tableId) implements Change {}
+  record CorrectionCounted(long tableId, @Since(value = 6, hint = true) long passedOverAt)
+      implements Change {}
 
   /** Adds or updates a table that keeps regions for UNDROP. */
   record TableKept(TableSchema schema, Dropped dropped) implements Change {}

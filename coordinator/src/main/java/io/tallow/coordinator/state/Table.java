@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped null unless it only keeps regions for UNDROP
  * @param pending all that the marked change does, if it only concerns fields
  * @param corrections counts up as a delete or an update commits, and again once it is in effect
+ * @param passedOverAt when one of those last left expired rows as they were, or 0
  */
 public record Table(
     TableSchema schema,
@@ -23,7 +24,8 @@ public record Table(
     long truncations,
     @Nullable Dropped dropped,
     @Since(value = 3, hint = true) @Nullable ChangeScope pending,
-    @Since(5) long corrections) {
+    @Since(5) long corrections,
+    @Since(value = 6, hint = true) long passedOverAt) {
 
   Table(
       TableSchema schema,
@@ -31,7 +33,7 @@ public record Table(
       boolean visible,
       long truncations,
       @Nullable Dropped dropped) {
-    this(schema, mark, visible, truncations, dropped, null, 0);
+    this(schema, mark, visible, truncations, dropped, null, 0, 0);
   }
 
   public long id() {
@@ -39,11 +41,20 @@ public record Table(
   }
 
   Table with(TableSchema newSchema) {
-    return new Table(newSchema, mark, visible, truncations, dropped, pending, corrections);
+    return new Table(
+        newSchema, mark, visible, truncations, dropped, pending, corrections, passedOverAt);
   }
 
-  Table countingCorrection() {
-    return new Table(schema, mark, visible, truncations, dropped, pending, corrections + 1);
+  Table countingCorrection(long passingOverAt) {
+    return new Table(
+        schema,
+        mark,
+        visible,
+        truncations,
+        dropped,
+        pending,
+        corrections + 1,
+        Math.max(passedOverAt, passingOverAt));
   }
 
   /**
@@ -54,6 +65,7 @@ public record Table(
   }
 
   Table with(TableSchema newSchema, RegionSpec.Mark newMark, @Nullable ChangeScope newPending) {
-    return new Table(newSchema, newMark, true, truncations, null, newPending, corrections);
+    return new Table(
+        newSchema, newMark, true, truncations, null, newPending, corrections, passedOverAt);
   }
 }

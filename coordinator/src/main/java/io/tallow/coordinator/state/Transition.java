@@ -102,7 +102,7 @@ final class Transition {
       }
       case Change.CorrectionBegun c -> state.useId(c.id());
       case Change.CorrectionCounted c ->
-          catalog.put(catalog.table(c.tableId()).countingCorrection());
+          catalog.put(catalog.table(c.tableId()).countingCorrection(c.passedOverAt()));
       case Change.TableKept c -> {
         state.useId(c.schema().id());
         // While its regions have owners, the mark makes them refuse every request (S6).

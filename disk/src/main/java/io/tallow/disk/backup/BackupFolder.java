@@ -39,7 +39,7 @@ public record BackupFolder(Loop loop, String path) {
   private static final String CLUSTER = "cluster";
 
   private static final Pattern OWN_NAME =
-      Pattern.compile(DATA + "|" + CLUSTER + "(\\.\\p{XDigit}+\\.partial)?");
+      Pattern.compile(DATA + "|" + CLUSTER + "(\\.\\p{XDigit}+\\.partial)*");
   private static final Pattern MARK = Pattern.compile("(backup|adding)-[0-9a-f]{1,16}");
 
   private static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -73,10 +73,8 @@ public record BackupFolder(Loop loop, String path) {
   /**
    * Makes a folder without a complete backup this backup's own. It must be empty, or hold only what
    * the cluster's earlier tries have left. Of two clusters that try at once, one is refused.
-   *
-   * @param clusterId null to leave the cluster unnamed, and take an empty folder only
    */
-  public CompletableFuture<Done> claim(String backupId, @Nullable String clusterId) {
+  public CompletableFuture<Done> claim(String backupId, String clusterId) {
     String mark = ownersMark(backupId);
     return run(store -> {
       List<String> present = store.list("");
@@ -87,20 +85,18 @@ public record BackupFolder(Loop loop, String path) {
           throw new IOException("it is not empty: it holds " + name);
         }
       }
-      if (clusterId != null && !isNamed) {
+      if (!isNamed) {
         store.writeIfAbsent(CLUSTER, clusterId.getBytes(UTF_8));
       }
-      if (clusterId != null || isNamed) {
-        if (!new String(store.read(CLUSTER), UTF_8).equals(clusterId)) {
-          throw new IOException("another cluster has claimed it");
-        }
-        for (String abandoned : rivals(present, mark)) {
-          store.deleteFile(abandoned);
-        }
+      if (!new String(store.read(CLUSTER), UTF_8).equals(clusterId)) {
+        throw new IOException("another cluster has claimed it");
+      }
+      for (String abandoned : rivals(present, mark)) {
+        store.deleteFile(abandoned);
       }
       store.keepPrivate();
       store.write(mark, new byte[0]);
-      // Not every server heeds a condition. Of two that mark and then look, one sees the other.
+      // A copy of the cluster has its id. Of two that mark and then look, one sees the other.
       if (!rivals(store.list(""), mark).isEmpty()) {
         store.deleteFile(mark);
         throw new IOException("another cluster or backup has claimed it");
@@ -111,7 +107,7 @@ public record BackupFolder(Loop loop, String path) {
 
   /** A backup that begins again leaves its first try's claim, which an original may still use. */
   public CompletableFuture<Done> claimOrJoin(
-      String backupId, @Nullable String firstId, @Nullable String clusterId) {
+      String backupId, @Nullable String firstId, String clusterId) {
     return firstId == null
         ? claim(backupId, clusterId)
         : run(store -> store.list("").contains(ownersMark(firstId)))

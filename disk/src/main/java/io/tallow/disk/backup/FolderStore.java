@@ -65,7 +65,7 @@ record FolderStore(Path root, long writer) implements Store {
   }
 
   @Override
-  public void writeIfAbsent(String file, byte[] bytes) throws IOException {
+  public void writeAgreed(String file, byte[] bytes) throws IOException {
     FileVolume volume = volume();
     String partial = partialName(file);
     fill(volume, partial, Parcel.of(bytes));
@@ -79,7 +79,7 @@ record FolderStore(Path root, long writer) implements Store {
     volume.syncFolder(folderOf(file));
   }
 
-  /** Some shares have no hard links. A move looks first, which leaves a moment for a race. */
+  /** Some shares have no hard links. A move looks first. */
   private static void nameIfFree(Path partial, Path file) throws IOException {
     try {
       Files.createLink(file, partial);

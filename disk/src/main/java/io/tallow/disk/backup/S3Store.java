@@ -124,7 +124,7 @@ record S3Store(String bucket, String prefix) implements Store {
   }
 
   @Override
-  public void writeIfAbsent(String file, byte[] bytes) throws IOException {
+  public void writeAgreed(String file, byte[] bytes) throws IOException {
     try {
       put(file, Parcel.of(bytes), "*");
     } catch (IOException failure) {

@@ -40,7 +40,15 @@ interface Store {
   }
 
   /** Like {@link #write}, but of several that try, one writes the file and the others leave it. */
-  void writeIfAbsent(String file, byte[] bytes) throws IOException;
+  default void writeIfAbsent(String file, byte[] bytes) throws IOException {
+    new FirstWrite(this, file).propose(bytes);
+  }
+
+  /**
+   * Writes what a {@link FirstWrite} has agreed. A node of 0.5.1 does not vote, so the write is
+   * conditional where the store can do that.
+   */
+  void writeAgreed(String file, byte[] bytes) throws IOException;
 
   void deleteFile(String file) throws IOException;
 

@@ -62,7 +62,11 @@ public final class Corrections {
   }
 
   /** A correction as it is sent, and the keys that it may change. */
-  public record Encoded(byte @Nullable [] correction, List<KeyRange> keys, boolean isWrite) {}
+  public record Encoded(
+      byte @Nullable [] correction,
+      List<KeyRange> keys,
+      boolean isWrite,
+      @Nullable Long passesOverFrom) {}
 
   /** A long list of rows takes a while, so call it off the loop. */
   public static Encoded encode(TableSchema table, @Nullable Correction correction) {
@@ -83,7 +87,8 @@ public final class Corrections {
             .gather(Gatherers.windowFixed(1 + keys.size() / MOST_KEY_RANGES))
             .map(some -> new KeyRange(some.getFirst().first(), some.getLast().last()))
             .toList(),
-        correction instanceof Correction.Listed listed && listed.isWrite());
+        correction instanceof Correction.Listed listed && listed.isWrite(),
+        correction == null ? null : correction.passesOverFrom(table));
   }
 
   /** See {@link CorrectionOrder}. The reply is a finished one. */
@@ -105,7 +110,8 @@ public final class Corrections {
             encoded.correction(),
             countedRows,
             sender,
-            encoded.isWrite()));
+            encoded.isWrite(),
+            encoded.passesOverFrom()));
   }
 
   /** Has a block commit only while its job waits, so that its rows undo no later write (S19). */

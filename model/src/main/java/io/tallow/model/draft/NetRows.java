@@ -171,7 +171,7 @@ public final class NetRows {
             .map(field -> new Expression.Column(field.id(), ValueType.of(field)))
             .toList();
     return new Correction.Listed(
-        tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired, null, false);
+        tags.stream().map(Column::id).toList(), inScan, inScan, edits, expired, null, false, null);
   }
 
   private List<Column> committedColumns(ColumnRole role) {

@@ -56,6 +56,19 @@ public sealed interface Correction {
     return basis != null && basis.readsOwnTable();
   }
 
+  /**
+   * Returns the earliest time that its statement means, if it leaves alone the expired rows that a
+   * running backup keeps. Otherwise null.
+   */
+  default @Nullable Long passesOverFrom(TableSchema table) {
+    return switch (this) {
+      case Listed listed -> listed.unreadFrom();
+      case ByRule rule when rule.mayMissPartners() -> Long.MIN_VALUE;
+      case ByRule _ when table.allRollups().isEmpty() -> null;
+      case ByRule rule -> rule.where().minTime();
+    };
+  }
+
   default boolean addsRows() {
     return this instanceof Listed listed
         && listed.edits().stream().anyMatch(edit -> edit.before() == null);
@@ -147,6 +160,7 @@ public sealed interface Correction {
    * @param expired the conditions of deletes by tags and time that reach back beyond the table's
    *     TTL. No list of live rows can name the buckets that they take from its rollups.
    * @param isWrite whether it stores a plain INSERT, which must not appear after its error (S9)
+   * @param unreadFrom see {@link #passesOverFrom}
    */
   record Listed(
       List<Integer> tagIds,
@@ -155,18 +169,23 @@ public sealed interface Correction {
       List<Edit> edits,
       List<Where> expired,
       @Since(value = 5, hint = true) @Nullable Basis basis,
-      @Since(value = 5, hint = true) boolean isWrite)
+      @Since(value = 5, hint = true) boolean isWrite,
+      @Since(value = 6, hint = true) @Nullable Long unreadFrom)
       implements Correction {
     public Listed(
         List<Integer> tagIds,
         List<Expression.Column> compared,
         List<Expression.Column> assigned,
         List<Edit> edits) {
-      this(tagIds, compared, assigned, edits, List.of(), null, false);
+      this(tagIds, compared, assigned, edits, List.of(), null, false, null);
     }
 
     public Listed withExpired(List<Where> deletes) {
-      return new Listed(tagIds, compared, assigned, edits, deletes, basis, isWrite);
+      return new Listed(tagIds, compared, assigned, edits, deletes, basis, isWrite, unreadFrom);
+    }
+
+    public Listed withUnreadFrom(@Nullable Long time) {
+      return new Listed(tagIds, compared, assigned, edits, expired, basis, isWrite, time);
     }
 
     /** Tells which edits one of the table's rollups would show. Others may be lost to expiry. */
@@ -191,12 +210,12 @@ public sealed interface Correction {
     }
 
     public Listed asWrite() {
-      return new Listed(tagIds, compared, assigned, edits, expired, basis, true);
+      return new Listed(tagIds, compared, assigned, edits, expired, basis, true, unreadFrom);
     }
 
     @Override
     public Listed basedOn(Basis snapshot) {
-      return new Listed(tagIds, compared, assigned, edits, expired, snapshot, isWrite);
+      return new Listed(tagIds, compared, assigned, edits, expired, snapshot, isWrite, unreadFrom);
     }
 
     @Override

@@ -208,15 +208,26 @@ record Updates(
           "a DELETE needs its subqueries' values to reach the expired buckets of a materialized view: "
               + cause.getMessage());
     }
-    Plan plan = planOf(List.of(bound.valueOf(table.timeColumn())));
-    while (plan instanceof Plan.Project project) {
-      plan = project.input();
-    }
-    return plan instanceof Plan.Scan rows
+    return planOfTimes() instanceof Plan.Scan rows
             && rows.scan().fieldsOfRowFilter().isEmpty()
             && rows.scan().minTime() < rows.scan().maxTime()
         ? List.of(Correction.Where.of(rows.scan()))
         : List.of();
+  }
+
+  private Plan planOfTimes() {
+    Plan plan = planOf(List.of(bound.valueOf(table().timeColumn())));
+    while (plan instanceof Plan.Project project) {
+      plan = project.input();
+    }
+    return plan;
+  }
+
+  /** No row before this time meets the statement's condition. */
+  private long earliestTime() {
+    return table().ttlNanos() != 0 && planOfTimes() instanceof Plan.Scan rows
+        ? rows.scan().minTime()
+        : Long.MIN_VALUE;
   }
 
   /** Keeps a DELETE from expired buckets that its subqueries cannot judge. */
@@ -359,11 +370,16 @@ record Updates(
                           .withExpired(ofExpiredBuckets()));
           // A row that gets another key takes two edits, but counts once.
           return listed.thenApply(all ->
-              new Effect(table, all, (long) returned.size() - all.edits().size(), columns, page));
+              new Effect(
+                  table,
+                  all.withUnreadFrom(read.hasOwedRows() ? null : earliestTime()),
+                  (long) returned.size() - all.edits().size(),
+                  columns,
+                  page));
         });
   }
 
-  private record Read(List<List<Constant>> rows, long visibleFrom) {}
+  private record Read(List<List<Constant>> rows, long visibleFrom, boolean hasOwedRows) {}
 
   /** Each row has some stored columns, then its new values, and then those of RETURNING. */
   private CompletableFuture<Read> readRows(List<Column> stored) {
@@ -379,7 +395,7 @@ record Updates(
     long from = table().oldestLiveTime(session.backend().expiryNanos());
     // Rows that only a backup keeps must not fail the statement, by their values or their number.
     return rowsOf(bound.owedRows(), outputsOf(bound, stored))
-        .thenApply(rows -> new Read(rows, from))
+        .thenApply(rows -> new Read(rows, from, true))
         .exceptionallyCompose(failure ->
             isAboutValues(failure) || TallowException.of(failure).code() == ErrorCode.LIMIT_EXCEEDED
                 ? readRestorableRows(stored)
@@ -392,7 +408,7 @@ record Updates(
       long from = visibleFrom();
       return rowsOf(
               sparesHiddenRows ? bound.rows() : bound.restorableRows(), outputsOf(bound, stored))
-          .thenApply(rows -> new Read(rows, from));
+          .thenApply(rows -> new Read(rows, from, false));
     }
     return rowsOf(bound.rows(), outputsOf(bound, stored))
         .thenCompose(late ->
@@ -407,7 +423,8 @@ record Updates(
                               early.stream().filter(isVisible.negate()),
                               late.stream().filter(isVisible))
                           .toList(),
-                      from);
+                      from,
+                      false);
                 }));
   }
 

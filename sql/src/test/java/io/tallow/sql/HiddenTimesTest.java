@@ -76,10 +76,42 @@ class HiddenTimesTest {
     for (String range : new String[] {"true", "r.time < now()"}) {
       assertThatThrownBy(() -> client.run(query(value, source, range)), "%s of %s", value, source)
           .as("%s of %s", value, source)
-          .hasMessageContaining("a time-weighted aggregate whose");
+          .hasMessageContaining("a time-weighted aggregate ");
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          coalesce(CASE WHEN HOUR < 6 THEN 1 END, power) @ fleet r
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time <= now()
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time > '2024-01-01'
+          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND TEN
+          p.power @ fleet r JOIN (SELECT * FROM fleet WHERE time <= now()) p ON p.time = time_bucket('1 hour', r.time)
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND '2024-07-01 09:00Z'
+          p.power @ fleet r LEFT JOIN fleet p ON date_trunc('hour', p.time) = r.time AND p.time < TEN
+          CASE WHEN HOUR < 6 THEN 1 ELSE power END @ fleet r
+          CASE WHEN farm = 'b' THEN NULL WHEN power > 0 THEN power + 0 * HOUR END @ fleet r
+          coalesce(power * (ARRAY[1, 2])[HOUR::int / 12 + 1], 0) @ fleet r
+          CASE WHEN time::date IN (SELECT day FROM (VALUES (current_date), (NULL)) d (day)) THEN power ELSE 0 END @ fleet r
+          power * price @ fleet r JOIN (SELECT n, sign(n + 1) AS price FROM generate_series(0, 23) n) p ON n = HOUR
+          p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
+          p.power @ fleet r, LATERAL (SELECT power FROM fleet WHERE time <= r.time ORDER BY time DESC LIMIT 1) p
+          (SELECT power FROM fleet WHERE time = date_trunc('hour', r.time)) @ fleet r
+          q.power @ fleet r JOIN fleet p USING (time) JOIN fleet q ON q.time = date_trunc('hour', p.time)
+          power @ fleet r JOIN (SELECT turbine, max(time) FROM EARLY e GROUP BY 1) p USING (turbine)
+          power @ (SELECT * FROM fleet WHERE turbine IN (SELECT turbine FROM EARLY e)) r
+          """)
+  void aTestThatHidesNothingInTheRangeIsAllowed(String value, String source) {
+    assertThat(client.run(query(value, source, "r.time >= EIGHT AND r.time < TEN")))
+        .as("%s of %s", value, source)
+        .containsExactly("200");
+  }
+
+  /** Most of these hide nothing from these rows, but no plain rule shows that. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
@@ -95,7 +127,6 @@ class HiddenTimesTest {
           CASE WHEN HOUR < 6 AND power > 0 THEN 1 WHEN HOUR >= 6 AND power > 0 THEN power END @ fleet r
           CASE WHEN power < 0 THEN NULL WHEN HOUR < 6 THEN 1 ELSE power END @ fleet r
           CASE WHEN HOUR < 6 THEN 2 * nullif(power, -1) ELSE nullif(power, -1) END @ fleet r
-          coalesce(CASE WHEN HOUR < 6 THEN 1 END, power) @ fleet r
           power * (ARRAY[1, 2])[HOUR::int / 12 + 1] @ fleet r
           nullif(CASE WHEN time < TEN THEN power ELSE 0 END, 0) @ fleet r
           power @ (SELECT time, avg(CASE WHEN HOUR <= 5 THEN 1 WHEN HOUR >= 6 THEN power END) AS power FROM fleet r GROUP BY 1) r
@@ -104,17 +135,11 @@ class HiddenTimesTest {
           power * 3600 / nullif(extract(epoch FROM time - before), 0) @ (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) r
           r.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time >= EIGHT AND p.time < TEN
           p.power @ fleet r ASOF JOIN (SELECT * FROM fleet WHERE time < EIGHT) p ON p.time <= r.time
-          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time <= now()
           price @ fleet r JOIN (SELECT date_trunc('hour', time) AS h, avg(power) AS price FROM fleet WHERE time <= now() GROUP BY 1) p ON h = date_trunc('hour', r.time)
-          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time > '2024-01-01'
-          p.power @ fleet r JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND TEN
-          p.power @ fleet r JOIN (SELECT * FROM fleet WHERE time <= now()) p ON p.time = time_bucket('1 hour', r.time)
           p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON r.time - p.time < INTERVAL '2 hours'
           p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time JOIN (SELECT 1) one ON p.time > r.time - INTERVAL '2 hours'
           p.power @ fleet r ASOF LEFT JOIN EARLY p ON p.time <= r.time AND p.time > r.time - INTERVAL '1 minute'
           p.power @ fleet r JOIN fleet p ON p.time = (SELECT max(time) FROM fleet WHERE time <= r.time)
-          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('hour', r.time) AND p.time BETWEEN EIGHT AND '2024-07-01 09:00Z'
-          p.power @ fleet r LEFT JOIN fleet p ON date_trunc('hour', p.time) = r.time AND p.time < TEN
           p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time::date = '2024-07-01'
           p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time - INTERVAL '1 hour' AND p.time < '2024-07-01 09:00Z'
           p.power @ fleet r LEFT JOIN fleet p ON p.time + INTERVAL '1 hour' = r.time AND p.time < '2024-07-01 09:00Z'
@@ -126,100 +151,44 @@ class HiddenTimesTest {
           coalesce(p.power, 100) @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time < EIGHT
           power * price @ fleet r LEFT JOIN (VALUES (EIGHT, NULL, 1), (EIGHT, EIGHT, 2)) p (since, until, price) ON time >= since AND (until IS NULL OR time < until) AND (until IS NULL OR until > now())
           power @ (SELECT f.time, p.power FROM fleet f LEFT JOIN EARLY p USING (time) UNION ALL SELECT time, power FROM fleet WHERE farm = 'b') r
+          CASE WHEN time >= EIGHT AND time < TEN THEN power END @ fleet r
+          nullif(power * (time BETWEEN EIGHT AND TEN)::int, 0) @ fleet r
+          CASE WHEN time >= EIGHT - INTERVAL '10 minutes' THEN power END @ fleet r
+          nullif(CASE WHEN HOUR < 9 THEN power * 10 ELSE power END, -1) @ fleet r
+          nullif(power / CASE WHEN time < TEN THEN 0.1 ELSE 1 END, -1) @ fleet r
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= (SELECT min(time) FROM fleet)
+          p.power @ fleet r ASOF JOIN fleet p ON p.time <= r.time AND p.time >= greatest(EIGHT, r.time - INTERVAL '1 day')
+          p.power @ fleet r JOIN (SELECT date_trunc('minute', time) AS m, avg(power) AS power FROM SAME GROUP BY 1) p ON m = date_trunc('minute', r.time)
+          power + coalesce(n, 0) @ fleet r LEFT JOIN (SELECT time AS given, power AS n FROM SAME) p ON given::date = time::date
+          s @ fleet r LEFT JOIN (SELECT time::date AS d, sum(power) AS s FROM SAME GROUP BY 1) p ON d = r.time::date
+          s @ fleet r LEFT JOIN LATERAL (SELECT sum(power) AS s FROM SAME AND time <= r.time) p ON true
+          s @ fleet r LEFT JOIN (SELECT time, sum(power) OVER (ORDER BY time) AS s FROM SAME) p ON p.time = r.time
+          power @ fleet r JOIN (VALUES ('t01', NULL), ('t09', EIGHT)) a (id, until) ON id = turbine AND (until IS NULL OR time < until)
+          power * price @ fleet r ASOF JOIN (VALUES (EIGHT, TEN, 1), (TEN, now(), 2)) p (since, until, price) ON since <= time AND until > time
+          CASE WHEN day IS NULL THEN power END @ fleet r LEFT JOIN (VALUES (current_date), (NULL)) d (day) ON day = time::date
           """)
-  void aTestThatHidesNothingInTheRangeIsAllowed(String value, String source) {
-    assertThat(client.run(query(value, source, "r.time >= EIGHT AND r.time < TEN")))
+  void aShapeThatIsNotListedIsRefused(String value, String source) {
+    assertThat(client.failure(query(value, source, "r.time >= EIGHT AND r.time < TEN")))
         .as("%s of %s", value, source)
-        .containsExactly("200");
+        .hasMessageStartingWith("a time-weighted aggregate");
   }
 
-  /** The range starts half an hour after a sample. Only a wider test may hide that sample. */
+  /** The range starts half an hour after a sample. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
       quoteCharacter = '`',
       textBlock =
           """
-          CASE WHEN time >= HALF AND time < TEN THEN power END @ fleet r @ 150
-          nullif(power * (time BETWEEN HALF AND TEN)::int, 0) @ fleet r @ 150
-          CASE WHEN time >= HALF - INTERVAL '10 minutes' THEN power END @ fleet r @ 100
-          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('minute', r.time) AND p.time >= HALF @ 150
-          coalesce(p.power, 0) @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF @ 150
-          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF - INTERVAL '10 minutes' @ 100
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = date_trunc('minute', r.time) AND p.time >= HALF
+          coalesce(p.power, 0) @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF
+          p.power @ fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= HALF - INTERVAL '10 minutes'
+          p.power @ fleet r JOIN (SELECT * FROM fleet WHERE time >= HALF AND time < TEN) p USING (time)
           """)
-  void aRepeatedRangeKeepsTheSampleBeforeIt(String value, String source, String expected) {
+  void aJoinedRangeKeepsTheSampleBeforeIt(String value, String source) {
     String sql = query(value, source, "r.time >= HALF AND r.time < TEN");
     assertThat(client.run(sql.replace("HALF", "TIMESTAMPTZ '2024-07-01 08:30Z'")))
-        .containsExactly(expected);
-  }
-
-  @Test
-  void aRepeatedSubqueryKeepsTheSampleBeforeTheRange() {
-    String start = "(SELECT min(time) + INTERVAL '150 minutes' FROM fleet)";
-    String range = "r.time >= " + start + " AND r.time < TEN";
-    String join = "fleet r LEFT JOIN fleet p ON p.time = r.time AND p.time >= " + start;
-    assertThat(client.run(query("p.power", join, range))).containsExactly("150");
-    assertThat(client.run(query("p.power", join.replace("150", "140"), range)))
-        .containsExactly("100");
-    String filtered = "CASE WHEN time >= " + start + " THEN power END";
-    assertThat(client.run(query(filtered, "fleet r", range))).containsExactly("150");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"INNER, 08:30, 150", "LEFT, 08:30, 150", "INNER, 08:20, 100", "LEFT, 08:20, 100"})
-  void joinedGroupsMayRepeatTheRange(String kind, String start, String expected) {
-    String source =
-        """
-        fleet r %s JOIN (SELECT date_trunc('minute', time) AS m, avg(power) AS power FROM fleet
-          WHERE time >= '2024-07-01 %sZ' AND time < TEN GROUP BY 1) p
-        ON m = date_trunc('minute', r.time)\
-        """
-            .formatted(kind, start);
-    String range = "r.time >= '2024-07-01 08:30Z' AND r.time < TEN";
-    assertThat(client.run(query("p.power", source, range))).containsExactly(expected);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(SELECT time AS given, power AS n FROM ALARMS) p ON given::date = time::date",
-        "(SELECT time::date AS d, count(*) AS n FROM ALARMS GROUP BY 1) p ON d = time::date"
-      })
-  void aJoinByDayTakesNoRowsOutsideItsRange(String join) {
-    client.backend.add(60, "homer", "t02", 7.0);
-    String range = " AND time >= EIGHT AND time < TEN";
-    String alarms = join.replace("ALARMS", "fleet WHERE turbine = 't02'" + range);
-    String sql =
-        query("power + coalesce(n, 0)", "fleet r LEFT JOIN " + alarms, "turbine = 't01'" + range);
-    assertThat(client.run(sql)).containsExactly("200");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '@',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          (SELECT time::date AS d, sum(power) AS s FROM SAME GROUP BY 1) p ON d = r.time::date @ 400
-          LATERAL (SELECT sum(power) AS s FROM SAME AND time <= r.time) p ON true @ 300
-          (SELECT time, sum(power) OVER (ORDER BY time) AS s FROM SAME) p ON p.time = r.time @ 300
-          """)
-  void aJoinedTotalOfTheRangeStaysOne(String join, String expected) {
-    String rows = join.replace("SAME", "fleet WHERE time >= EIGHT AND time < TEN");
-    assertThat(
-            client.run(query("s", "fleet r LEFT JOIN " + rows, "r.time >= EIGHT AND r.time < TEN")))
-        .containsExactly(expected);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "nullif(CASE WHEN HOUR < 9 THEN power * 10 ELSE power END, -1)",
-        "nullif(power / CASE WHEN time < '2024-07-01 09:00Z' THEN 0.1 ELSE 1 END, -1)"
-      })
-  void aValueMayBeTestedAfterAChangeOfItsUnit(String value) {
-    assertThat(client.run(query(value, "fleet r", "time >= EIGHT AND time < TEN")))
-        .containsExactly("1100");
+        .containsExactly("150");
   }
 
   @ParameterizedTest
@@ -231,25 +200,6 @@ class HiddenTimesTest {
   }
 
   @Test
-  void aJoinedRowMayEndItsSeriesOnlyAfterTheRange() {
-    String sql =
-        query(
-            "power",
-            "fleet r JOIN (VALUES ('t01', %s), ('t09', EIGHT)) assets (turbine, until) USING (turbine)",
-            "time >= EIGHT AND time < TEN AND (until IS NULL OR time < until)");
-    assertThat(client.run(sql.formatted("NULL"))).containsExactly("200");
-    assertThat(client.run(sql.formatted("'2024-07-01 10:00Z'"))).containsExactly("200");
-    assertThat(client.run(sql.formatted("'2024-07-01 08:30Z'").replace("< until", ">= until")))
-        .containsExactly("100");
-    for (String early : List.of("'2024-07-01 09:30Z'", "'2024-07-01 07:30Z'")) {
-      assertThatThrownBy(() -> client.run(sql.formatted(early)))
-          .hasMessageContaining("a time-weighted aggregate whose");
-    }
-    assertThat(client.run(sql.formatted("'2024-07-01 09:30Z'").replace("locf", "linear")))
-        .containsExactly("100");
-  }
-
-  @Test
   @Timeout(60)
   void aLongTariffAndADeepValueAreJudged() {
     String week =
@@ -257,7 +207,7 @@ class HiddenTimesTest {
             .mapToObj(n ->
                 "WHEN extract(dow FROM time) = %d AND HOUR = %d THEN power"
                     .formatted(n / 24, n % 24))
-            .collect(Collectors.joining(" ", "CASE ", " END"));
+            .collect(Collectors.joining(" ", "CASE ", " ELSE 0 END"));
     String deep = "coalesce(CASE WHEN HOUR >= 0 THEN ".repeat(14) + "power" + " END, 0)".repeat(14);
     for (String value : List.of(week, deep)) {
       assertThat(client.run(query(value, "fleet r", "time >= EIGHT AND time < TEN")))
@@ -269,6 +219,7 @@ class HiddenTimesTest {
     return "SELECT integral(%s, r.time, INTERVAL '1 hour', 'locf') FROM %s WHERE %s"
         .formatted(value, source, range)
         .replace("EARLY", "(SELECT * FROM fleet WHERE time < TEN)")
+        .replace("SAME", "fleet WHERE time >= EIGHT AND time < TEN")
         .replace("HOUR", "extract(hour FROM r.time)")
         .replace("EIGHT", "TIMESTAMPTZ '2024-07-01 08:00Z'")
         .replace("TEN", "TIMESTAMPTZ '2024-07-01 10:00Z'");

@@ -41,8 +41,7 @@ class TimeWeightedTest {
           duration_where(power > 100, time), duration_where(power > 900, time) @ `` @ 01:50:00|00:00:00
           duration_where(power >= 0, time) @ AND power IS NOT NULL GROUP BY power ORDER BY power @ 00:10:00 01:50:00
           integral(power * CASE WHEN extract(hour FROM time) < 9 THEN 2 ELSE 1 END, time, INTERVAL '1 minute', 'locf') FILTER (WHERE power >= 0) @ `` @ 31000
-          integral(CASE WHEN extract(hour FROM time) < 9 THEN 2 * power WHEN extract(hour FROM time) BETWEEN 9 AND 20 THEN power WHEN extract(hour FROM time) > 20 THEN 0 END, time, INTERVAL '1 minute', 'locf') @ `` @ 31000
-          integral(power, time, INTERVAL '1 minute', 'locf') FILTER (WHERE time >= '2024-07-01 08:00Z' AND time < '2024-07-01 11:00Z') @ `` @ 22000
+          integral(CASE WHEN extract(hour FROM time) < 9 THEN 2 * power WHEN extract(hour FROM time) BETWEEN 9 AND 20 THEN power ELSE 0 END, time, INTERVAL '1 minute', 'locf') @ `` @ 31000
           counter_increase(power, time), counter_increase(energy, time) @ `` @ 200|0
           time_weighted_avg(power, time, 'locf') FILTER (WHERE power > 0) @ `` @ 200
           time_weighted_avg(power, time) OVER (ORDER BY time) @ `` @ 0 100
@@ -82,30 +81,21 @@ class TimeWeightedTest {
           (SELECT date_trunc('day', time, 'Europe/Paris') AS time, max(power) AS power FROM fleet WHERE time < END GROUP BY 1) s @ 13:00:00
           (SELECT time_bucket_gapfill('5 minutes', time) AS time, locf(max(power)) AS power FROM fleet WHERE time >= START AND time < END GROUP BY 1) s @ 01:05:00
           (SELECT time, max(power) OVER (PARTITION BY time) AS power FROM fleet) s WHERE time >= START AND time < END @ 01:50:00
-          (SELECT time, power FROM fleet WHERE time < START UNION ALL SELECT time, power FROM fleet WHERE time >= START AND time < END) s @ 02:00:00
           (WITH t AS MATERIALIZED (SELECT time, power FROM fleet WHERE time < END) SELECT * FROM t WHERE power <= (SELECT max(power) FROM t)) s @ 02:00:00
-          fleet JOIN (SELECT time AS other FROM fleet) o ON other = time WHERE other >= START AND other < END @ 01:50:00
-          fleet JOIN (SELECT DISTINCT time FROM fleet) o USING (time) WHERE time < END @ 02:00:00
           (SELECT f.time, p.power FROM fleet f ASOF JOIN (SELECT * FROM fleet WHERE power >= 0) p ON p.farm = f.farm AND p.time < f.time) s WHERE time >= START AND time < END @ 00:55:00
           (SELECT f.time, p.power FROM fleet f ASOF JOIN fleet p ON p.farm = f.farm AND p.time <= f.time) s WHERE time >= START AND time < END @ 01:50:00
           (SELECT f.time, p.power FROM fleet f ASOF LEFT JOIN fleet p ON p.time <= f.time) s WHERE time >= START AND time < END AND power >= 0 @ 01:50:00
           (SELECT f.* FROM fleet f JOIN (VALUES (0), (200)) v (kw) ON kw = coalesce(power, 7)) s WHERE time >= START AND time < END @ 01:50:00
           (SELECT * FROM fleet WHERE farm = 'marge' UNION ALL SELECT * FROM fleet WHERE farm = 'b') u WHERE time < END @ 02:00:00
           (SELECT time + INTERVAL '1 hour' AS time, power FROM fleet WHERE time >= START AND time < END) s @ 01:50:00
-          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time >= START AND h.time < END) s @ 01:50:00
-          (SELECT f.* FROM fleet f FULL JOIN fleet h ON h.time = f.time WHERE f.power >= 0 AND h.time >= START AND h.time < END) s @ 01:50:00
-          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time >= START AND time < END) h ON h.time = f.time WHERE h.power >= 0) s @ 01:50:00
-          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n <= 2 @ 02:05:00
-          (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) s WHERE before IS NULL OR time - before < INTERVAL '1 day' @ 03:00:00
+          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n <= 2 AND time < now() @ 02:05:00
           (SELECT time, power, power::text AS status FROM fleet UNION ALL SELECT time, power, 'unknown' FROM fleet WHERE farm = 'b') u WHERE time < END @ 02:00:00
           (SELECT time, power, 'x' FROM fleet WHERE farm = 'b' UNION ALL SELECT time, power, 'y' FROM fleet WHERE farm = 'c' UNION ALL SELECT time, power, power::text FROM fleet) u WHERE time < END @ 02:00:00
-          (SELECT time, power, 'unknown' FROM fleet WHERE time < START UNION ALL SELECT time, power, power::text FROM fleet WHERE time >= START) u WHERE time < END @ 02:00:00
           (SELECT time, farm, turbine, power, 'x' FROM fleet UNION SELECT time, farm, turbine, power, 'y' FROM fleet) u WHERE time < END @ 04:00:00
           fleet WHERE time >= START AND time < END AND time IN (SELECT time FROM fleet WHERE time >= START AND time < END) @ 01:50:00
           fleet WHERE time >= START AND time < END AND time NOT IN (SELECT time FROM fleet WHERE power = 0 AND time BETWEEN START AND END) @ 02:00:00
           fleet f WHERE time >= START AND time < END AND NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND power < 0 AND time >= START AND time < END) @ 01:50:00
           (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time >= START AND h.time < END) s WHERE time >= START AND time < END @ 01:50:00
-          (SELECT f.time, coalesce(h.power, 0) AS power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s @ 00:05:00
           v @ 02:00:00
           v WHERE time >= START @ 01:50:00
           """)
@@ -146,35 +136,44 @@ class TimeWeightedTest {
           (SELECT time, power, time::date AS day FROM fleet UNION ALL SELECT time, power, time::date FROM fleet WHERE farm = 'b') u WHERE day = '2024-07-01' @ time >= start
           (SELECT DISTINCT time, power, time < END AS early FROM fleet) s WHERE early @ time >= start
           (SELECT time_bucket('1 hour', time) AS time, time::date AS day, avg(power) AS power FROM fleet GROUP BY 1, 2) s WHERE day = '2024-07-01' @ time >= start
-          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s WHERE day IN (SELECT min(time)::date FROM fleet) @ time >= start
-          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s JOIN (VALUES (current_date), (NULL)) days (day) USING (day) @ time >= start
+          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s WHERE day IN (SELECT min(time)::date FROM fleet) @ looked up by time
+          (SELECT DISTINCT time, power, time::date AS day FROM fleet) s JOIN (VALUES (current_date), (NULL)) days (day) USING (day) @ looked up by time
           (TOTALS GROUP BY 1 HAVING max(time) < END) s @ time >= start
           (SELECT *, lead(time) OVER (ORDER BY time) AS next FROM fleet) s WHERE next < END @ time >= start
           fleet, LATERAL (VALUES (time::date)) v (day) WHERE day = '2024-07-01' @ time >= start
-          fleet WHERE (SELECT works FROM (VALUES (current_date, true)) days (day, works) WHERE day = time::date) @ time >= start
-          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time IS NULL OR h.time < END) s @ time >= start
-          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h ON h.time = f.time WHERE coalesce(h.power, -1) >= 0) s @ time >= start
-          fleet WHERE time IN (SELECT time FROM fleet WHERE time < START) AND time < END @ time >= start
-          fleet f WHERE NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND time >= START) @ time >= start
-          fleet f, LATERAL (SELECT FROM fleet WHERE time = f.time AND time < START LIMIT 1) h @ time >= start
-          (SELECT DISTINCT f.*, h.power AS other FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s WHERE other >= 0 @ no plain end
-          (SELECT f.* FROM fleet f ASOF JOIN (SELECT * FROM fleet WHERE time < START) p ON p.time >= f.time) s @ no plain end
-          (SELECT * FROM fleet EXCEPT SELECT * FROM fleet WHERE time >= START) s @ no plain end
-          (SELECT f.* FROM fleet f ASOF JOIN fleet p ON p.time <= f.time WHERE p.time < END) s @ no plain end
-          (SELECT *, row_number() OVER (ORDER BY time) AS n FROM fleet) s WHERE n <= 2 @ no plain end
-          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n > 2 @ no plain end
-          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < END) s @ no plain end
-          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s WHERE time < END @ no plain end
-          (SELECT f.time, h.power FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s @ no plain end
-          (SELECT time, (SELECT power FROM fleet WHERE time = f.time AND time < END) AS power FROM fleet f) s @ no plain end
-          (SELECT * FROM fleet ORDER BY time LIMIT 2) s @ no plain end
+          fleet WHERE (SELECT works FROM (VALUES (current_date, true)) days (day, works) WHERE day = time::date) @ looked up by time
+          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time IS NULL OR h.time < END) s @ joined table's time
+          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h ON h.time = f.time WHERE coalesce(h.power, -1) >= 0) s @ joined table's time
+          fleet WHERE time IN (SELECT time FROM fleet WHERE time < START) AND time < END @ joined table's time
+          fleet f WHERE NOT EXISTS (SELECT FROM fleet WHERE time = f.time AND time >= START) @ joined table's time
+          fleet f, LATERAL (SELECT FROM fleet WHERE time = f.time AND time < START LIMIT 1) h @ joined table's time
+          (SELECT DISTINCT f.*, h.power AS other FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s WHERE other >= 0 @ joined table's time
+          (SELECT f.* FROM fleet f ASOF JOIN (SELECT * FROM fleet WHERE time < START) p ON p.time >= f.time) s @ joined table's time
+          (SELECT * FROM fleet EXCEPT SELECT * FROM fleet WHERE time >= START) s @ each branch
+          (SELECT f.* FROM fleet f ASOF JOIN fleet p ON p.time <= f.time WHERE p.time < END) s @ joined table's time
+          (SELECT *, row_number() OVER (ORDER BY time) AS n FROM fleet) s WHERE n <= 2 @ end the range
+          (SELECT *, row_number() OVER (ORDER BY time DESC) AS n FROM fleet) s WHERE n > 2 @ end the range
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < END) s @ joined table's time
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s WHERE time < END @ joined table's time
+          (SELECT f.time, h.power FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time < END) h USING (time)) s @ joined table's time
+          (SELECT time, (SELECT power FROM fleet WHERE time = f.time AND time < END) AS power FROM fleet f) s @ joined table's time
+          (SELECT * FROM fleet ORDER BY time LIMIT 2) s @ end the range
           fleet WHERE case WHEN power >= 0 THEN time end < END @ time >= start
-          (SELECT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
-          (SELECT DISTINCT time, case WHEN time < END THEN power end AS power FROM fleet) s @ FILTER or CASE
-          (SELECT case WHEN time < END THEN time end AS time, power FROM fleet) s @ FILTER or CASE
+          (SELECT time, case WHEN time < END THEN power end AS power FROM fleet) s @ ELSE or coalesce
+          (SELECT DISTINCT time, case WHEN time < END THEN power end AS power FROM fleet) s @ ELSE or coalesce
+          (SELECT case WHEN time < END THEN time end AS time, power FROM fleet) s @ ELSE or coalesce
           (SELECT * FROM fleet WHERE farm = 'marge' AND time < END UNION ALL SELECT * FROM fleet WHERE farm = 'b' AND time >= END) u @ each branch
           (SELECT * FROM fleet WHERE time < START AND time < END UNION ALL SELECT * FROM fleet WHERE time >= END) u @ each branch
           (SELECT *, 'old' FROM fleet WHERE time < START UNION ALL SELECT *, 'new' FROM fleet WHERE time >= START) u @ each branch
+          (SELECT time, power FROM fleet WHERE time < START UNION ALL SELECT time, power FROM fleet WHERE time >= START AND time < END) s @ each branch
+          fleet JOIN (SELECT time AS other FROM fleet) o ON other = time WHERE other >= START AND other < END @ joined table's time
+          fleet JOIN (SELECT DISTINCT time FROM fleet) o USING (time) WHERE time < END @ only to a table
+          (SELECT f.* FROM fleet f LEFT JOIN fleet h ON h.time = f.time WHERE h.time >= START AND h.time < END) s @ joined table's time
+          (SELECT f.* FROM fleet f FULL JOIN fleet h ON h.time = f.time WHERE f.power >= 0 AND h.time >= START AND h.time < END) s @ joined table's time
+          (SELECT f.* FROM fleet f LEFT JOIN (SELECT * FROM fleet WHERE time >= START AND time < END) h ON h.time = f.time WHERE h.power >= 0) s @ joined table's time
+          (SELECT *, lag(time) OVER (ORDER BY time) AS before FROM fleet) s WHERE before IS NULL OR time - before < INTERVAL '1 day' @ time >= start
+          (SELECT time, power, 'unknown' FROM fleet WHERE time < START UNION ALL SELECT time, power, power::text FROM fleet WHERE time >= START) u WHERE time < END @ each branch
+          (SELECT f.time, coalesce(h.power, 0) AS power FROM fleet f LEFT JOIN fleet h ON h.time = f.time AND h.time < START) s @ joined table's time
           """)
   void aStretchOfTimeIsNeverJustHidden(String source, String message) {
     assertThat(client.failure(spelled("SELECT duration_where(power > 100, time) FROM " + source)))
@@ -236,13 +235,14 @@ class TimeWeightedTest {
           SELECT integral(power, time) FROM fleet GROUP BY to_char(time, 'HH24') @ time_bucket
           SELECT integral(power, time) FROM fleet, (VALUES (1), (2)) twice @ two rows of one series
           SELECT duration_where(power > 0, time) FROM fleet WHERE time::date = '2024-06-30' @ time >= start
-          SELECT integral(CASE WHEN extract(hour FROM time) < 9 THEN power WHEN extract(hour FROM time) > 9 THEN 0 END, time) FROM fleet @ FILTER or CASE
-          SELECT integral(power, time) FILTER (WHERE time < '2024-07-01 10:00Z') FROM fleet WHERE time < '2024-07-01 11:00Z' @ FILTER or CASE
-          SELECT integral(power, time) FILTER (WHERE extract(hour FROM time) <> 9) FROM fleet @ FILTER or CASE
+          SELECT integral(CASE WHEN extract(hour FROM time) < 9 THEN power WHEN extract(hour FROM time) > 9 THEN 0 END, time) FROM fleet @ ELSE or coalesce
+          SELECT integral(power, time) FILTER (WHERE time < '2024-07-01 10:00Z') FROM fleet WHERE time < '2024-07-01 11:00Z' @ ELSE or coalesce
+          SELECT integral(power, time) FILTER (WHERE time < '2024-07-01 11:00Z') FROM fleet WHERE time < '2024-07-01 11:00Z' @ ELSE or coalesce
+          SELECT integral(power, time) FILTER (WHERE extract(hour FROM time) <> 9) FROM fleet @ ELSE or coalesce
           SELECT integral(power, time) FROM fleet WHERE extract(hour FROM time) = 9 @ time >= start
           SELECT integral(power, time) FROM fleet WHERE time < '2024-07-01 09:00Z' OR farm = 'b' @ time >= start
           SELECT integral(power, time) FROM (SELECT * FROM fleet WHERE time < '2024-07-01 10:00Z' UNION ALL SELECT * FROM fleet WHERE time < '2024-07-01 11:00Z') u @ each branch
-          SELECT duration_where(p > 0, m) FROM (SELECT time_bucket('1 minute', time) m, sum(power) p FROM fleet WHERE time::date = '2024-06-30' GROUP BY 1) s @ no plain end
+          SELECT duration_where(p > 0, m) FROM (SELECT time_bucket('1 minute', time) m, sum(power) p FROM fleet WHERE time::date = '2024-06-30' GROUP BY 1) s @ time >= start
           SELECT duration_where(power > 0, time + power * INTERVAL '1 hour') FROM fleet WHERE time < '2024-07-01 10:00Z' @ own time
           SELECT integral(power, time) FROM fleet JOIN (VALUES (now()), (now() - INTERVAL '1 day')) days (last) ON time < last AND time >= last - INTERVAL '1 day' GROUP BY last @ LATERAL
           """)

@@ -20,7 +20,9 @@ class WorkAtTheRowsTest {
       WITH assets (turbine, node, rated) AS (VALUES ('t3', 'n1', 9), ('t1', 'n2', 4), ('t0', NULL, 2), (NULL, 'n3', 1)),
         twice (turbine, node) AS (VALUES ('t1', 'n1'), ('t1', 'n2'), ('t2', 'n2')),
         curve (bin, kw) AS (SELECT g::float8, g * g FROM generate_series(3, 0, -1) g),
-        limits (farm, time, kw) AS (SELECT 'f' || g % 2, now() - g * INTERVAL '1 minute', g % 7 FROM generate_series(3, 33) g)
+        limits (farm, time, kw) AS (SELECT 'f' || g % 2, now() - g * INTERVAL '1 minute', g % 7 FROM generate_series(3, 33) g),
+        listed (farm, time, kw) AS (SELECT farm, at, kw FROM (VALUES ('f0', 1), ('f1', 2)) f (farm, n),
+          generate_series(now() - INTERVAL '33 minutes', now(), '2 minutes') at, LATERAL (SELECT n * extract(minute FROM at) % 7) v (kw))
       """;
 
   @ParameterizedTest
@@ -174,7 +176,7 @@ class WorkAtTheRowsTest {
         "SELECT sum(power) FROM fleet f WHERE EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND kw > power)",
         "SELECT sum(power) FROM fleet f WHERE NOT EXISTS (SELECT FROM limits l WHERE l.farm = f.farm AND kw + power = 9)",
         "SELECT kw, integral(power, f.time, '1 minute', 'locf') FROM fleet f ASOF JOIN limits l ON l.time <= f.time GROUP BY 1",
-        "SELECT f.farm, integral(power - kw, f.time, '1 minute', 'locf') FROM fleet f ASOF JOIN limits l ON l.farm = f.farm AND l.time <= f.time GROUP BY 1"
+        "SELECT f.farm, integral(power - kw, f.time, '1 minute', 'locf') FROM fleet f ASOF JOIN listed l ON l.farm = f.farm AND l.time <= f.time GROUP BY 1"
       })
   void everyPossiblePartnerIsTried(String query) {
     compare(withRows(new Random(1), false), query);

@@ -38,6 +38,11 @@ final class MinuteModel {
     }
   }
 
+  /** The same model over other rows, such as those that a join leaves. */
+  MinuteModel(List<Row> rows) {
+    this.rows.addAll(rows);
+  }
+
   Stream<Row> within(int from, int to) {
     return rows.stream().filter(row -> row.minute >= from && row.minute < to);
   }

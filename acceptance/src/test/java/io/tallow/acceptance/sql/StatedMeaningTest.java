@@ -65,11 +65,10 @@ class StatedMeaningTest extends InDatabase {
         "SELECT id, %s FROM (VALUES ('t1'), ('t2'), ('t3')) d (id) LEFT JOIN fleet ON turbine = id AND %s GROUP BY 1 ORDER BY 1"
             .formatted(KWH, HOUR),
         "[[t1, 50], [t2, 70], [t3, null]]");
-    expect(
-        "SELECT turbine, integral(x.power, x.time, INTERVAL '1 hour', 'locf') FROM fleet LEFT JOIN fleet x USING (turbine, time) WHERE "
-            + HOUR
-            + " GROUP BY 1 ORDER BY 1",
-        "[[t1, 50.0], [t2, 70.0]]");
+    String query =
+        "SELECT turbine, integral(x.power, x.time, INTERVAL '1 hour', 'locf') FROM fleet LEFT JOIN fleet x USING (turbine, time) WHERE %s GROUP BY 1 ORDER BY 1";
+    refuse(query.formatted(HOUR), "0A000", "own time");
+    expect(query.formatted(HOUR.replace("time", "x.time")), "[[t1, 50.0], [t2, 70.0]]");
   }
 
   @Test
@@ -100,8 +99,8 @@ class StatedMeaningTest extends InDatabase {
     String query =
         "SELECT integral(power * eur, time, INTERVAL '1 hour', 'locf') FROM fleet JOIN prices ON hour = date_trunc('hour', time)";
     expect(query + " WHERE " + HOUR, "[[240.0]]");
-    expect(query + " WHERE " + HOUR.replace("time", "hour"), "[[240.0]]");
-    refuse(query, "0A000", "no plain end");
+    refuse(query + " WHERE " + HOUR.replace("time", "hour"), "0A000", "own time");
+    refuse(query, "0A000", "end the range");
   }
 
   @Test
@@ -114,7 +113,7 @@ class StatedMeaningTest extends InDatabase {
           "JOIN (VALUES (now()), (NULL)) ends (until) ON until IS NULL OR time < until",
           "WHERE NOT EXISTS (SELECT FROM (VALUES (now())) stops (since) WHERE time > since)"
         }) {
-      refuse("SELECT " + KWH + " FROM fleet " + test, "0A000", "time >= start");
+      refuse("SELECT " + KWH + " FROM fleet " + test, "0A000", "a time-weighted aggregate");
     }
   }
 

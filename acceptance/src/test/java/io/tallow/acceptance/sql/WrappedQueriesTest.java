@@ -41,23 +41,27 @@ class WrappedQueriesTest extends InDatabase {
    * Gives the fleet's rows, later by some minutes. RANGE stands for conditions on the fleet's time,
    * and RANGE(x) for the same conditions on x. RANGE(x, y) starts on x and ends on y. A PLAIN_RANGE
    * has no subqueries.
-   *
-   * @param hidesRange whether a time-weighted aggregate may refuse it, though never get it wrong
    */
-  private record Source(String sql, int shift, boolean hidesRange) {
+  private record Source(String sql, int shift, Weighed weighed) {
     Source(String sql) {
-      this(sql, 0, false);
+      this(sql, 0, Weighed.ALWAYS);
     }
 
     static Source hidingRange(String sql) {
-      return new Source(sql, 0, true);
+      return new Source(sql, 0, Weighed.WITH_RANGE_OUTSIDE);
+    }
+
+    static Source notListed(String sql) {
+      return new Source(sql, 0, Weighed.NEVER);
     }
   }
 
-  /** Only a held value needs its end. Other methods stop at the last sample that the join keeps. */
-  private static final Source BY_PARTNERS_TIME =
-      Source.hidingRange(
-          "SELECT a.* FROM fleet a ASOF JOIN fleet b USING (farm, turbine, time) WHERE RANGE(a.time, b.time) AND a.time < now()");
+  /** When a time-weighted aggregate takes a source. At other times it may refuse, but never err. */
+  private enum Weighed {
+    ALWAYS,
+    WITH_RANGE_OUTSIDE,
+    NEVER
+  }
 
   private static final List<Source> SOURCES =
       List.of(
@@ -72,7 +76,7 @@ class WrappedQueriesTest extends InDatabase {
               "SELECT * FROM fleet WHERE turbine IN (SELECT turbine FROM assets) AND RANGE ORDER BY power"),
           new Source(
               "SELECT a.* FROM fleet a JOIN fleet b USING (farm, turbine, time) WHERE RANGE"),
-          new Source(
+          Source.notListed(
               "SELECT time, farm, turbine, a.power, b.status FROM fleet a FULL JOIN fleet b USING (farm, turbine, time) WHERE RANGE"),
           new Source("SELECT * FROM (SELECT DISTINCT * FROM fleet) d WHERE RANGE"),
           new Source(
@@ -81,16 +85,16 @@ class WrappedQueriesTest extends InDatabase {
           new Source(
               "SELECT time + INTERVAL '2 hours' AS time, farm, turbine, power, status FROM fleet WHERE RANGE",
               120,
-              false),
+              Weighed.ALWAYS),
           new Source("SELECT * FROM large_fleet WHERE turbine LIKE 't%' AND RANGE"),
           new Source("SELECT COLUMNS FROM fleet JOIN large_assets USING (turbine) WHERE RANGE"),
-          new Source(
+          Source.hidingRange(
               "SELECT a.* FROM fleet a LEFT JOIN fleet b USING (farm, turbine, time) WHERE RANGE(b.time)"),
-          new Source(
+          Source.hidingRange(
               "SELECT a.* FROM fleet a LEFT JOIN (SELECT * FROM fleet WHERE RANGE) b USING (farm, turbine, time) WHERE b.status >= 0"),
           new Source(
               "SELECT COLUMNS FROM (SELECT *, 'none' AS state FROM fleet WHERE farm = 'b' UNION ALL SELECT *, status::text FROM fleet WHERE farm <> 'b') u WHERE RANGE"),
-          new Source(
+          Source.notListed(
               "SELECT * FROM (SELECT * FROM fleet WHERE time < SEAM UNION ALL SELECT * FROM fleet WHERE time >= SEAM) u WHERE RANGE"),
           Source.hidingRange(
               "SELECT COLUMNS FROM (SELECT DISTINCT *, date_trunc('minute', time) AS minute FROM fleet) d WHERE RANGE(minute)"),
@@ -98,9 +102,14 @@ class WrappedQueriesTest extends InDatabase {
               "SELECT COLUMNS FROM (SELECT *, max(time) OVER (PARTITION BY time) AS same FROM fleet) w WHERE RANGE(same)"),
           new Source(
               "SELECT a.time, a.farm, a.turbine, b.power, a.status FROM fleet a LEFT JOIN fleet b ON (b.farm, b.turbine, b.time) = (a.farm, a.turbine, date_trunc('minute', a.time)) AND PLAIN_RANGE(b.time) WHERE PLAIN_RANGE(a.time)"),
-          new Source(
+          Source.notListed(
               "SELECT time, farm, turbine, CASE WHEN extract(hour FROM time) BETWEEN 0 AND 5 THEN power WHEN extract(hour FROM time) BETWEEN 6 AND 23 THEN power END AS power, status FROM fleet WHERE RANGE"),
-          BY_PARTNERS_TIME);
+          new Source(
+              "SELECT time, farm, turbine, CASE WHEN extract(hour FROM time) BETWEEN 0 AND 5 THEN power ELSE power END AS power, status FROM fleet WHERE RANGE"),
+          new Source(
+              "SELECT time, farm, turbine, b.power, b.status FROM fleet a LEFT JOIN fleet b USING (farm, turbine, time) WHERE RANGE"),
+          Source.hidingRange(
+              "SELECT a.* FROM fleet a ASOF JOIN fleet b USING (farm, turbine, time) WHERE RANGE(a.time, b.time) AND a.time < now()"));
 
   private final Random random = new Random(SEED);
   private final MinuteModel model = new MinuteModel(random);
@@ -148,7 +157,7 @@ class WrappedQueriesTest extends InDatabase {
       Source source = SOURCES.get(query % SOURCES.size());
       int from = random.nextInt(MINUTES);
       int to = from + 1 + random.nextInt(200);
-      String method = source.equals(BY_PARTNERS_TIME) ? "locf" : pick("locf", "linear", "counter");
+      String method = pick("locf", "linear", "counter");
       String key = pick("farm", "turbine", "status::text", HALF_HOUR);
       boolean isFiltered = random.nextBoolean();
       boolean isJoined = random.nextBoolean();
@@ -293,6 +302,10 @@ class WrappedQueriesTest extends InDatabase {
       String query, String groupKey, Source source, int from, int to, Map<String, Double> expected)
       throws SQLException {
     boolean isRangeInside = random.nextBoolean();
+    boolean mayRefuse =
+        (query.contains("integral(") || query.contains("counter_increase("))
+            && source.weighed != Weighed.ALWAYS
+            && (isRangeInside || source.weighed == Weighed.NEVER);
     String input =
         RANGE
             .matcher(
@@ -345,8 +358,7 @@ class WrappedQueriesTest extends InDatabase {
         differences.add("%s%nover %s%ngave %s%nfor  %s%n".formatted(sql, input, found, wanted));
       }
     } catch (SQLException failure) {
-      String refusal = source.equals(BY_PARTNERS_TIME) ? "no plain end" : "time >= start";
-      if (!(source.hidesRange && isRangeInside && failure.getMessage().contains(refusal))) {
+      if (!(mayRefuse && failure.getMessage().contains("a time-weighted aggregate"))) {
         differences.add("%s%nover %s%nfailed: %s%n".formatted(sql, input, failure.getMessage()));
       }
     }

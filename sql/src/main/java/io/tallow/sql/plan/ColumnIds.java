@@ -117,7 +117,7 @@ public final class ColumnIds {
   }
 
   /** Whether a bound may turn out to be a whole microsecond that was moved to its end. */
-  boolean mayBeWidened(Operation comparison, Expression bound) {
+  public boolean mayBeWidened(Operation comparison, Expression bound) {
     return widensTimes
         && (comparison == Operation.LESS_OR_EQUAL || comparison == Operation.GREATER)
         && Expressions.parts(bound).stream()

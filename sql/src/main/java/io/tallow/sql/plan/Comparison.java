@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Operation;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,10 @@ public record Comparison(Expression left, Operation operation, Expression right)
   public Comparison flipped() {
     return new Comparison(
         /* left= */ right, requireNonNull(FLIPPED.get(operation)), /* right= */ left);
+  }
+
+  public List<Comparison> bothWays() {
+    return List.of(this, flipped());
   }
 
   public boolean isEquality() {

@@ -26,7 +26,7 @@ public final class Copies {
   private int uses;
 
   /** Takes the WITH queries that lie around the trees. */
-  Copies(ColumnIds ids, Collection<Node.Let> around) {
+  public Copies(ColumnIds ids, Collection<Node.Let> around) {
     this.ids = ids;
     around.stream().filter(Copies::canRepeat).forEach(let -> lets.put(let.slot(), let));
   }
@@ -62,11 +62,11 @@ public final class Copies {
   }
 
   /** An expression over the latest copy. */
-  Expression of(Expression value) {
+  public Expression of(Expression value) {
     return Expressions.replace(value, renamed);
   }
 
-  Node of(Node node) {
+  public Node of(Node node) {
     if (node instanceof Node.Let let) {
       if (canRepeat(let)) {
         lets.put(let.slot(), let);
@@ -112,7 +112,7 @@ public final class Copies {
   }
 
   /** The same step, with the same columns of its own, over copies of its inputs. */
-  Node overCopies(Node node) {
+  public Node overCopies(Node node) {
     return Nodes.map(node, this::of, this::of);
   }
 
@@ -143,7 +143,7 @@ public final class Copies {
     return columns.stream().map(this::fresh).toList();
   }
 
-  <T> Map<Column, T> fresh(Map<Column, T> values) {
+  public <T> Map<Column, T> fresh(Map<Column, T> values) {
     Map<Column, T> copy = new LinkedHashMap<>();
     values.forEach((column, value) -> copy.put(fresh(column), value));
     return copy;

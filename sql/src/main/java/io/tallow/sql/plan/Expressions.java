@@ -65,7 +65,7 @@ public final class Expressions {
   }
 
   /** The values among which a CASE chooses, or else the value itself. */
-  static List<Expression> results(Expression value) {
+  public static List<Expression> results(Expression value) {
     List<Expression> parts = value.children();
     return !(value instanceof Expression.Call call && call.operation() == Operation.CASE)
         ? List.of(value)

@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.Set;
 
 /** A plan, and what each of its columns holds in the terms of the {@link Node}s. */
-final class Layout {
+public final class Layout {
   private final Plan plan;
   private final List<? extends Expression> held;
   private final Map<Expression, Integer> positions = new HashMap<>();
   private boolean onlyColumns = true;
 
-  Layout(Plan plan, List<? extends Expression> held) {
+  public Layout(Plan plan, List<? extends Expression> held) {
     this.plan = plan;
     this.held = held;
     for (int position = 0; position < held.size(); position++) {
@@ -26,16 +26,16 @@ final class Layout {
     }
   }
 
-  Plan plan() {
+  public Plan plan() {
     return plan;
   }
 
-  List<? extends Expression> held() {
+  public List<? extends Expression> held() {
     return held;
   }
 
   /** The same columns from another plan. */
-  Layout from(Plan other) {
+  public Layout from(Plan other) {
     return new Layout(other, held);
   }
 
@@ -44,7 +44,7 @@ final class Layout {
     return new Layout(other, Expressions.concat(held, added));
   }
 
-  int positionOf(Expression value) {
+  public int positionOf(Expression value) {
     Integer position = positions.get(value);
     if (position == null) {
       throw new IllegalStateException("the plan lacks " + value);
@@ -56,7 +56,7 @@ final class Layout {
    * The expression with positions in place of ids, and of what has been computed already. A
    * constant stays, since some operations take nothing else.
    */
-  Expression resolve(Expression expression) {
+  public Expression resolve(Expression expression) {
     if (expression instanceof Expression.Constant) {
       return expression;
     }
@@ -79,21 +79,21 @@ final class Layout {
   }
 
   /** Exactly these values. */
-  Layout project(List<? extends Expression> outputs) {
+  public Layout project(List<? extends Expression> outputs) {
     return outputs.equals(held)
         ? this
         : new Layout(new Plan.Project(plan, resolve(outputs)), outputs);
   }
 
   /** These values too. */
-  Layout including(List<Expression> values) {
+  public Layout including(List<Expression> values) {
     Set<Expression> missing = new LinkedHashSet<>(values);
     missing.removeIf(positions::containsKey);
     return project(Expressions.concat(held, missing));
   }
 
   /** The keys must be among the values held. */
-  List<Plan.SortKey> sortKeys(List<RowOrder> order) {
+  public List<Plan.SortKey> sortKeys(List<RowOrder> order) {
     return order.stream()
         .map(each ->
             new Plan.SortKey(

@@ -59,7 +59,7 @@ public sealed interface Node {
     }
 
     /** The expression with the schema's ids, as a scan takes it. */
-    Expression inSchema(Expression expression) {
+    public Expression inSchema(Expression expression) {
       if (firstId == 0) {
         return expression;
       }
@@ -119,7 +119,7 @@ public sealed interface Node {
   }
 
   /**
-   * Groups that have time-weighted aggregates, as {@link Weighings} makes them.
+   * Groups that have time-weighted aggregates, with their series and their range made explicit.
    *
    * @param input the samples of all times, since those next to the range count too
    * @param series what tells the series apart
@@ -152,17 +152,17 @@ public sealed interface Node {
       return first().time();
     }
 
-    Reduction.TimeWeighted first() {
+    public Reduction.TimeWeighted first() {
       return (Reduction.TimeWeighted) withoutOthers().reductions.values().iterator().next();
     }
 
-    Map<Column, Reduction> others() {
+    public Map<Column, Reduction> others() {
       Map<Column, Reduction> others = new LinkedHashMap<>(reductions);
       others.values().removeIf(Reduction.TimeWeighted.class::isInstance);
       return others;
     }
 
-    Weigh withoutOthers() {
+    public Weigh withoutOthers() {
       Map<Column, Reduction> weighted = new LinkedHashMap<>(reductions);
       weighted.keySet().removeAll(others().keySet());
       return with(input, keys, weighted);
@@ -175,18 +175,18 @@ public sealed interface Node {
    * @param mayBeWidened see {@link ColumnIds#mayBeWidened}
    */
   record Edge(Operation operation, Expression value, boolean mayBeWidened) {
-    Edge(Operation operation, Expression value) {
+    public Edge(Operation operation, Expression value) {
       this(operation, value, false);
     }
 
     /** Its value as the client wrote it. A range lasts up to there, whichever rows it takes in. */
-    long asWritten(Constant bound) {
+    public long asWritten(Constant bound) {
       return bound.asLong()
           - (mayBeWidened && ColumnIds.endsMicrosecond(bound) ? ColumnIds.WIDENING.asLong() : 0);
     }
 
     /** The condition, once the value reads no column. */
-    Expression on(Expression time) {
+    public Expression on(Expression time) {
       return Expressions.test(operation, time, Evaluator.fold(value));
     }
 
@@ -194,7 +194,7 @@ public sealed interface Node {
       return new Edge(operation, change.apply(value), mayBeWidened);
     }
 
-    boolean isEnd() {
+    public boolean isEnd() {
       return operation != Operation.GREATER && operation != Operation.GREATER_OR_EQUAL;
     }
   }

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Walks and rebuilds trees of {@link Node}s. */
@@ -75,6 +76,21 @@ public final class Nodes {
 
   public static List<Expression> conditionsOf(Node node) {
     return node instanceof Node.Filter filter ? filter.conditions() : List.of();
+  }
+
+  /** The time-weighted aggregates of a step as it was bound. */
+  public static List<Reduction.TimeWeighted> timeWeightedAt(Node step) {
+    Stream<?> all =
+        switch (step) {
+          case Node.Group group -> group.reductions().values().stream();
+          case Node.Window window -> window.calls().values().stream().map(WindowCall::reduction);
+          default -> null;
+        };
+    return all == null
+        ? List.of()
+        : all.filter(Reduction.TimeWeighted.class::isInstance)
+            .map(Reduction.TimeWeighted.class::cast)
+            .toList();
   }
 
   public static List<Node> inputs(Node node) {
@@ -149,7 +165,7 @@ public final class Nodes {
   }
 
   /**
-   * Gives each column that a tree computes, with each value that it may pass on. A column comes
+   * Gives each column that a tree computes, with each value that it is made of. A column comes
    * after those that it reads.
    */
   public static void forEachSource(Node tree, BiConsumer<Column, Expression> action) {
@@ -176,14 +192,11 @@ public final class Nodes {
     }
     inputs(node).forEach(input -> forEachSource(input, shared, action));
     BiConsumer<Column, List<Expression>> ofFirst =
-        (column, inputs) -> {
-          if (!inputs.isEmpty() && inputs.getFirst().type() == column.type()) {
-            action.accept(column, inputs.getFirst());
-          }
-        };
+        (column, inputs) -> inputs.stream().limit(1).forEach(each -> action.accept(column, each));
     switch (node) {
-      case Node.Table _, Node.Values _, Node.Expand _ -> {}
-      case Node.Filter _, Node.Top _, Node.Let _, Node.Join _ -> {}
+      case Node.Table _, Node.Values _, Node.Filter _, Node.Top _, Node.Let _, Node.Join _ -> {}
+      case Node.Expand expand ->
+          expressions(expand).forEach(each -> action.accept(expand.value(), each));
       case Node.Shared(int slot, var columns) -> {
         Projection definition = shared.get(slot);
         if (definition != null) {

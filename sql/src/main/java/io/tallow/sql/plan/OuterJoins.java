@@ -29,7 +29,7 @@ public final class OuterJoins {
   private OuterJoins() {}
 
   /** The same rows, with each outer join made as simple as the conditions above it allow. */
-  static Node simplified(Node node, List<Expression> above) {
+  public static Node simplified(Node node, List<Expression> above) {
     if (!(node instanceof Node.Join join)) {
       boolean passes =
           node instanceof Node.Filter

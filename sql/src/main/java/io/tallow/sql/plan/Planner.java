@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class Planner {
   private final SqlLimits limits;
   private final ColumnIds ids;
   private final Function<Projection, Plan> later;
+  private final BiFunction<Planner, Node.Weigh, Layout> weighing;
 
   private final boolean sendsNewSteps;
   private final OwnersPlanner owners;
@@ -44,10 +46,15 @@ public final class Planner {
    *
    * @param sendsNewSteps whether scans may have the steps of cluster version 5
    * @param later rewrites and plans a part that can be made only while the query runs
+   * @param weighing plans time-weighted aggregates
    */
   public Planner(
-      SqlLimits limits, boolean sendsNewSteps, ColumnIds ids, Function<Projection, Plan> later) {
-    this(limits, sendsNewSteps, ids, later, true);
+      SqlLimits limits,
+      boolean sendsNewSteps,
+      ColumnIds ids,
+      Function<Projection, Plan> later,
+      BiFunction<Planner, Node.Weigh, Layout> weighing) {
+    this(limits, sendsNewSteps, ids, later, weighing, true);
   }
 
   private Planner(
@@ -55,28 +62,30 @@ public final class Planner {
       boolean sendsNewSteps,
       ColumnIds ids,
       Function<Projection, Plan> later,
+      BiFunction<Planner, Node.Weigh, Layout> weighing,
       boolean triesNames) {
     this.owners = new OwnersPlanner(this, triesNames);
     this.limits = limits;
     this.sendsNewSteps = sendsNewSteps;
     this.ids = ids;
     this.later = later;
+    this.weighing = weighing;
   }
 
   /** A planner for the part of {@link NamedSeries} that runs on the gateway. */
   Planner withoutNames() {
-    return new Planner(limits, sendsNewSteps, ids, later, false);
+    return new Planner(limits, sendsNewSteps, ids, later, weighing, false);
   }
 
-  ColumnIds ids() {
+  public ColumnIds ids() {
     return ids;
   }
 
-  SqlLimits limits() {
+  public SqlLimits limits() {
     return limits;
   }
 
-  boolean sendsNewSteps() {
+  public boolean sendsNewSteps() {
     return sendsNewSteps;
   }
 
@@ -105,11 +114,11 @@ public final class Planner {
   }
 
   /** Plans with the rewrites, which only a plan that is made while the query runs can have. */
-  Plan inStages(Projection query) {
+  public Plan inStages(Projection query) {
     return later.apply(query);
   }
 
-  Layout exactly(Node node, List<? extends Expression> outputs) {
+  public Layout exactly(Node node, List<? extends Expression> outputs) {
     return plan(node, Expressions.columns(outputs)).project(outputs);
   }
 
@@ -140,7 +149,7 @@ public final class Planner {
         yield new Layout(exactly(compute.input(), values).plan(), List.copyOf(wanted));
       }
       case Node.Group group -> group(group, null);
-      case Node.Weigh weigh -> TimeWeightedPlanner.plan(this, weigh);
+      case Node.Weigh weigh -> weighing.apply(this, weigh);
       case Node.Top top -> {
         FirstRanks first = FirstRanks.under(top, wanted);
         if (first == null) {
@@ -318,7 +327,7 @@ public final class Planner {
             rows.plan(), fill.range(), rows.positionOf(fill.bucket()), series, fills));
   }
 
-  static List<ValueType> typesOf(Collection<? extends Expression> values) {
+  public static List<ValueType> typesOf(Collection<? extends Expression> values) {
     return values.stream().map(Expression::type).toList();
   }
 }

@@ -23,7 +23,7 @@ public final class Refiltering {
       boolean suits =
           switch (step) {
             case Node.Filter _, Node.Compute _, Node.Top _ -> true;
-            case Node.Group _, Node.Window _ -> !Weighings.isNeededAt(step);
+            case Node.Group _, Node.Window _ -> Nodes.timeWeightedAt(step).isEmpty();
             default -> false;
           };
       if (!suits) {

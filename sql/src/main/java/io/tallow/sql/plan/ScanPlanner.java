@@ -14,12 +14,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans what storage nodes do for a table and its conditions. */
-final class ScanPlanner {
+public final class ScanPlanner {
 
   private final Node.Table table;
   private final Pushdown pushdown;
 
-  ScanPlanner(Node.Table table, List<Expression> conditions) {
+  public ScanPlanner(Node.Table table, List<Expression> conditions) {
     this(table, ScanPlan.Table.of(table.schema()), conditions);
   }
 
@@ -49,7 +49,7 @@ final class ScanPlanner {
   }
 
   /** A scan that gives what was planned under other conditions. */
-  Plan giving(ScanPlan.Output output) {
+  public Plan giving(ScanPlan.Output output) {
     return pushdown.scan(
         output instanceof ScanPlan.RawRows(var columns, var order, long limit, int pageRows)
                 && pageRows != pageRows(columns.size())
@@ -57,7 +57,7 @@ final class ScanPlanner {
             : output);
   }
 
-  Layout allRows(Set<Column> columns) {
+  public Layout allRows(Set<Column> columns) {
     List<Column> read = columns.stream().map(column -> (Column) table.inSchema(column)).toList();
     return new Layout(pushdown.scan(ScanPlan.RawRows.inOnePage(read)), List.copyOf(columns));
   }

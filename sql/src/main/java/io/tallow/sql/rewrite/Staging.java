@@ -11,7 +11,8 @@ import io.tallow.sql.plan.Plan;
 import io.tallow.sql.plan.Planner;
 import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Sizes;
-import io.tallow.sql.plan.Weighings;
+import io.tallow.sql.weighted.TimeWeightedPlanner;
+import io.tallow.sql.weighted.Weighings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +36,7 @@ public final class Staging {
   public Staging(SqlLimits limits, boolean sendsNewSteps, ColumnIds ids) {
     this.ids = ids;
     this.rewriter = new Rewriter(ids, sendsNewSteps);
-    this.planner = new Planner(limits, sendsNewSteps, ids, this::plan);
+    this.planner = new Planner(limits, sendsNewSteps, ids, this::plan, TimeWeightedPlanner::plan);
   }
 
   /** Rewriting many joins takes long, so it is a step of the run, which can move to a worker. */

@@ -1,4 +1,4 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.weighted;
 
 import static io.tallow.model.expression.ValueType.DOUBLE;
 import static java.util.Objects.requireNonNull;
@@ -15,7 +15,17 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.Weigher;
 import io.tallow.model.scan.Weighing;
-import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Layout;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.ScanPlanner;
+import io.tallow.sql.plan.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,7 +41,7 @@ import java.util.function.UnaryOperator;
  * of the buckets, and sums finish its rows. That happens on the storage nodes where the input is a
  * table and the keys read only tags and the time, and else on the gateway.
  */
-final class TimeWeightedPlanner {
+public final class TimeWeightedPlanner {
   /** With more buckets than this, it pays to ask first which of them have rows. */
   private static final long MOST_BUCKETS_UNASKED = 2_000;
 
@@ -51,7 +61,7 @@ final class TimeWeightedPlanner {
     this.time = group.time();
   }
 
-  static Layout plan(Planner planner, Node.Weigh step) {
+  public static Layout plan(Planner planner, Node.Weigh step) {
     Predicate<Node.Edge> isKnown = edge -> !Expressions.reads(edge.value(), _ -> true);
     List<Node.Edge> range = step.range().stream().filter(isKnown).toList();
     List<Node.Edge> ends = step.ends().stream().filter(isKnown).toList();
@@ -89,8 +99,7 @@ final class TimeWeightedPlanner {
             new Plan.Values(List.of(), Node.ONE_ROW.rows()),
             outline.plan().types(),
             _ -> {
-              throw Errors.unsupported(
-                  "a time-weighted aggregate whose range comes from joined rows (compute it in a LATERAL subquery)");
+              throw Refusal.PERIODS.error();
             },
             outline::plan));
   }

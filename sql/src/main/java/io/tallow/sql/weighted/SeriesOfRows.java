@@ -1,4 +1,4 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.weighted;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,8 +11,15 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.WindowCall;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,16 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what tells apart the series that a time-weighted aggregate follows, by tracing its time to
  * where it comes from. Rows whose series cannot be known are refused.
- *
- * @param ofUnionsInParts see {@link WeighedRange#ofUnionsInParts}
  */
-record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
+record SeriesOfRows(ColumnIds ids) {
   private static final String GROUP_FIRST =
       " (aggregate its rows by the series and the time in a subquery)";
 
@@ -62,9 +66,7 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
     /** A column of DISTINCT, which may as well be a value. */
     OPTIONAL,
     /** A key of GROUP BY. Without it, the groups of several series would be taken for one. */
-    NEEDED,
-    /** A constant that changes at a union's seam. A series with it would outlast its branch. */
-    BARRED
+    NEEDED
   }
 
   /**
@@ -85,9 +87,6 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
     Set<Column> grouped = Expressions.columns(keys);
     traced.open.forEach((column, kind) -> {
       if (grouped.contains(column)) {
-        if (kind == Open.BARRED) {
-          throw UnionRange.unevenBranches();
-        }
         series.add(column);
       } else if (kind == Open.NEEDED && !measured.contains(column)) {
         throw refusal(
@@ -103,35 +102,12 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
   }
 
   private Traced trace(Node rows, Expression time) {
-    Node latest = rows;
-    Traced found = null;
-    for (Column column : WeighedRange.timesIn(time)) {
-      if (Nodes.provides(latest, column)) {
-        Traced next = traceColumn(latest, column);
-        latest = next.rows;
-        found = found == null || found.isListed() ? next : either(found, next, time).over(latest);
-      }
-    }
-    return found == null ? listed(rows) : found;
-  }
-
-  /** A full join's USING takes the time from whichever side has a row, and so the tags too. */
-  private static Traced either(Traced one, Traced other, Expression time) {
-    if (other.isListed() || one.over(other.rows).equals(other)) {
-      return one;
-    }
-    if (!(time instanceof Expression.Call call && call.operation() == Operation.COALESCE)
-        || !one.tags.keySet().equals(other.tags.keySet())
-        || Stream.of(one, other).anyMatch(each -> each.doubt != null || !each.open.isEmpty())
-        || one.tags.entrySet().stream()
-            .anyMatch(tag ->
-                tag.getValue().type() != requireNonNull(other.tags.get(tag.getKey())).type())) {
-      return Traced.unknown(
-          one.rows, "a time that comes from several tables (give it the time of one)");
-    }
-    Map<String, Expression> tags = new LinkedHashMap<>(one.tags);
-    other.tags.forEach((name, tag) -> tags.merge(name, tag, Expressions::orElse));
-    return new Traced(one.rows, tags, Map.of(), null);
+    List<Column> sources = TimeTests.timesIn(time).stream().filter(Nodes.of(rows)).toList();
+    return switch (sources.size()) {
+      case 0 -> listed(rows);
+      case 1 -> traceColumn(rows, sources.getFirst());
+      default -> Traced.unknown(rows, "a time that is made of several (give it one of those)");
+    };
   }
 
   private Traced listed(Node rows) {
@@ -204,7 +180,7 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
             ? requireNonNull(group.keys().get(time))
             : reduction.inputs().stream().findFirst().orElse(Constant.TRUE);
     Traced inner = trace(group.input(), source);
-    Set<Column> times = WeighedRange.timesIn(source);
+    Set<Column> times = TimeTests.timesIn(source);
     boolean isDistinct = group.reductions().isEmpty();
     if (inner.isListed() || (isDistinct && inner.doubt != null)) {
       return inner.doubt == null ? listed(group) : inner.over(group);
@@ -252,7 +228,7 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
     Map<Column, Open> open = new LinkedHashMap<>();
     List<Traced> traced = new ArrayList<>();
     Set<Column> fields = new HashSet<>();
-    Map<Column, Set<Expression>> outputsOf = new HashMap<>();
+    Set<Column> joined = new HashSet<>();
     for (Projection branch : union.branches()) {
       Expression ownTime = branch.outputs().get(position);
       Traced inner = trace(branch.input(), ownTime);
@@ -260,18 +236,13 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
         return inner.over(union);
       }
       traced.add(inner);
-      var steady =
-          new SteadyValues(
-              inner.rows, ownTime, Expressions.concat(inner.tags.values(), inner.open.keySet()));
+      List<Expression> steady = Expressions.concat(inner.tags.values(), inner.open.keySet());
       branch
           .named(union.columns())
           .forEach((column, value) -> {
-            if (!inner.isListed()) {
-              Expression output = SteadyValues.constantOr(value, inner.rows);
-              outputsOf.computeIfAbsent(column, _ -> new HashSet<>()).add(output);
-              if (!steady.contains(output)) {
-                fields.add(column);
-              }
+            if (!inner.isListed()
+                && !Expressions.followsFrom(constantOr(value, inner.rows), steady)) {
+              (isJoined(value, ownTime, inner.rows) ? joined : fields).add(column);
             }
           });
     }
@@ -287,23 +258,22 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
             Constant label =
                 !inner.isListed()
                         && !fields.contains(column)
-                        && SteadyValues.constantOr(value, inner.rows) instanceof Constant constant
+                        && constantOr(value, inner.rows) instanceof Constant constant
                     ? constant
                     : null;
             boolean isText = label != null && label.hasValue() && label.type() == ValueType.TEXT;
-            boolean changesAtSeam =
-                ofUnionsInParts.contains(column)
-                    && outputsOf.getOrDefault(column, Set.of()).size() > 1;
-            if (isText && changesAtSeam) {
-              throw UnionRange.unevenBranches();
+            if (isText && joined.contains(column)) {
+              throw refusal(
+                  "a UNION with a constant text beside a joined value (compute it in each branch)");
             }
-            if (((!fields.contains(column) && hidden.remove(name) != null) || isText)
+            boolean isSteady = !fields.contains(column) && !joined.contains(column);
+            if (((isSteady && hidden.remove(name) != null) || isText)
                 && !tags.containsValue(column)) {
               tags.put(tags.containsKey(name) ? "column " + column.id() : name, column);
             } else if (value instanceof Column key && inner.open.containsKey(key)) {
               open.put(column, inner.open.get(key));
             } else if (label != null) {
-              open.putIfAbsent(column, changesAtSeam ? Open.BARRED : Open.OPTIONAL);
+              open.putIfAbsent(column, Open.OPTIONAL);
             }
           });
       branches.add(new Traced(inner.rows, hidden, inner.open, null));
@@ -329,5 +299,29 @@ record SeriesOfRows(ColumnIds ids, Set<Column> ofUnionsInParts) {
       wider.add(new Projection(branch.rows, outputs));
     }
     return new Traced(new Node.Union(columns, wider), tags, open, null);
+  }
+
+  /** A joined value may as well be one for each series as one for each sample. */
+  private static boolean isJoined(Expression value, Expression time, Node rows) {
+    Set<Column> read = Nodes.withSources(Expressions.columns(List.of(value)), rows);
+    Set<Column> times = Nodes.withSources(TimeTests.timesIn(time), rows);
+    return Nodes.any(
+        rows,
+        step ->
+            Nodes.inputs(step).isEmpty()
+                && read.stream().anyMatch(Nodes.of(step))
+                && times.stream().noneMatch(Nodes.of(step)));
+  }
+
+  /** The constant that DISTINCT or GROUP BY has made this column of, or else the value itself. */
+  private static Expression constantOr(Expression value, Node rows) {
+    if (rows instanceof Node.Group group && group.keys().containsKey(value)) {
+      return constantOr(group.keys().get(value), group.input()) instanceof Constant constant
+          ? constant
+          : value;
+    }
+    return rows instanceof Node.Filter || rows instanceof Node.Top
+        ? constantOr(value, Nodes.inputs(rows).getFirst())
+        : value;
   }
 }

@@ -1,4 +1,4 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.weighted;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +13,16 @@ import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.Weighing;
 import io.tallow.sql.api.Page;
+import io.tallow.sql.plan.Comparison;
+import io.tallow.sql.plan.Copies;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reductions;
+import io.tallow.sql.plan.ScanPlanner;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,4 +1,6 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.weighted;
+
+import static java.util.Objects.requireNonNull;
 
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Column;
@@ -6,9 +8,17 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.sql.plan.WeighedRange.Bound;
-import io.tallow.sql.plan.WeighedRange.Depth;
-import io.tallow.sql.syntax.Errors;
+import io.tallow.sql.plan.ColumnIds;
+import io.tallow.sql.plan.Copies;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.OuterJoins;
+import io.tallow.sql.plan.Projection;
+import io.tallow.sql.plan.Reduction;
+import io.tallow.sql.plan.Reductions;
+import io.tallow.sql.plan.TimeRange;
+import io.tallow.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Fixes what time-weighted aggregates mean: their series, their range and their buckets. It is the
@@ -31,6 +39,7 @@ public final class Weighings {
   private final Node.Group group;
   private final List<Reduction.TimeWeighted> aggregates;
   private final Expression time;
+  private final SampleTests tests;
   private final WeighedRange range;
   private final Column bucket;
   private Node samples;
@@ -38,36 +47,17 @@ public final class Weighings {
   private Weighings(ColumnIds ids, Node.Group group) {
     this.ids = ids;
     this.group = group;
-    aggregates = aggregatesOf(group);
+    aggregates = Nodes.timeWeightedAt(group);
     time = aggregates.getFirst().time();
-    if (aggregates.stream().anyMatch(each -> !each.time().equals(time))) {
-      throw Errors.unsupported("time-weighted aggregates over different times in one SELECT");
-    }
-    range =
-        WeighedRange.of(
-            group.input(),
-            time,
-            aggregates.stream().flatMap(each -> each.inputs().stream()).toList(),
-            Nodes.readBy(group));
+    Refusal.SEVERAL_TIMES.throwIf(aggregates.stream().anyMatch(each -> !each.time().equals(time)));
+    tests = new SampleTests(group);
+    range = new WeighedRange(ids, group.input(), time, tests);
     bucket = ids.next(time.type());
-    samples = group.input();
-  }
-
-  private static List<Reduction.TimeWeighted> aggregatesOf(Node step) {
-    Stream<?> all =
-        step instanceof Node.Group group
-            ? group.reductions().values().stream()
-            : step instanceof Node.Window window
-                ? window.calls().values().stream().map(WindowCall::reduction)
-                : Stream.empty();
-    return all.filter(Reduction.TimeWeighted.class::isInstance)
-        .map(Reduction.TimeWeighted.class::cast)
-        .toList();
+    samples = range.samples();
   }
 
   public static boolean isNeededAt(Node step) {
-    return (step instanceof Node.Group || step instanceof Node.Window)
-        && !aggregatesOf(step).isEmpty();
+    return !Nodes.timeWeightedAt(step).isEmpty();
   }
 
   /** Gives each aggregate an input of its own, in which no WITH query is shared with others. */
@@ -131,7 +121,7 @@ public final class Weighings {
       WindowCall call = each.getValue();
       if (call.reduction() instanceof Reduction.TimeWeighted weighted) {
         Projection series =
-            new SeriesOfRows(ids, Set.of())
+            new SeriesOfRows(ids)
                 .find(
                     rows,
                     weighted.time(),
@@ -147,21 +137,16 @@ public final class Weighings {
   }
 
   private Node weighed() {
-    Map<Column, Expression> keys = Nodes.mapValues(group.keys(), this::overBucket);
-    Expression.Bucket grain = TimeGrain.of(keys.values(), bucket);
-    if ((grain != null && grain.width() == 1)
-        || keys.values().stream().anyMatch(range::readsTime)) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate that is grouped by time, other than with time_bucket, date_bin, date_trunc, extract or a date of its own time,");
-    }
-    List<Bound> bounds =
-        range.bounds().stream().filter(each -> each.depth() != Depth.GROUPED).toList();
+    Set<Expression> spanning =
+        tests.check(
+            time,
+            knownRange(),
+            aggregates.stream().flatMap(each -> each.inputs().stream()).toList());
+    Map<Column, Expression> keys = keys();
     Projection series =
-        new SeriesOfRows(ids, range.ofUnionsInParts())
+        new SeriesOfRows(ids)
             .find(
-                without(
-                    Nodes.upwards(group.input(), step -> withoutOwn(step, range.repeated())),
-                    bounds.stream().map(Bound::condition).collect(Collectors.toSet())),
+                Nodes.upwards(samples, step -> without(step, spanning)),
                 time,
                 keys.values().stream()
                     .filter(key -> !Expressions.reads(key, bucket::equals))
@@ -169,60 +154,55 @@ public final class Weighings {
                 Expressions.columns(
                     aggregates.stream().map(each -> each.inputs().getFirst()).toList()));
     samples = series.input();
-    if (!bounds.isEmpty() && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
+    if (!range.edges().isEmpty()
+        && (range.hasOuterJoin() || Nodes.tableWithTime(samples, time) == null)) {
       samples = Nodes.where(samples, List.of(Expressions.isPresent(time)));
     }
-    List<Node.Edge> edges = bounds.stream().map(this::edgeOf).toList();
+    List<Node.Edge> edges = range.edges().stream().map(this::edgeOf).toList();
     List<Node.Edge> ends = ends();
-    Map<Column, Reduction> reductions =
-        Nodes.mapValues(
-            group.reductions(),
-            each -> each instanceof Reduction.TimeWeighted weighted ? checked(weighted) : each);
-    var whole = new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, reductions);
-    if (bounds.stream()
-        .allMatch(
-            each -> each.depth() == Depth.OPEN && each.condition().children().contains(time))) {
+    var whole =
+        new Node.Weigh(samples, series.outputs(), edges, ends, bucket, keys, group.reductions());
+    if (range.isOnTop() || (whole.others().isEmpty() && !range.hasOuterJoin())) {
       return whole;
     }
-    // The range on top of the samples would not give the rows as they were written.
-    return whole.others().isEmpty() && !range.hasOuterJoin()
-        ? whole
-        : beside(
-            whole,
-            (Node.Group)
-                new Copies(ids, List.of())
-                    .overCopies(new Node.Group(group.input(), group.keys(), whole.others())),
-            ids);
+    Node asWritten = new Node.Group(group.input(), group.keys(), whole.others());
+    return beside(whole, (Node.Group) new Copies(ids, List.of()).overCopies(asWritten), ids);
+  }
+
+  private TimeRange knownRange() {
+    return range.edges().stream()
+        .filter(edge -> !Expressions.reads(edge.value(), _ -> true))
+        .map(edge -> requireNonNull(TimeRange.statedBy(edge.on(time), time)))
+        .reduce(TimeRange.ALL, TimeRange::intersect);
+  }
+
+  /** The keys, with the start of the bucket in the place of the time. */
+  private Map<Column, Expression> keys() {
+    Map<Column, Expression> equal = tests.equalTimes();
+    Map<Column, Expression> keys =
+        Nodes.mapValues(group.keys(), key -> overBucket(Expressions.replace(key, equal)));
+    Expression.Bucket grain = TimeGrain.of(keys.values(), bucket);
+    Refusal.UNCLEAR_KEY.throwIf(
+        (grain != null && grain.width() == 1) || keys.values().stream().anyMatch(tests::readsTime));
+    return keys;
   }
 
   private Expression overBucket(Expression key) {
     if (key.equals(time)) {
       return bucket;
     }
-    Expression alias = range.aliasOf(key);
-    return alias != null && !Expressions.contains(withoutTime(alias), key)
-        ? overBucket(alias)
-        : key.mapChildren(this::overBucket);
-  }
-
-  private Expression withoutTime(Expression value) {
-    return value.equals(time) ? bucket : value.mapChildren(this::withoutTime);
-  }
-
-  /** Drops conditions, but not below a step whose result more rows would change. */
-  private static Node without(Node node, Set<Expression> dropped) {
-    if (node instanceof Node.Group
-        || node instanceof Node.Window
-        || (node instanceof Node.Top top && !top.keepsAll())) {
-      return node;
+    // The aggregate has cast its time, as it does a date, and the key has not.
+    if (time instanceof Expression.Call(Operation operation, var operands, _)
+        && operation == Operation.CAST
+        && key.equals(operands.getFirst())
+        && key.type().isTimestamp()) {
+      List<Expression> zone = operands.subList(1, operands.size());
+      return new Expression.Call(operation, Expressions.concat(List.of(bucket), zone), key.type());
     }
-    if (node instanceof Node.Join join && join.kind().keepsLeftAsItIs()) {
-      return join.with(Node.Side.LEFT, without(join.left(), dropped));
-    }
-    return withoutOwn(Nodes.mapInputs(node, input -> without(input, dropped)), dropped);
+    return key.mapChildren(this::overBucket);
   }
 
-  private static Node withoutOwn(Node step, Set<Expression> dropped) {
+  private static Node without(Node step, Set<Expression> dropped) {
     UnaryOperator<List<Expression>> rest =
         all -> all.stream().filter(each -> !dropped.contains(each)).toList();
     if (step instanceof Node.Filter filter) {
@@ -233,51 +213,19 @@ public final class Weighings {
         : step;
   }
 
-  private static boolean holds(Reduction.TimeWeighted aggregate) {
-    return aggregate.span() == Aggregate.Function.HELD_SPAN;
-  }
-
-  /** Only the rows can tell whether a joined row ends a series while its last value holds. */
-  private Reduction checked(Reduction.TimeWeighted aggregate) {
-    List<Expression> inputs = Expressions.map(aggregate.inputs(), range::withoutRepeats);
-    Expression lasts = range.lastsToTheEnd();
-    if (lasts != null && holds(aggregate)) {
-      Expression value = inputs.getFirst();
-      Expression refusal = Expressions.failing(WeighedRange.unclearRange());
-      Expression typed = Expression.Call.of(Operation.CAST, value.type(), refusal);
-      inputs.set(0, Expression.Call.of(Operation.CASE, value.type(), lasts, value, typed));
-    }
-    return aggregate.withInputs(inputs);
-  }
-
   /** A last value must not hold past a time from which on a subquery hides the rows. */
   private List<Node.Edge> ends() {
-    if (aggregates.stream().noneMatch(Weighings::holds)) {
+    if (aggregates.stream().noneMatch(each -> each.span() == Aggregate.Function.HELD_SPAN)) {
       return List.of();
     }
-    if (range.endsUnevenly()) {
-      throw UnionRange.unevenBranches();
-    }
-    List<Bound> all = range.bounds().stream().filter(each -> each.edge().isEnd()).toList();
-    List<Bound> known =
-        all.stream()
-            .filter(each ->
-                each.depth() != Depth.GROUPED
-                    || !Expressions.reads(each.edge().value(), this::varies))
-            .toList();
-    if (range.endsEarly() || (known.isEmpty() && (range.hidesRows() || !all.isEmpty()))) {
-      throw Errors.unsupported(
-          "a time-weighted aggregate whose range has no plain end (compare the aggregate's own time with it, as in time < end)");
-    }
-    return known.stream().filter(each -> each.depth() == Depth.GROUPED).map(this::edgeOf).toList();
+    Refusal.NO_END.throwIf(
+        tests.mayRunOut()
+            && range.innerEnds().isEmpty()
+            && range.edges().stream().noneMatch(Node.Edge::isEnd));
+    return range.innerEnds().stream().map(this::edgeOf).toList();
   }
 
-  private boolean varies(Column column) {
-    return WeighedRange.isMadeIn(group.input(), column) && range.scalarWith(column) == null;
-  }
-
-  private Node.Edge edgeOf(Bound bound) {
-    Node.Edge edge = bound.edge();
+  private Node.Edge edgeOf(Node.Edge edge) {
     return new Node.Edge(
         edge.operation(),
         aboveSamples(edge.value()),

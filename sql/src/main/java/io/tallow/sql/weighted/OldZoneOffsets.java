@@ -1,4 +1,4 @@
-package io.tallow.sql.plan;
+package io.tallow.sql.weighted;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +9,12 @@ import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.TimeGrain;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.Weighing;
+import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Node;
+import io.tallow.sql.plan.Nodes;
+import io.tallow.sql.plan.Plan;
+import io.tallow.sql.plan.Planner;
+import io.tallow.sql.plan.Reductions;
 import io.tallow.sql.syntax.Errors;
 import java.util.List;
 import java.util.Map;

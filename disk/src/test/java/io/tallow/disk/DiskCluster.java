@@ -259,11 +259,6 @@ final class DiskCluster {
     return new QuorumLog(environment.loop(), environment.network(), clientOn(environment));
   }
 
-  /** Tells the nodes and writers that exist by now, as the leader's probes would. */
-  void turnOnVersion(int version) {
-    clients.forEach(each -> each.learnVersion(version));
-  }
-
   private CoordinatorClient clientOn(Environment environment) {
     clients.add(
         new CoordinatorClient(

@@ -7,7 +7,9 @@ import io.tallow.wire.simulated.SimulatedVolume;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -23,7 +25,8 @@ class LogFaultsTest {
   private static final String BROKEN = "the sync was made to fail";
 
   private final List<String> sent = new ArrayList<>();
-  private int acknowledged;
+  private final Set<String> acknowledged = new HashSet<>();
+  private final Set<String> withdrawn = new HashSet<>();
   private int staleConfirmations;
   private boolean sealed;
   private DiskCluster cluster;
@@ -80,7 +83,8 @@ class LogFaultsTest {
     cluster.world.await(writer.ended());
 
     List<String> replayed = cluster.replay();
-    assertThat(replayed.size()).isGreaterThanOrEqualTo(acknowledged);
+    assertThat(replayed).containsAll(acknowledged);
+    sent.removeAll(withdrawn);
     assertThat(replayed).isEqualTo(sent.subList(0, replayed.size()));
     assertThat(staleConfirmations).isZero();
     IntStream.range(0, cluster.coordinator.disks.size()).forEach(cluster::awaitCaughtUp);
@@ -95,9 +99,11 @@ class LogFaultsTest {
 
   private void work() {
     String payload = sent.size() + "x".repeat(random.nextInt(3000));
-    int count = sent.size() + 1;
+
     sent.add(payload);
-    DiskCluster.append(writer, payload).thenRun(() -> acknowledged = count);
+    DiskCluster.append(writer, payload)
+        .thenAccept(
+            entry -> (entry == LogWriter.WITHDRAWN ? withdrawn : acknowledged).add(payload));
     if (sealed) {
       writer.confirmOpen().thenRun(() -> staleConfirmations++);
     }

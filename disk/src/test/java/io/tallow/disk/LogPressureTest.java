@@ -17,7 +17,7 @@ class LogPressureTest {
 
   @Test
   void entriesBeyondTheUsualFilesAreOldButNotUrgentUntilTheyAreTrimmed() {
-    cluster.turnOnVersion(LogPressure.SINCE);
+
     fillFiles(20);
     assertThat(writer.pressure()).isEqualTo(LogPressure.NONE);
 
@@ -31,7 +31,7 @@ class LogPressureTest {
 
   @Test
   void replicasAreAskedInTurnUntilOneIsShortOfRoom() {
-    cluster.turnOnVersion(LogPressure.SINCE);
+
     fillFiles(30);
     assertThat(questionsInTenChecks()).isEqualTo(10);
 

@@ -309,7 +309,17 @@ class LogWriterTest {
       cluster.disk(disk).slowDisk(Duration.ofMillis(30));
     }
     var span = new LogSpan(DiskCluster.EPOCH, 0, 1, List.copyOf(cluster.log().segments));
-    List<Object> reads = watch(DiskRequest.ReadRecords.class);
+    List<Object> reads = new ArrayList<>();
+    cluster
+        .world
+        .links()
+        .observeWith((_, request, _, _) -> {
+          if (request instanceof DiskRequest.ReadRecordsTogether together) {
+            reads.addAll(together.reads());
+          } else if (request instanceof DiskRequest.ReadRecords) {
+            reads.add(request);
+          }
+        });
 
     var pages =
         IntStream.range(0, 2000)

@@ -41,7 +41,7 @@ class LostFilesTest {
     inflict(loss, cluster);
     var write = DiskCluster.append(writer, "b");
     cluster.run(10_000);
-    assertThat(write).isNotCompleted();
+    assertThat(write).isCompletedWithValue(LogWriter.WITHDRAWN);
     assertThat(cluster.node(0).isReady()).isFalse();
   }
 

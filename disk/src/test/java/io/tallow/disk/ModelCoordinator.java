@@ -53,7 +53,7 @@ final class ModelCoordinator implements Network.Handler {
         switch (request) {
           case Register register -> register(register.node());
           case ChooseDisks choose -> choose(choose);
-          case RollSegment roll -> roll(roll.next());
+          case RollSegment roll -> roll(roll);
           case FetchDuties fetch -> duties(fetch);
           default -> throw new IllegalArgumentException(request.toString());
         });
@@ -86,18 +86,20 @@ final class ModelCoordinator implements Network.Handler {
         .count();
   }
 
-  private Rolled roll(Segment next) {
+  private Rolled roll(RollSegment request) {
     beforeRoll.run();
+    Segment next = request.next();
     Log log = logs.get(next.lease());
     if (log == null || log.revoked) {
       return new Rolled(false);
     }
     if (next.id() > log.segments.size()) {
-      if (!log.segments.isEmpty()) {
-        Segment last = log.segments.removeLast();
-        log.segments.add(last.endingAt(next.firstEntry()));
+      for (Segment segment : request.segments()) {
+        if (!log.segments.isEmpty()) {
+          log.segments.add(log.segments.removeLast().endingAt(segment.firstEntry()));
+        }
+        log.segments.add(segment);
       }
-      log.segments.add(next);
     }
     return new Rolled(true);
   }

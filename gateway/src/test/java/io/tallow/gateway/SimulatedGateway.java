@@ -12,7 +12,6 @@ import io.tallow.gateway.routing.Door;
 import io.tallow.gateway.routing.Router;
 import io.tallow.model.Database;
 import io.tallow.model.TallowException;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Role;
@@ -40,16 +39,12 @@ public final class SimulatedGateway {
   private final Environment coordinatorSide = coordinatorMachine.boot();
 
   public SimulatedGateway() {
-    this(VersionRange.OF_THIS_BUILD.newest());
-  }
-
-  public SimulatedGateway(int clusterVersion) {
     coordinator =
         new StandInCoordinator(
             coordinatorSide.loop(),
             coordinatorSide.network(),
             List.of(identity("owner", Role.STORAGE)));
-    coordinator.clusterVersion = clusterVersion;
+
     coordinator.addDatabase("north", Database.Options.DEFAULT);
     Environment own = gatewayMachine.boot();
     router =

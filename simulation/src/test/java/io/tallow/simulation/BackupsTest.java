@@ -522,44 +522,6 @@ final class BackupsTest {
     assertThat(scene.restore(0, null)).isEqualTo("[[100]]");
   }
 
-  @Test
-  void aClusterThatCanStillGoBackRestoresNoNewerManifest() throws IOException {
-    // From cluster version 5 on, every manifest holds the ids of recent batches.
-    Scene scene =
-        new Scene(
-            new Stage(
-                12,
-                null,
-                cluster ->
-                    cluster.install(
-                        cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4))),
-            folders);
-    scene.write("east", "t", 0, 100);
-    assertThat(scene.run(scene.add("east", 0))).isEmpty();
-    Stage older =
-        new Stage(
-            12,
-            null,
-            cluster ->
-                cluster.install(
-                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 2)));
-    older.cluster.restartAs(older.world.machine("coordinator-3"), VersionRange.OF_THIS_BUILD);
-    older.world.runFor(Duration.ofSeconds(3));
-    assertThat(older.run(new Operation.Restore("plain", scene.folder, null)).failure()).isNull();
-
-    // A region's last object is its manifest.
-    Path manifest = Collections.max(scene.objects().keySet());
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).put(0, (byte) 3);
-    var checksum = new CRC32C();
-    int length = bytes.capacity() - Integer.BYTES;
-    checksum.update(bytes.array(), 0, length);
-    Files.write(manifest, bytes.putInt(length, (int) checksum.getValue()).array());
-
-    assertThat(
-            String.valueOf(older.run(new Operation.Restore("newer", scene.folder, null)).failure()))
-        .contains("--turn-on");
-  }
-
   private static void flipABit(Path file) {
     try {
       byte[] bytes = Files.readAllBytes(file);

@@ -51,16 +51,6 @@ final class KnownWaitsTest {
     stage.settle();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the order to release can name no successor",
-      withExceptions = StillWaiting.class)
-  void beforeVersionFiveARegionThatIsBeingSplitServesToo() {
-    stage = Stage.heldAtVersion(4);
-    loseCoordinatorsAtTheRelease(new Operation.SplitRegion(stage.region().id()));
-    requireAnAnswerWithinTheLimit();
-  }
-
   private void loseCoordinatorsAtTheRelease(Operation operation) {
     stage.atRelease(() -> stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill));
     stage.start(operation);

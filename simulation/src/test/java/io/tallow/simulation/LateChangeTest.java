@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change whose client has given up never follows that client's next change. */
 @ParameterizedClass(name = "at cluster version {0}")
-@ValueSource(ints = {4, 5})
+@ValueSource(ints = {5, 6})
 final class LateChangeTest {
   private static final String DATABASE = "south";
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late copy of an operator's request does not undo the next one (S18). */
 @ParameterizedClass(name = "at cluster version {0}")
-@ValueSource(ints = {4, 5})
+@ValueSource(ints = {5, 6})
 class LateCommandTest {
   private final Stage stage;
 
@@ -53,6 +53,17 @@ class LateCommandTest {
     assertThat(stage.state().catalog().tokens()).extracting(Token::hash).containsExactly("new");
   }
 
+  /** A gateway of 0.5.1 sends it so until it has heard the cluster's version. */
+  @Test
+  void aTicketThatCameAsAHintCountsToo() {
+    var hold = send(ticket -> new AdminRequest.HoldStep("commit", null, true, null, ticket));
+    send(ticket -> new AdminRequest.HoldStep("commit", null, false, null, ticket));
+
+    deliverAgain(hold);
+
+    assertThat(stage.ledger().holds()).isEmpty();
+  }
+
   @Test
   void aLateCopyOfAHoldDoesNotFollowItsRelease() {
     var hold = send(ticket -> new AdminRequest.HoldStep("commit", null, true, ticket));
@@ -79,7 +90,7 @@ class LateCommandTest {
     onGateway(router ->
         new ChangeDelivery(router, () -> {})
             .command(ticket -> sent.updateAndGet(_ -> request.apply(ticket))));
-    return stage.state().version() < 5 ? sent.get().withHints() : sent.get();
+    return sent.get();
   }
 
   private void deliverAgain(AdminRequest<?> request) {

@@ -284,7 +284,7 @@ final class LostFlushTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void soIsThatOfARegionThatHasNotFlushed(int version) throws IOException {
     start(Duration.ofMinutes(1), version);
     sql("CREATE TABLE farms (time TIMESTAMPTZ, k TEXT, mw BIGINT, PRIMARY KEY (k, time))");
@@ -314,7 +314,7 @@ final class LostFlushTest {
             cluster -> {
               cluster.keepOneCoordinator();
               cluster.install(
-                  cluster.machines(Role.COORDINATOR).getFirst(), new VersionRange(2, version));
+                  cluster.machines(Role.COORDINATOR).getFirst(), new VersionRange(5, version));
             });
     assertThat(stage.state().version()).isEqualTo(version);
     client = new TextClient(stage.world, stage.cluster);

@@ -51,12 +51,12 @@ final class LostReplyTest {
         owner.kill();
       }
       case "stall" -> owner.pause();
-      case "move" -> stage.run(new Operation.MoveRegion(region.id(), anotherThan(owner)));
+      case "move" -> run(new Operation.MoveRegion(region.id(), anotherThan(owner)));
       case "split twice" -> {
         split(region);
         List.copyOf(stage.state().regions().ofTable(region.tableId())).forEach(this::split);
       }
-      default -> stage.run(new Operation.SplitRegion(region.id()));
+      default -> split(region);
     }
     stage.until(
         "the owner changes",
@@ -65,11 +65,9 @@ final class LostReplyTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isEqualTo(2);
-    assertThat(unanswered.resultNow().status()).isEqualTo(204);
-  }
+    assertThat(unanswered.resultNow().status()).isEqualTo(204); }
 
-  @Test
-  void aWriteThatNeverReachedItsRegionIsStoredByTheChildrenOfItsSplit() {
+ @Test void aWriteThatNeverReachedItsRegionIsStoredByTheChildrenOfItsSplit() {
     Machine owner = ownerThatFirstCannotHear();
     stage.world.links().cut(first.address(), owner.address());
     CompletableFuture<Answer> unanswered = write(first, 1);
@@ -150,13 +148,15 @@ final class LostReplyTest {
     return owner;
   }
 
-  /** Not through the paused gateway, since waiting for it would use up the write's patience. */
   private void split(Region region) {
-    var start =
-        new AdminRequest.StartOperation(
-            new Operation.SplitRegion(region.id()), "split " + region.id());
+    run(new Operation.SplitRegion(region.id()));
+  }
+
+  /** Not through the paused gateway, since waiting for it would use up the write's patience. */
+  private void run(Operation operation) {
+    var start = new AdminRequest.StartOperation(operation, operation.toString());
     long id = stage.await(stage.cluster.router(second).ask(start, Router.PATIENCE)).id();
-    stage.until("the split ends", () -> stage.ledger().result(id) != null);
+    stage.until(operation + " ends", () -> stage.ledger().result(id) != null);
   }
 
   private Region region() {

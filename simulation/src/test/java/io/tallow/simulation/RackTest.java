@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.placement.Cells;
 import io.tallow.coordinator.state.Node;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
@@ -25,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whole racks fail, while every answer is checked. It takes {@code -Dtallow.seeds}. */
 final class RackTest {
   private static final List<String> RACKS = List.of("rack-1", "rack-2", "rack-3");
-  private static final VersionRange BEFORE_RACKS = new VersionRange(2, 2);
 
   /** The first rack has five of the eleven hosts, and each has a coordinator. */
   private static final int HOSTS = 11;
@@ -63,24 +61,6 @@ final class RackTest {
       stage.world.runFor(Duration.ofSeconds(1));
     }
 
-    loseEachRackInTurn(stage);
-  }
-
-  @Test
-  void labelsCountOnceTheirVersionIsOnWithoutARestart() {
-    Stage stage =
-        stage(cluster -> {
-          cluster.rackOfHost = RackTest::rackOf;
-          cluster.install(cluster.machines(Role.COORDINATOR).getLast(), BEFORE_RACKS);
-        });
-    assertThat(stage.state().nodes()).allMatch(node -> node.identity().rack() == null);
-    stage.cluster.restartAs(stage.world.machine("coordinator-3"), VersionRange.OF_THIS_BUILD);
-    stage.world.runFor(Duration.ofSeconds(3));
-
-    stage.await(stage.ask(new AdminRequest.RaiseVersion(NodeIdentity.RACKS_SINCE)));
-    stage.world.runFor(Duration.ofSeconds(1));
-
-    assertThat(stage.report("storage-5").rack()).isEqualTo("rack-2");
     loseEachRackInTurn(stage);
   }
 

@@ -60,7 +60,7 @@ final class RebootedCoordinatorsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
+  @ValueSource(ints = {5, 6})
   void aBackupEndsAfterABlackout(int version) {
     var stage = atVersion(version);
     stage.stopLoad();
@@ -121,27 +121,16 @@ final class RebootedCoordinatorsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {5, 6})
   void aCopyFromTheMiddleOfASplitAsksNothingOfTheOriginalsNodes(int version) {
-    var stage =
-        new Stage(
-            1,
-            null,
-            cluster ->
-                cluster.install(
-                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, version)));
+    var stage = Stage.heldAtVersion(version);
     Region region = stage.region();
     List<Machine> originals = stage.cluster.machines(Role.COORDINATOR);
-    if (version == 5) {
-      // With rows to flush, the owner would wait for its own coordinators and not answer.
-      stage.stopLoad();
-    }
+    // With rows to flush, the owner would wait for its own coordinators and not answer.
+    stage.stopLoad();
     // The next thing that a leader does is to ask the owner for its objects.
     stage.atCommit(
-        () ->
-            stage.isAt("split_region", "hand_down")
-                && (version == 5 || stage.now(region).tenure().releasedAt() != null),
-        () -> originals.forEach(Machine::kill));
+        () -> stage.isAt("split_region", "hand_down"), () -> originals.forEach(Machine::kill));
     stage.start(new Operation.SplitRegion(region.id()));
     stage.until("its middle", () -> originals.stream().noneMatch(Machine::isRunning));
     stage.world.runFor(Duration.ofSeconds(1));
@@ -198,7 +187,7 @@ final class RebootedCoordinatorsTest {
         new Stage(
             1,
             null,
-            cluster -> cluster.install(cluster.world.machine(name), new VersionRange(2, 2)));
+            cluster -> cluster.install(cluster.world.machine(name), new VersionRange(5, 5)));
     stage.cluster.restartAs(stage.world.machine(name), VersionRange.OF_THIS_BUILD);
     stage.world.runFor(Duration.ofSeconds(3));
     stage.await(stage.ask(new AdminRequest.RaiseVersion(version)));

@@ -293,10 +293,8 @@ final class RepeatedInsertTest {
   }
 
   @Test
-  void anUpsertRunsOnceBeforeVersion5() {
-    stage = RebootedCoordinatorsTest.atVersion(4);
-    client = new TextClient(stage.world, stage.cluster);
-    run("CREATE DATABASE south");
+  void anUpsertOfOnlyAKeyRunsOnce() {
+start(1);
     run("CREATE TABLE visits (time TIMESTAMPTZ PRIMARY KEY)");
     for (int tries = 0; tries < 2; tries++) {
       assertThat(decide("INSERT INTO visits VALUES (now()) ON CONFLICT DO NOTHING").error())

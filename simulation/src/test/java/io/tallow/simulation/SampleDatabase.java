@@ -31,10 +31,7 @@ final class SampleDatabase {
           "DROP TABLE gone",
           "CREATE TABLE assets (k TEXT PRIMARY KEY, n BIGINT, m BIGINT)",
           "INSERT INTO assets VALUES ('a', 1, 1), ('b', 2, 2)",
-          "CREATE VIEW plain AS SELECT k, n FROM assets");
-
-  private static final List<String> OF_VERSION_5 =
-      List.of(
+          "CREATE VIEW plain AS SELECT k, n FROM assets",
           "CREATE TABLE farms (id SERIAL PRIMARY KEY, name TEXT NOT NULL CONSTRAINT one_name UNIQUE)",
           "INSERT INTO farms (name) VALUES ('x')",
           "CREATE MATERIALIZED VIEW v AS SELECT date_bin(INTERVAL '1 second', time) AS time, k, max(n) FROM t GROUP BY 1, 2");
@@ -108,16 +105,12 @@ final class SampleDatabase {
   private final long made;
   private int keys;
 
-  SampleDatabase(World world, TextClient client, String name, boolean hasVersion5) {
+  SampleDatabase(World world, TextClient client, String name) {
     this.world = world;
     this.name = name;
     this.made = world.wallNanos();
     for (String statement : TABLES) {
       assertThat(world.await(send(client, statement)).error()).as(statement).isEmpty();
-    }
-    for (String statement : OF_VERSION_5) {
-      Answer answer = world.await(send(client, statement));
-      assertThat(answer.succeeded()).as("%s: %s", statement, answer).isEqualTo(hasVersion5);
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallow.coordinator.state.Lease;
 import io.tallow.coordinator.state.Region;
 import io.tallow.disk.DiskSettings;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
@@ -88,26 +87,6 @@ final class SecondFailureTest {
     assertThat(risks(stage)).noneMatch(risk -> risk.contains("logs"));
     stage.owner(stage.region()).kill();
     stage.settle();
-  }
-
-  @Test
-  void logsTakeAFourthReplicaWhenTheVersionIsTurnedOn() {
-    Stage stage =
-        new Stage(
-            1,
-            null,
-            cluster ->
-                cluster.install(
-                    cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, 4)));
-
-    stage.world.runFor(Duration.ofSeconds(6));
-    assertThat(logs(stage)).allMatch(log -> log.lastSegment().replicas().size() == 3);
-    assertThat(risks(stage)).anyMatch(risk -> risk.contains("cluster version 5 is not on"));
-
-    stage.cluster.restartAs(stage.world.machine("coordinator-3"), VersionRange.OF_THIS_BUILD);
-    stage.world.runFor(Duration.ofSeconds(3));
-    stage.await(stage.ask(new AdminRequest.RaiseVersion(Segment.QUORUM_SINCE)));
-    awaitSyncs(stage, 3);
   }
 
   @Test

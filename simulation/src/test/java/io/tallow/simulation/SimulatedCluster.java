@@ -19,6 +19,7 @@ import io.tallow.model.FlushMark;
 import io.tallow.model.TallowException;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.bytes.FrameChecksum;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.VersionRange;
 import io.tallow.storage.StorageNode;
 import io.tallow.storage.config.HeapShare;
@@ -47,10 +48,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
@@ -102,6 +105,10 @@ final class SimulatedCluster {
   private final Map<Machine, Router> routers = new LinkedHashMap<>();
   private final Map<Machine, CoordinatorClient> clients = new LinkedHashMap<>();
   private final Map<Machine, VersionRange> builds = new LinkedHashMap<>();
+
+  /** Machines with another build that do not know that hint, as 0.5.0 does not. */
+  final Set<Machine> skipsSnapshotOrders = new HashSet<>();
+
   private final Map<Machine, HttpPort> ports = new LinkedHashMap<>();
   private final Map<String, Cores> cores = new LinkedHashMap<>();
   private List<Address> coordinators;
@@ -205,14 +212,12 @@ final class SimulatedCluster {
     bootIfDown(machine);
   }
 
-  /** What each node that is not a coordinator believes. */
-  List<Boolean> isVersionOn(int version) {
+  /** What each storage and disk node believes. */
+  List<Boolean> isOn(Feature feature) {
     return nodes.keySet().stream()
         .filter(machine -> nodes.get(machine).role() != Role.COORDINATOR)
-        .map(machine ->
-            routers.containsKey(machine)
-                ? routers.get(machine).isVersionOn(version)
-                : clients.get(machine).isVersionOn(version))
+        .filter(machine -> !routers.containsKey(machine))
+        .map(machine -> clients.get(machine).isOn(feature))
         .toList();
   }
 
@@ -351,7 +356,13 @@ final class SimulatedCluster {
     Node node = nodes.get(machine);
     LoggerFactory.getLogger(SimulatedCluster.class).info("boot {}", node.name());
     Environment bare = machine.boot();
-    PeerNetwork peers = new PeerNetwork(bare.loop(), bare.network());
+    PeerNetwork peers =
+        new PeerNetwork(
+            bare.loop(),
+            builds.containsKey(machine)
+                ? new HintSkippingNetwork(
+                    bare.network(), () -> skipsSnapshotOrders.contains(machine))
+                : bare.network());
     Environment environment = new Environment(bare.loop(), peers, bare.volume());
     VersionRange build = builds.getOrDefault(machine, VersionRange.OF_THIS_BUILD);
     if (!build.equals(VersionRange.OF_THIS_BUILD)) {

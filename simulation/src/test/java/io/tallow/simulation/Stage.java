@@ -120,7 +120,7 @@ final class Stage {
         null,
         cluster ->
             cluster.install(
-                cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(2, version)));
+                cluster.machines(Role.COORDINATOR).getLast(), new VersionRange(5, version)));
   }
 
   /** Three more hosts, and a table with regions on all seven. */

@@ -45,7 +45,7 @@ final class StatementPairsTest {
   }
 
   @Test
-  void soDoesAPairBeforeVersion5IsOn() {
+  void soDoesAPairBeforeTheNewestVersionIsOn() {
     assertThat(
             SimulationTest.failuresOf(
                 SimulationTest.seeds("107-159"), seed -> new Pair(seed, false).check()))
@@ -110,25 +110,25 @@ final class StatementPairsTest {
     final Sender first;
     private final Sender second;
     private final Machine firstGateway;
-    private final boolean hasVersion5;
+
     private final List<Outcome> serial = new ArrayList<>();
     private final List<Outcome> alone = new ArrayList<>();
     private int databases;
 
-    Pair(long seed, boolean hasVersion5) {
-      this.hasVersion5 = hasVersion5;
+    Pair(long seed, boolean isAtNewestVersion) {
+
       stage =
           new Stage(
               seed,
               null,
               cluster -> {
-                if (!hasVersion5) {
+                if (!isAtNewestVersion) {
                   cluster
                       .machines(Role.COORDINATOR)
-                      .forEach(each -> cluster.install(each, new VersionRange(2, 4)));
+                      .forEach(each -> cluster.install(each, new VersionRange(5, 5)));
                 }
               });
-      if (!hasVersion5) {
+      if (!isAtNewestVersion) {
         stage
             .cluster
             .machines(Role.COORDINATOR)
@@ -151,7 +151,7 @@ final class StatementPairsTest {
 
     SampleDatabase newDatabase() {
       SampleDatabase database =
-          new SampleDatabase(stage.world, first.client(), "database" + databases++, hasVersion5);
+          new SampleDatabase(stage.world, first.client(), "database" + databases++);
       awaitQuiet();
       return database;
     }

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallow.coordinator.state.Node;
+import io.tallow.model.version.Feature;
 import io.tallow.model.version.Tagged;
 import io.tallow.model.version.VersionRange;
 import io.tallow.wire.AdminRequest;
-import io.tallow.wire.Operation;
 import io.tallow.wire.Role;
 import io.tallow.wire.simulated.Machine;
 import io.tallow.wire.simulated.World;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,11 +40,11 @@ final class UpgradeTest {
       install(stage, machine, THIS);
     }
     assertThat(stage.state().version()).isEqualTo(LAST.newest());
-    assertThat(stage.cluster.isVersionOn(THIS.newest())).containsOnly(false);
+    assertThat(stage.cluster.isOn(Feature.values()[0])).containsOnly(false);
     raise(stage);
     stage.world.runFor(Duration.ofSeconds(1));
     stage.settle();
-    assertThat(stage.cluster.isVersionOn(THIS.newest())).containsOnly(true);
+    assertThat(stage.cluster.isOn(Feature.values()[0])).containsOnly(true);
     assertThat(stage.state().version()).isEqualTo(THIS.newest());
   }
 
@@ -87,22 +85,35 @@ final class UpgradeTest {
     return summary;
   }
 
-  @Test
-  void aBackupThatNeedsALaterVersionIsRefusedAndStopsNoLeader(@TempDir Path folder) {
-    var newer = new Stage(1);
-    newer.stopLoad();
-    new TextClient(newer.world, newer.cluster)
-        .decide(Stage.DATABASE, "CREATE TABLE typed (k TEXT PRIMARY KEY, n INTEGER)");
-    assertThat(newer.run(new Operation.Backup(Stage.DATABASE, folder.toString())).failure())
-        .isNull();
-
+  @ParameterizedTest
+  @ValueSource(strings = {"storage-1", "disk-1", "gateway-1"})
+  void aNodeThatAnswersAsRelease050DoesNotJoin(String name) {
     Stage stage = foundedByTheLastRelease(4);
     stage.cluster.machines().forEach(machine -> install(stage, machine, THIS));
-    stage.await(stage.ask(new AdminRequest.RaiseVersion(4)));
-    assertThat(
-            stage.run(new Operation.Restore("copy", folder.toString(), null)).failure().message())
-        .contains("tallow cluster version");
-    assertThat(stage.state().catalog().findDatabase("copy")).isNull();
+    Machine machine = stage.world.machine(name);
+    stage.cluster.skipsSnapshotOrders.add(machine);
+
+    stage.cluster.restartAs(machine, LAST);
+    stage.world.runFor(Duration.ofSeconds(10));
+
+    Node node = stage.state().node(name);
+    assertThat(stage.state().versionsOf(node.identity())).isNotEqualTo(LAST);
+    assertThat(stage.state().leases().findLive(node.lease())).isNull();
+    stage.cluster.skipsSnapshotOrders.clear();
+    install(stage, machine, LAST);
+    stage.settle();
+  }
+
+  @Test
+  void aNewLeaderTakesTheLeaseOfSuchANode() {
+    Stage stage = foundedByTheLastRelease(4);
+    stage.cluster.skipsSnapshotOrders.add(stage.world.machine(stage.firstOwner));
+
+    stage.cluster.machines(Role.COORDINATOR).forEach(machine -> install(stage, machine, THIS));
+    stage.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(stage.state().leases().findLive(stage.state().node(stage.firstOwner).lease()))
+        .isNull();
     stage.settle();
   }
 

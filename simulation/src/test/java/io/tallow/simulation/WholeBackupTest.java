@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that succeeds restores every row and constraint, or its restore is refused at once. */
 final class WholeBackupTest {
@@ -74,26 +72,6 @@ final class WholeBackupTest {
     stage.await(stage.ask(new AdminRequest.SuspendProcedure(backup, false)));
     restoreAfter(backup);
     assertThat(sql("SELECT count(DISTINCT modem) FROM copy.t")).isEqualTo("[[200]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER)",
-        "CREATE TABLE t (k TEXT PRIMARY KEY, n BIGINT); INSERT INTO t VALUES ('a', 1)"
-      })
-  void anEarlierClusterVersionRefusesItBeforeItMakesATable(String statements) {
-    sql("CREATE TABLE plain (k TEXT PRIMARY KEY, n BIGINT)");
-    List.of(statements.split("; ")).forEach(this::sql);
-    finish(startBackup());
-    Stage older = RebootedCoordinatorsTest.atVersion(4);
-
-    long id = older.await(older.start(new Operation.Restore("copy", folder.toString(), null))).id();
-    older.until(
-        "its end", () -> older.ledger().result(id) != null || older.isAt("restore", "copy"));
-
-    assertThat(older.ledger().result(id)).asString().contains("version 5", "--turn-on");
-    assertThat(older.state().catalog().findDatabase("copy")).isNull();
   }
 
   @Test

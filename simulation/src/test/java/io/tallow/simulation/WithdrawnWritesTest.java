@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.coordinator.consensus.Consensus;
 import io.tallow.coordinator.state.Region;
-import io.tallow.model.version.VersionRange;
 import io.tallow.simulation.TextClient.Answer;
 import io.tallow.wire.DiskRequest.Stock;
 import io.tallow.wire.DiskRequest.TakeStock;
@@ -155,23 +154,11 @@ final class WithdrawnWritesTest {
     assertThatTheSumIs(1);
   }
 
-  @Test
-  @ExpectedToFail(value = "0.4.0 would replay the entry", withExceptions = AssertionError.class)
-  void queriesGoOnBeforeClusterVersion5Too() {
-    failAWriteThatOneDiskStores(cluster ->
-        cluster.machines().forEach(machine -> cluster.install(machine, new VersionRange(4, 4))));
-    assertThatTheSumIs(1);
-  }
-
   /** Why those queries wait: a seal may yet keep the write. */
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void noQueryMissesAWriteThatCannotBeWithdrawn(int version) {
-    failAWriteThatOneDiskStores(cluster ->
-        cluster.machines().forEach(each -> cluster.install(each, new VersionRange(4, version))));
-    if (version == 5) {
-      stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
-    }
+  @Test
+  void noQueryMissesAWriteThatCannotBeWithdrawn() {
+    failAWriteThatOneDiskStores(_ -> {});
+    stage.cluster.machines(Role.COORDINATOR).forEach(Machine::kill);
     Answer meanwhile = stage.await(client.sql(DATABASE, "SELECT sum(v)::bigint FROM t"));
 
     // With one replica silent, the seal must count the one that has the entry.

@@ -45,9 +45,6 @@ record Definitions(Session session, Queries queries, List<Argument> arguments) {
         .backend()
         .refreshCatalog()
         .thenCompose(_ -> {
-          if (!session.backend().isVersionOn(Block.SINCE)) {
-            throw Errors.unsupported("before cluster version 5, this statement");
-          }
           session.transaction().block().requireAsDrafted();
           return switch (definition) {
             case Definition.CreateTableAs create -> createAndFill(create);

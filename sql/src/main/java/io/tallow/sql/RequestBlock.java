@@ -1,10 +1,7 @@
 package io.tallow.sql;
 
-import io.tallow.model.ErrorCode;
 import io.tallow.model.SchemaChange;
-import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
-import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
@@ -38,7 +35,7 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
     List<TableName> tables = statements.stream().map(RequestBlock::tableOf).toList();
     Transaction transaction = session.transaction();
     transaction.beginAllOrNothing();
-    CompletableFuture<?> drafted = session.backend().refreshCatalog().thenRun(this::requireBlocks);
+    CompletableFuture<?> drafted = session.backend().refreshCatalog();
     for (Statement statement : statements) {
       drafted =
           drafted
@@ -72,13 +69,6 @@ record RequestBlock(Session session, Function<Statement, CompletableFuture<Resul
         .transaction()
         .commitBlock(session.backend(), key)
         .thenApply(_ -> Result.done(COMMAND));
-  }
-
-  private void requireBlocks() {
-    if (!session.backend().isVersionOn(Block.SINCE)) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED, "several statements in one request need cluster version 5");
-    }
   }
 
   private static TableName tableOf(Statement statement) {

@@ -1,6 +1,5 @@
 package io.tallow.sql;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tallow.model.TableSchema;
@@ -109,8 +108,7 @@ public final class SqlEngine {
           if (statement instanceof SessionCommand.Empty) {
             throw Errors.syntax("the statement is empty");
           }
-          return forThisCluster(session, statement)
-              .thenCompose(runnable -> runOnce(session, runnable, arguments, idempotencyKey));
+          return runOnce(session, statement, arguments, idempotencyKey);
         });
   }
 
@@ -420,26 +418,7 @@ public final class SqlEngine {
       Modification change,
       List<Argument> arguments,
       @Nullable String idempotencyKey) {
-    return forThisCluster(session, change)
-        .thenCompose(runnable ->
-            runnable instanceof Modification
-                ? modifications.run(Context.running(session, arguments), change, idempotencyKey)
-                : run(session, runnable, arguments, null));
-  }
-
-  /** Before cluster version 5, only those upserts can run that amount to plain writes. */
-  private static CompletableFuture<Statement> forThisCluster(Session session, Statement statement) {
-    Backend backend = session.backend();
-    if (!(statement instanceof Modification) || backend.isVersionOn(5)) {
-      return completedFuture(statement);
-    }
-    // A gateway that has just started may not have heard of the cluster's version yet.
-    return backend
-        .refreshCatalog()
-        .thenApply(_ ->
-            !backend.isVersionOn(5) && statement instanceof Modification.Upsert upsert
-                ? requireNonNullElse(upsert.asWriteOfKeys(), statement)
-                : statement);
+    return modifications.run(Context.running(session, arguments), change, idempotencyKey);
   }
 
   private static <T> CompletableFuture<T> guarded(Supplier<CompletableFuture<T>> start) {

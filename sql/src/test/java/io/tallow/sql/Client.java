@@ -11,6 +11,7 @@ import io.tallow.sql.api.SqlLimits;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,6 +36,16 @@ final class Client {
 
   List<String> run(String sql) {
     return rows(start(sql));
+  }
+
+  /** Runs it as in a batch, where the gateway does all but the simplest steps itself. */
+  List<String> runOnGateway(String sql) {
+    session.setWaitingRows(session.newTrial(Set.of()));
+    try {
+      return run(sql);
+    } finally {
+      session.setWaitingRows(null);
+    }
   }
 
   static List<String> rows(Result result) {

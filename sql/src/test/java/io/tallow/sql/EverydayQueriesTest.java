@@ -84,14 +84,6 @@ class EverydayQueriesTest {
   }
 
   @Test
-  void functionsThatOlderNodesLackWaitForVersionFive() {
-    client.backend.version = 4;
-
-    assertThat(client.failure("SELECT sind(power) FROM fleet")).hasMessageContaining("version 5");
-    assertThat(client.failure("SELECT random() FROM fleet")).hasMessageContaining("version 5");
-  }
-
-  @Test
   void aSubqueryNarrowsARangeOfLiterals() {
     assertThat(
             client.run(

@@ -84,7 +84,7 @@ final class MemoryBackend implements Backend {
   int rowsInPage = Integer.MAX_VALUE;
   long nanosPerScan;
   long now = NOW;
-  int version = 5;
+
   int spillFilesMade;
   int spillFilesOpen;
 
@@ -301,11 +301,6 @@ final class MemoryBackend implements Backend {
   @Override
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, Runnable::run);
-  }
-
-  @Override
-  public boolean isVersionOn(int asked) {
-    return asked <= version;
   }
 
   @Override

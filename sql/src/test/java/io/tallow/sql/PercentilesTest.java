@@ -108,7 +108,6 @@ class PercentilesTest {
   }
 
   private List<String> sorted(String query) {
-    client.backend.version = 4;
-    return client.run(query);
+    return client.runOnGateway(query);
   }
 }

@@ -65,9 +65,7 @@ class StoredViewsTest {
   @Test
   void aViewFromBeforeVersionFiveKeepsItsWholeQuotients() {
     String query = "SELECT DISTINCT (energy & 3) / 2 FROM fleet";
-    client.backend.version = 4;
-    View before = create(query);
-    client.backend.version = 5;
+    View before = older(query, 4);
 
     assertThat(rowsOf(before)).containsExactly("1");
     assertThat(rowsOf(create(query))).containsExactly("1.5000000000000000");
@@ -88,22 +86,6 @@ class StoredViewsTest {
   @ValueSource(strings = {"(energy & 3) / '2'", "'4' / (energy & 3)", "mod(energy & 3, '4') / 2"})
   void anOlderViewTakesAQuotedNumberAsUnsigned(String value) {
     assertThat(rowsOf(older("SELECT DISTINCT " + value + " FROM fleet", 4))).containsExactly("1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "integral(power, time)",
-        "duration_where(power > 0, time)",
-        "string_to_table(farm, 'r')"
-      })
-  void aViewWaitsForVersionFiveIfTheReleaseBeforeCannotReadIt(String value) {
-    String query = "SELECT " + value + " FROM fleet";
-    client.backend.version = 4;
-    assertThat(client.run(query)).isNotEmpty();
-    assertThatThrownBy(() -> create(query)).hasMessageContaining("before cluster version 5");
-    client.backend.version = 5;
-    assertThat(rowsOf(create(query))).isEqualTo(client.run(query));
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -182,7 +183,7 @@ class TemplatesTest {
       case 6, 7 -> arguments = List.of(new Argument(null, "" + random.nextInt(3)));
       case 8, 9 -> backend.now += random.nextInt(-1, 2) * 86_400_000_000_000L;
       case 11 -> session.setReadsMicroseconds();
-      case 12 -> backend.version = 4 + random.nextInt(2);
+      case 12 -> session.setWaitingRows(random.nextBoolean() ? null : session.newTrial(Set.of()));
       case 13 -> arguments = List.of(new Argument(ValueType.BIGINT, "" + random.nextInt(3)));
       default -> {}
     }

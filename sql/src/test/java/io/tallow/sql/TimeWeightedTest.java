@@ -48,14 +48,11 @@ class TimeWeightedTest {
           """)
   void aValueIsTakenAcrossEdges(String outputs, String rest, String expected) {
     String range = " FROM fleet WHERE time >= '2024-07-01 09:00Z' AND time < '2024-07-01 11:00Z' ";
-    for (int version : List.of(4, 5)) {
-      client.backend.version = version;
-      client.backend.scans.clear();
-      assertThat(client.run("SELECT " + outputs + range + rest))
-          .containsExactly(expected.split(" "));
-      assertThat(client.backend.scans)
-          .noneMatch(scan -> version < 5 && scan.output() instanceof ScanPlan.WholeSeries);
-    }
+    String query = "SELECT " + outputs + range + rest;
+    assertThat(client.runOnGateway(query)).containsExactly(expected.split(" "));
+    assertThat(client.backend.scans)
+        .noneMatch(scan -> scan.output() instanceof ScanPlan.WholeSeries);
+    assertThat(client.run(query)).containsExactly(expected.split(" "));
   }
 
   /** Each source hides the rows from 11:00 on. TOTALS are the sums by minute. */
@@ -110,12 +107,11 @@ class TimeWeightedTest {
         spelled("SELECT time, sum(power) AS power FROM fleet WHERE time < END GROUP BY 1");
     client.backend.view =
         TableSchema.ofView(8, 1, "v", 1, new View(totals, "Z", outputs, List.of(fleet)));
-    for (int version : List.of(4, 5)) {
-      client.backend.version = version;
-      assertThat(client.run(spelled("SELECT duration_where(power > 100, time) FROM " + source)))
-          .as("%s at version %d", source, version)
-          .containsExactly(expected);
-    }
+    String query = spelled("SELECT duration_where(power > 100, time) FROM " + source);
+    assertThat(client.runOnGateway(query))
+        .as("%s on the gateway", source)
+        .containsExactly(expected);
+    assertThat(client.run(query)).as(source).containsExactly(expected);
   }
 
   @Test

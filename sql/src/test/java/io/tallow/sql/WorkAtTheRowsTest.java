@@ -218,9 +218,7 @@ class WorkAtTheRowsTest {
   }
 
   private static void compare(Client client, String query) {
-    client.backend.version = 4;
-    List<String> onGateway = client.run(TABLES + query);
-    client.backend.version = 5;
+    List<String> onGateway = client.runOnGateway(TABLES + query);
     client.backend.scans.clear();
     assertThat(client.run(TABLES + query))
         .isNotEmpty()

@@ -50,7 +50,7 @@ final class SnapshotKeeper {
               .thenApplyAsync(
                   _ -> share.take(order.action() == SnapshotOrder.Action.TAKE_PAUSED),
                   services.loop());
-      case DROP -> {
+      case DROP, TELL_RELEASE -> {
         share.drop();
         yield completedFuture(true);
       }

@@ -72,7 +72,6 @@ public final class StorageNode {
                 () -> config.inheritanceLimit() - engine.memtableBytes()),
             new ConfirmedClock(environment.loop()));
     this.presence = new Presence(environment.loop(), coordinator, this::state);
-    presence.reportRackLater(config.identity());
   }
 
   /** Call it on the loop. */
@@ -133,9 +132,8 @@ public final class StorageNode {
   private Probe.Reply state() {
     long lease = tenure == null ? 0 : tenure.lease().id();
     boolean healthy = tenure == null || tenure.reachesDisks();
-    // A leader of 0.4.0 would compare it with the coordinators' syncs.
-    long millis =
-        tenure != null && services.coordinator().isVersionOn(5) ? tenure.millisToDisks() : 0;
+
+    long millis = tenure != null ? tenure.millisToDisks() : 0;
     return new Probe.Reply(services.config().identity().bootId(), lease, healthy, List.of())
         .withSyncMillis(millis)
         .hidingBy(services.clock().agreedNanos());

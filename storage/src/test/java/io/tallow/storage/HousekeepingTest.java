@@ -20,8 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class HousekeepingTest {
   private static final int REGIONS = 5000;
@@ -59,11 +57,10 @@ class HousekeepingTest {
     assertThat(write(bench, regions, quiet, 1)).isEqualTo(Outcome.DONE);
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, 2", "5, 4"})
-  void aFlushStoresMinutesOnlyOnceEveryNodeCanReadThem(int version, int objects) {
+  @Test
+  void aFlushStoresMinutes() {
     Bench bench = new Bench(32 << 20);
-    bench.coordinator.learnVersion(version);
+
     bench.confirmTime();
     bench.serve(10);
     write(bench, Bench.REGION, Bench.schema(1), 3600, -1_000_000_000);
@@ -71,7 +68,7 @@ class HousekeepingTest {
 
     assertThat(bench.flush()).isEqualTo(Outcome.DONE);
     // The manifest, the rows, and an hour of minutes in two blocks.
-    assertThat(bench.objects).hasSize(objects);
+    assertThat(bench.objects).hasSize(4);
   }
 
   private static Outcome write(Bench bench, long region, TableSchema table, int count) {

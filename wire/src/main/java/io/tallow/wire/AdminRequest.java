@@ -9,12 +9,7 @@ import org.jspecify.annotations.Nullable;
  * another can undo carries a ticket (S18); without one, it runs however late it arrives.
  */
 public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrative<R> {
-  /** The same for a cluster that runs before version 5. Only a {@link Ticketed} one differs. */
-  default AdminRequest<R> withHints() {
-    return this;
-  }
 
-  /** A leader of an earlier release lists all nodes in any case. */
   record ListNodes(@Since(value = 5, hint = true) boolean gatewaysOnly)
       implements AdminRequest<Reports.Nodes> {
     public ListNodes() {
@@ -96,11 +91,6 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
     public SuspendProcedure(long id, boolean suspended) {
       this(id, suspended, null);
     }
-
-    @Override
-    public SuspendProcedure withHints() {
-      return new SuspendProcedure(id, suspended, null, ticket);
-    }
   }
 
   /**
@@ -120,11 +110,6 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
 
     public HoldStep(String step, @Nullable String database, boolean held) {
       this(step, database, held, null);
-    }
-
-    @Override
-    public HoldStep withHints() {
-      return new HoldStep(step, database, held, null, ticket);
     }
   }
 
@@ -151,11 +136,6 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
     public CreateToken(String name, @Nullable String database, Token.Right right, String hash) {
       this(name, database, right, hash, null, null);
     }
-
-    @Override
-    public CreateToken withHints() {
-      return new CreateToken(name, database, right, hash, author, null, ticket);
-    }
   }
 
   /** Removes a token, if there is one of that name. */
@@ -171,11 +151,6 @@ public sealed interface AdminRequest<R> extends CoordinatorRequest.Administrativ
 
     public DropToken(String name) {
       this(name, null, null);
-    }
-
-    @Override
-    public DropToken withHints() {
-      return new DropToken(name, author, null, ticket);
     }
   }
 

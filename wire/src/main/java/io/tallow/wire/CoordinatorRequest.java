@@ -322,12 +322,6 @@ public sealed interface CoordinatorRequest<R> extends Request<R> {
     public ChangeSchema(SchemaChange change, String idempotencyKey) {
       this(change, idempotencyKey, 0);
     }
-
-    /** The same for a cluster that runs before version 5. */
-    public ChangeSchema withHints() {
-      return new ChangeSchema(
-          change, idempotencyKey, databaseId, null, false, null, ticket, isClientsKey);
-    }
   }
 
   /**

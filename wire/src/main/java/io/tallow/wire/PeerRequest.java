@@ -35,18 +35,4 @@ public sealed interface PeerRequest<R> extends Request<R> {
 
   /** The encoded reply, or else why the relay got none. */
   record Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {}
-
-  /**
-   * A write from a gateway of 0.4.0, which may travel by several paths and is carried out once.
-   *
-   * @param sender random at each start of the sending process
-   * @param settledBefore the sender no longer waits for any write with a lower serial number
-   */
-  record Numbered(long sender, long serial, long settledBefore, StorageRequest.Write write)
-      implements PeerRequest<StorageRequest.Written> {
-    @Override
-    public boolean cancellable() {
-      return write.cancellable();
-    }
-  }
 }

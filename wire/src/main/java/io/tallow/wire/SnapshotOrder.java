@@ -23,6 +23,9 @@ public record SnapshotOrder(
     TAKE_PAUSED,
     /** Takes the snapshot of tables that have no other owner. */
     TAKE,
-    DROP
+    DROP,
+    /** No owner follows it. See {@code ReleaseQuestion}. */
+    @Since(6)
+    TELL_RELEASE
   }
 }

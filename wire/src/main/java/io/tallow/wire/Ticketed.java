@@ -4,8 +4,8 @@ import io.tallow.wire.CoordinatorRequest.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that must not follow a later one (S18). Before cluster version 5 its ticket travels as
- * a hint, since a coordinator of an earlier release would refuse it otherwise.
+ * A request that must not follow a later one (S18). A gateway of 0.5.1 sends its ticket as a hint
+ * until it has heard the cluster's version.
  */
 public interface Ticketed {
   @Nullable Ticket ticket();

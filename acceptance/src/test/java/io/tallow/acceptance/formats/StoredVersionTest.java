@@ -54,7 +54,8 @@ class StoredVersionTest {
         Duration.ofMinutes(1),
         () -> !Programs.run(show).contains("not known"));
 
-    assertThat(Programs.run(show)).contains("disk-1", "runs at version 3");
+    assertThat(Programs.run(show))
+        .contains("disk-1", "runs at version " + VersionRange.OF_THIS_BUILD.oldest());
     assertThat(Programs.run(turnOn)).contains("disk-1", newest);
     assertThat(Programs.run(show)).contains(newest);
   }

@@ -97,7 +97,7 @@ class CopiedBackupTest {
   }
 
   @Test
-  void norDoesItBeforeVersionFour() throws Exception {
+  void norDoesItBeforeTheNewestVersionIsOn() throws Exception {
     found(new Releases(top).installOneThatSpeaksLess().resolve("bin/tallow"));
     cluster.down();
     cluster.run("up");

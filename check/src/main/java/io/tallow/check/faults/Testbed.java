@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +37,8 @@ public final class Testbed implements AutoCloseable {
    *
    * @param prefix words before each node's command line, such as those of taskset
    * @param arguments further arguments of {@code tallow server}
-   * @param otherBuilds the launchers of builds that take turns with this one, at each start
+   * @param otherBuilds the launchers of builds that found the cluster, and then take turns with
+   *     this one at each start
    * @param diskMegabytes the size of each disk node's own file system, or 0 for a plain folder
    */
   public record Setup(
@@ -103,8 +103,7 @@ public final class Testbed implements AutoCloseable {
     enlist(Role.DISK, shape.disks(), 1);
     enlist(Role.STORAGE, shape.storage(), 2);
     enlist(Role.GATEWAY, shape.gateways(), 3);
-    // Mixed builds keep the cluster at a version that may have no arbiter.
-    if (shape.hasArbiter() && setup.otherBuilds().isEmpty()) {
+    if (shape.hasArbiter()) {
       nodes.add(new Node(Role.ARBITER.label(), Role.ARBITER, "host-4", nextSlot++));
     }
     for (Node node : nodes) {
@@ -274,13 +273,13 @@ public final class Testbed implements AutoCloseable {
     }
     List<List<String>> builds = new ArrayList<>();
     for (String launcher :
-        Stream.concat(Programs.tallow(List.of()).stream(), setup.otherBuilds().stream()).toList()) {
+        Stream.concat(setup.otherBuilds().stream(), Programs.tallow(List.of()).stream()).toList()) {
       builds.add(
           Stream.of(words, List.of(launcher), serverArguments(node, data, coordinators))
               .flatMap(List::stream)
               .toList());
     }
-    Collections.rotate(builds, node.slot());
+
     return builds;
   }
 

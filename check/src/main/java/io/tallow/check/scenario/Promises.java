@@ -120,16 +120,27 @@ final class Promises extends Scenario {
         run -> play(run, trialSeed));
   }
 
+  /** Releases found a cluster at different versions, so they meet only in a running one. */
+  private static void upgradeEveryOtherNode(Testbed testbed) throws IOException {
+    for (Node node : testbed.nodes()) {
+      if (node.slot() % 2 == 1) {
+        testbed.process(node).kill();
+        testbed.process(node).start();
+      }
+    }
+  }
+
   private Assessment play(Run run, long scheduleSeed) throws IOException {
     Testbed testbed = run.testbed();
     for (Node node : testbed.nodes()) {
       testbed.process(node).copyDisk();
     }
-    if (otherBuilds.isEmpty()) {
-      run.workload().repeatInserts();
-      run.workload().deleteAndUpdate();
-      run.workload().takeLocks();
+    if (!otherBuilds.isEmpty()) {
+      upgradeEveryOtherNode(testbed);
     }
+    run.workload().repeatInserts();
+    run.workload().deleteAndUpdate();
+    run.workload().takeLocks();
     boolean slowLinks = SlowLink.isAvailable();
     boolean slowDisks = Slowdowns.canSlowDisks();
     if (!slowLinks || !slowDisks) {

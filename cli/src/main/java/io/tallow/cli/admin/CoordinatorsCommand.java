@@ -2,6 +2,7 @@ package io.tallow.cli.admin;
 
 import io.tallow.cli.common.Output;
 import io.tallow.cli.common.Units;
+import io.tallow.cli.server.NodeClient;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.coordinator.raft.RaftConfig;

@@ -115,7 +115,13 @@ public final class ClusterCommand {
   private static void startAgain(
       ClusterFolder folder, String name, Restart.Stop stop, Restart.Stop prepare)
       throws IOException {
-    Release release = folder.read().node(name).newerOrOwnRelease();
+    Member stale = folder.read().node(name);
+    Release release = stale.newerOrOwnRelease();
+    if (Release.of(stale.command()).filter(release::isNewerThan).isPresent()) {
+      try (var health = new Health(folder, folder.read())) {
+        health.checkUpgrade();
+      }
+    }
     new Restart(folder, name)
         .run(release, stop, prepare, (layout, node) -> awaitStart(folder, layout, node.name()));
   }

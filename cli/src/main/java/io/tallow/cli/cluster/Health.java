@@ -1,11 +1,11 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.server.MovedLeader;
+import io.tallow.cli.server.NodeClient;
 import io.tallow.cli.server.NodeKind;
+import io.tallow.cli.server.UpgradeCheck;
 import io.tallow.client.Pause;
 import io.tallow.coordinator.raft.RaftPort;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.AdminRequest;
 import io.tallow.wire.RaftRequest;
@@ -87,10 +87,10 @@ final class Health implements AutoCloseable {
               .formatted(disk, unknown.getMessage()),
           unknown);
     }
-    // A leader of an earlier release gives only the state.
+
     Set<String> complete =
         nodes.stream()
-            .filter(node -> node.complete() || node.state().equals("up"))
+            .filter(Reports.Node::complete)
             .map(Reports.Node::node)
             .filter(name -> !name.equals(disk))
             .collect(Collectors.toSet());
@@ -161,7 +161,6 @@ final class Health implements AutoCloseable {
     List<String> reasons = new ArrayList<>();
     nodes.stream()
         .filter(node -> !Set.of("up", "drained").contains(node.state()))
-        .filter(node -> !isArbiterWithoutAVote(node))
         .forEach(node -> reasons.add(node.node() + " is " + node.state()));
     if (nodes.stream().filter(node -> node.role() == Role.COORDINATOR).count()
         < layout.coordinators().size()) {
@@ -170,32 +169,18 @@ final class Health implements AutoCloseable {
     return reasons;
   }
 
-  /** A leader of 0.5.0 says for ever that such an arbiter is catching up. */
-  private boolean isArbiterWithoutAVote(Reports.Node node) {
-    return node.role() == Role.ARBITER
-        && node.state().equals("catching_up")
-        && layout.coordinators().stream()
-            .flatMap(coordinator -> standingAt(RaftPort.of(coordinator)).stream())
-            .anyMatch(voter -> voter.leading() && !voter.fourVoters());
-  }
-
   List<Reports.Region> regions() throws IOException {
     return client.askLeader(new AdminRequest.ListRegions(null), PATIENCE).regions();
   }
 
-  /**
-   * Turns on a version, or with 0 only asks. It fails with the reason if the builds cannot talk.
-   */
+  /** Fails with the reason if this release cannot run beside the nodes that are up. */
+  void checkUpgrade() throws IOException {
+    UpgradeCheck.run(client, layout.coordinators());
+  }
+
+  /** Turns on a version, or with 0 only asks. */
   VersionReport raiseVersion(int to) throws IOException {
-    for (Address coordinator : layout.coordinators()) {
-      VersionRange theirs = client.versionsOf(coordinator).orElse(VersionRange.OF_THIS_BUILD);
-      if (!theirs.overlaps(VersionRange.OF_THIS_BUILD)) {
-        throw new IOException(
-            ("the coordinator at %s speaks %s and this build %s, so they cannot run together;"
-                    + " CHANGELOG.md gives the steps of this upgrade")
-                .formatted(coordinator, theirs, VersionRange.OF_THIS_BUILD));
-      }
-    }
+    checkUpgrade();
     return client.askLeader(new AdminRequest.RaiseVersion(to), PATIENCE);
   }
 

@@ -1,7 +1,7 @@
 package io.tallow.cli.cluster;
 
-import io.tallow.cli.admin.NodeClient;
 import io.tallow.cli.common.Units;
+import io.tallow.cli.server.NodeClient;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.client.Pause;
 import io.tallow.model.version.VersionRange;

@@ -6,7 +6,6 @@ import io.tallow.cli.server.NetworkOptions;
 import io.tallow.cli.server.NodeKind;
 import io.tallow.cli.server.SharedOptions;
 import io.tallow.disk.DiskSettings;
-import io.tallow.wire.Role;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -127,7 +126,7 @@ final class UpCommand implements Callable<Integer> {
                 if (current.isPresent()
                     && planned.withRole(NodeKind.ARBITER).size()
                         > current.get().withRole(NodeKind.ARBITER).size()) {
-                  requireVersionForArbiter(current.get());
+                  requireRunningForArbiter(current.get());
                 }
                 if (planned.nodes().size() >= NODES_WORTH_OPTIMIZING) {
                   StartCache.installedWith(Release.own(), NodeLauncher.mostUseZgc(planned))
@@ -286,18 +285,12 @@ final class UpCommand implements Callable<Integer> {
         : existing.stream().map(Member::rack).filter(Objects::nonNull).distinct().count();
   }
 
-  /**
-   * An earlier release cannot read a folder that lists an arbiter, so going back must be ruled out
-   * first.
-   */
-  private void requireVersionForArbiter(Layout layout) throws IOException {
+  private void requireRunningForArbiter(Layout layout) throws IOException {
+    if (layout.nodes().stream().noneMatch(Member::running)) {
+      throw new IOException("an arbiter joins only a running cluster");
+    }
     try (var health = new Health(folder, layout)) {
-      if (layout.nodes().stream().noneMatch(Member::running)
-          || health.raiseVersion(0).version() < Role.ARBITER_SINCE) {
-        throw new IOException(
-            "an arbiter joins only a running cluster at version %d or later; see `tallow cluster version`"
-                .formatted(Role.ARBITER_SINCE));
-      }
+      health.checkUpgrade();
     }
   }
 

@@ -2,6 +2,7 @@ package io.tallow.cli.server;
 
 import io.tallow.client.Pause;
 import io.tallow.model.Backoff;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.netty.Hello;
 import io.tallow.wire.netty.NettyLoop;
@@ -120,6 +121,13 @@ public final class ClusterIds {
         MovedLeader.notedOn(host, coordinators).stream().map(MovedLeader::leader);
     return greet(member, Stream.concat(coordinators.stream(), moved).toList()).stream()
         .anyMatch(Hello::serving);
+  }
+
+  boolean hasOlderCoordinator(String clusterId) {
+    return greet(network, coordinators).stream()
+        .anyMatch(hello ->
+            hello.clusterId().equals(clusterId)
+                && hello.versions().newest() < VersionRange.OF_THIS_BUILD.newest());
   }
 
   /** Whether a node of that cluster answers at an address. */

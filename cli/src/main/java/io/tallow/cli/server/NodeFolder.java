@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallow.client.ClusterFile;
 import io.tallow.client.Pause;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.netty.DurableFiles;
 import io.tallow.wire.netty.FileVolume;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public final class NodeFolder {
   private static final int FORMAT = 1;
   private static final String LABEL = "node.properties";
   private static final String LOCK = "lock";
+  private static final String JOINED = "joined-" + VersionRange.OF_THIS_BUILD.newest();
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
   /** A killed process holds its lock until the kernel has freed its memory. */
@@ -123,6 +125,18 @@ public final class NodeFolder {
       // A folder that cannot be read is as good as gone.
     }
     return new IOException(path + " was emptied, moved or replaced while the node ran");
+  }
+
+  boolean hasJoinedAtThisVersion() {
+    return Files.exists(path.resolve(JOINED));
+  }
+
+  void noteJoining() {
+    try {
+      Files.createFile(path.resolve(JOINED));
+    } catch (IOException _) {
+      // A node must start on a full disk too. It then checks again at its next start.
+    }
   }
 
   void label(String clusterId) throws IOException {

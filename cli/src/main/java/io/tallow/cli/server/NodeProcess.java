@@ -72,8 +72,12 @@ final class NodeProcess {
     if (!listensLast) {
       network.listen(options.network.listen());
     }
+
     String clusterId =
         stored.isPresent() ? stored.get() : whole ? ClusterIds.random() : learnClusterId(ids, loop);
+    if (!whole && !folder.hasJoinedAtThisVersion()) {
+      checkUpgrade(ids, clusterId, coordinators);
+    }
     if (stored.isEmpty()) {
       folder.label(clusterId);
     }
@@ -115,6 +119,17 @@ final class NodeProcess {
         clusterId,
         options.network.listen(),
         options.network.port());
+  }
+
+  /** It can take seconds, so a folder has it done only at its first start on a release. */
+  private void checkUpgrade(ClusterIds ids, String clusterId, List<Address> coordinators)
+      throws IOException {
+    if (ids.hasOlderCoordinator(clusterId)) {
+      try (var client = new NodeClient(coordinators, options.shared.nodeCredentials())) {
+        UpgradeCheck.run(client, coordinators);
+      }
+    }
+    folder.noteJoining();
   }
 
   private String learnClusterId(ClusterIds ids, NettyLoop loop) throws IOException {

@@ -113,6 +113,7 @@ final class Roles {
     RatisConsensus consensus = consensus(self, environment, folder);
     var node = new CoordinatorNode(environment, coordinatorConfig(self), consensus);
     node.failure().thenAccept(onFailure);
+    node.listenForOlderNodes(transport::olderPeer);
     var awaited = new AwaitedLog(folder);
     if (awaited.isNoted()) {
       node.awaitLog().thenRunAsync(awaited::arrived, Thread::startVirtualThread);

@@ -24,9 +24,7 @@ final class LogQuorums {
   }
 
   static LogQuorum inForce(Context context) {
-    return context.config().copies() >= 3 && context.state().version() >= Segment.QUORUM_SINCE
-        ? context.config().logQuorum()
-        : LogQuorum.TWO_OF_THREE;
+    return context.config().copies() >= 3 ? context.config().logQuorum() : LogQuorum.TWO_OF_THREE;
   }
 
   /** A cluster of three hosts wants no fourth replica, or its writers would ask for ever. */

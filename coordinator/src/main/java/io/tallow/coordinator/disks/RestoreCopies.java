@@ -14,7 +14,6 @@ import io.tallow.procedure.Lock;
 import io.tallow.procedure.Outcome;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.CallFailure;
-import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.DiskDuties.RegionDuty;
 import io.tallow.wire.DiskRequest;
 import io.tallow.wire.NodeIdentity;
@@ -152,10 +151,7 @@ public sealed interface RestoreCopies extends Task {
               .distinct()
               .filter(disk -> !context.liveness().isUp(disk))
               .toList();
-      return silent.isEmpty()
-              || context.state().version() < CoordinatorRequest.NoteMissedCopies.SINCE
-          ? List.of()
-          : List.of(new Change.CopiesMissed(silent));
+      return silent.isEmpty() ? List.of() : List.of(new Change.CopiesMissed(silent));
     }
 
     /** {@code whole} says, for each disk that has answered, whether it now lacks nothing. */

@@ -83,8 +83,6 @@ public final class SecondFailureRisks {
     if (usable < rule.replicas) {
       return "only %d %s have usable disk nodes".formatted(usable, domains.plural());
     }
-    return LogQuorums.inForce(context) != rule
-        ? "cluster version %d is not on".formatted(Segment.QUORUM_SINCE)
-        : "they have yet to find %d sound disk nodes".formatted(rule.replicas);
+    return "they have yet to find %d sound disk nodes".formatted(rule.replicas);
   }
 }

@@ -35,8 +35,7 @@ public final class StandIns {
   }
 
   static boolean areUsed(Context context) {
-    return context.state().version() >= Placement.STAND_INS_SINCE
-        && context.config().copies() == Placement.MOST_REGULAR;
+    return context.config().copies() == Placement.MOST_REGULAR;
   }
 
   public static List<Change> changes(Context context) {

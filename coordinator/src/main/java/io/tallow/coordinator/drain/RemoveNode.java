@@ -37,8 +37,7 @@ public sealed interface RemoveNode extends Task {
             "the coordinators count on the arbiter's vote; start it on another host instead");
       }
       requireDown(context, name);
-      boolean undrains =
-          !context.state().node(name).draining() && context.state().version() >= Watch.SINCE;
+      boolean undrains = !context.state().node(name).draining();
       List<Submission<Task>> children = new ArrayList<>(List.of(Drain.of(name)));
       if (undrains) {
         children.add(Submission.system("watch_removal", name, List.of(), new Watch(name)));

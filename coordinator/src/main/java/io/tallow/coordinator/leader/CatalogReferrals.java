@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * after a blackout, which is when the leader has most to do.
  */
 final class CatalogReferrals {
-  private static final int SINCE = 5;
+
   private static final long LARGE_CATALOG_BYTES = 2 << 20;
 
   private final Workspace workspace;
@@ -38,9 +38,8 @@ final class CatalogReferrals {
             .filter(node -> !node.name().equals(workspace.config().self().name()))
             .filter(node -> liveness.isUp(node.name()))
             .toList();
-    if (followers.isEmpty()
-        || state.version() < SINCE
-        || state.catalogCharges().total() < LARGE_CATALOG_BYTES) {
+    if (followers.isEmpty() || state.catalogCharges().total() < LARGE_CATALOG_BYTES) {
+
       return null;
     }
     long now = workspace.term().nanoTime();

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 record ChangeRecorder(Workspace workspace) {
   private static final Duration MOST_AHEAD = Duration.ofMinutes(1);
 
-  private static final int SINCE = 5;
-
   /** The last leader may have gone before it had noted a failure. */
   void start() {
     for (RecordedChange change : workspace.state().history().all()) {
@@ -35,7 +33,7 @@ record ChangeRecorder(Workspace workspace) {
 
   /** Records a procedure, unless its author names no statement. */
   void procedure(@Nullable Author author, Submission<Task> submission, long id) {
-    if (workspace.state().version() < SINCE || (author != null && author.statements().isEmpty())) {
+    if (author != null && author.statements().isEmpty()) {
       return;
     }
     String name = requireNonNull(submission.tenant());
@@ -51,9 +49,7 @@ record ChangeRecorder(Workspace workspace) {
   }
 
   void token(@Nullable Author author, String type, String name) {
-    if (workspace.state().version() >= SINCE) {
-      add(author, 0, null, type, name, 0);
-    }
+    add(author, 0, null, type, name, 0);
   }
 
   private void add(

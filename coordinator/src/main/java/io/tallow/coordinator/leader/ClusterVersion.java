@@ -36,7 +36,10 @@ final class ClusterVersion {
     this.own = own;
   }
 
-  /** Raises the cluster as little as it can, since the other nodes' builds are not yet known. */
+  /**
+   * Raises a new or a fully stopped cluster as little as it can, since the other nodes' builds are
+   * not yet known.
+   */
   void start() {
     ClusterState state = workspace.state();
     if (state.version() < own.oldest()) {
@@ -124,7 +127,7 @@ final class ClusterVersion {
       }
       throw new TallowException(ErrorCode.NOT_SUPPORTED, reason);
     }
-    check(node.inRack(null));
+
     if (state.versionsOf(node) == null) {
       workspace.change(
           new Change.BuildReported(

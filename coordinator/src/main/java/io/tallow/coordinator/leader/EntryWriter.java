@@ -6,7 +6,6 @@ import io.tallow.coordinator.procedures.Task;
 import io.tallow.coordinator.replica.Committed;
 import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
-import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.Backoff;
 import io.tallow.model.ClusterTime;
 import io.tallow.procedure.Event;
@@ -41,7 +40,7 @@ final class EntryWriter {
   private static final class Batch {
     final List<Change> changes = new ArrayList<>();
     final List<Event<Task>> events = new ArrayList<>();
-    final List<SpentKeys.Key> spentKeys = new ArrayList<>(0);
+
     final List<Runnable> actions = new ArrayList<>();
     @Nullable Entry entry;
     volatile byte @Nullable [] encoded;
@@ -61,7 +60,7 @@ final class EntryWriter {
     }
 
     int size() {
-      return changes.size() + events.size() + spentKeys.size();
+      return changes.size() + events.size();
     }
 
     boolean isEmpty() {
@@ -111,11 +110,6 @@ final class EntryWriter {
 
   void add(Event<Task> event) {
     open.events.add(event);
-    added();
-  }
-
-  void add(SpentKeys.Key key) {
-    open.spentKeys.add(key);
     added();
   }
 
@@ -233,8 +227,7 @@ final class EntryWriter {
             batch.changes,
             batch.events,
             unconfirmedSince.getAsLong(),
-            batch.spentKeys.isEmpty() ? null : batch.spentKeys,
-            time.get());
+null, time.get());
     propose(batch);
   }
 

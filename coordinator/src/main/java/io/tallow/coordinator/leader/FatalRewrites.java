@@ -108,7 +108,7 @@ final class FatalRewrites {
 
   private void note(Work work, Attempt next, Consumer<Change> record) {
     Attempt last = attempts.put(work, next);
-    if (!next.isLike(last) && workspace.state().version() >= RewriteTry.SINCE) {
+    if (!next.isLike(last)) {
       long left = NANOSECONDS.toMillis(next.heldUntil - workspace.term().nanoTime());
       var noted =
           new RewriteTry(next.lease, next.begun, next.losses, workspace.wallClockMillis() + left);

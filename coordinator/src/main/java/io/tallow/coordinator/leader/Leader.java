@@ -33,6 +33,7 @@ public final class Leader {
   private final FailoverHistory failovers;
   private final Membership membership;
   private final Newcomers newcomers;
+  private final EarlierReleases earlierReleases;
   private final LostHistory lostHistory;
   private final Succession succession;
   private final Reconciler reconciler;
@@ -86,6 +87,7 @@ public final class Leader {
     failovers = new FailoverHistory(workspace);
     membership = new Membership(workspace, consensus, failovers);
     newcomers = new Newcomers(term, workspace.state());
+    earlierReleases = new EarlierReleases(term, workspace.state(), membership);
     lostHistory = new LostHistory(workspace, membership);
     succession =
         new Succession(
@@ -141,6 +143,7 @@ public final class Leader {
   private void startParts(@Nullable Predecessor predecessor) {
     started = true;
     membership.start(predecessor);
+    earlierReleases.start();
     succession.start();
     reconciler.start();
     new Relief(term, workspace.context(), cures).start();
@@ -215,6 +218,7 @@ public final class Leader {
     }
     try {
       membership.refuseNameInUse(request);
+      earlierReleases.refuseUntilAnswered(request);
       workspace.version().admit(request);
       newcomers.refuseUntilFound(request);
       return dispatch(request);

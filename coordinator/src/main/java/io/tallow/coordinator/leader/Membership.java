@@ -248,8 +248,7 @@ final class Membership implements Prober.Listener {
   }
 
   /** Returns false if this life of the node is already known, with its rack. */
-  private boolean join(NodeIdentity given) {
-    NodeIdentity identity = state.version() < NodeIdentity.RACKS_SINCE ? given.inRack(null) : given;
+  private boolean join(NodeIdentity identity) {
     Node known = state.findNode(identity.name());
     if (known != null && known.role() != identity.role()) {
       throw new TallowException(

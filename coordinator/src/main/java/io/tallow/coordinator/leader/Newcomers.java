@@ -4,7 +4,6 @@ import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.model.version.VersionRange;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -35,18 +34,16 @@ final class Newcomers {
 
   void refuseUntilFound(CoordinatorRequest<?> request) {
     switch (request) {
-      case CoordinatorRequest.Register r -> refuseUntilFound(r.node(), r.versions());
-      case CoordinatorRequest.AcquireLease r -> refuseUntilFound(r.node(), r.versions());
+      case CoordinatorRequest.Register r -> refuseUntilFound(r.node());
+      case CoordinatorRequest.AcquireLease r -> refuseUntilFound(r.node());
       default -> {}
     }
   }
 
-  private void refuseUntilFound(NodeIdentity node, VersionRange build) {
+  private void refuseUntilFound(NodeIdentity node) {
     NodeIdentity known = state.findIdentity(node.name());
-    if (known == null
-        || known.address().port() != 0
-        || build.newest() < PeerRequest.Identify.SINCE
-        || found.contains(node)) {
+    if (known == null || known.address().port() != 0 || found.contains(node)) {
+
       return;
     }
     if (asked.add(node)) {

@@ -1,6 +1,7 @@
 package io.tallow.coordinator.leader;
 
 import io.tallow.coordinator.procedures.CatalogLimits;
+import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.model.ErrorCode;
 import io.tallow.procedure.Result;
@@ -68,7 +69,7 @@ record ProcedureKey(Workspace workspace, String database, long databaseId, Strin
 
   /** Has every repeat refused that no longer finds the procedure's result (S18). */
   void spend() {
-    workspace.spend(asSpent());
+    workspace.change(new Change.KeySpent(asSpent()));
   }
 
   private SpentKeys.Key asSpent() {

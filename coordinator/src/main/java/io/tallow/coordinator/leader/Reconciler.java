@@ -270,7 +270,7 @@ final class Reconciler {
       sentAt.put(leaseId, index);
     }
     Map<Long, TableRevision> revisions =
-        known != Known.NONE && committed.version() >= 3 ? revisionsFor(regions, known) : Map.of();
+        known != Known.NONE ? revisionsFor(regions, known) : Map.of();
     List<RegionSpec> specs = new ArrayList<>(regions.size());
     for (Region region : regions) {
       TableRevision revision = revisions.get(region.tableId());

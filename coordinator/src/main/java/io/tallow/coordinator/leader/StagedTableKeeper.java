@@ -43,7 +43,7 @@ final class StagedTableKeeper {
       if (periods % SILENT_PERIODS == 0) {
         String database = catalog.database(table.schema().databaseId()).name();
         var drop = new SchemaChange.DropTable(database, name, true, true, true);
-        workspace.executor().submit(SchemaChanges.submission(drop, workspace.state().version()));
+        workspace.executor().submit(SchemaChanges.submission(drop));
       }
     }
     silentPeriods = counted;

@@ -178,10 +178,7 @@ final class StorageRequests {
         if (table == null || table.dropped() != null || table.mark() == RegionSpec.Mark.HELD) {
           continue;
         }
-        TableRevision last =
-            workspace.committed().cluster().version() >= 3
-                ? catalog.lastRevision(table.id())
-                : null;
+        TableRevision last = catalog.lastRevision(table.id());
         if (table.schema().version() == asked.version()) {
           unchanged.add(asked.tableId());
         } else if (last != null && last.baseVersion() == asked.version()) {

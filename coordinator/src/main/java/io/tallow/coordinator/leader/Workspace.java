@@ -14,7 +14,6 @@ import io.tallow.coordinator.replica.Entry;
 import io.tallow.coordinator.state.Change;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Observer;
-import io.tallow.coordinator.state.SpentKeys;
 import io.tallow.coordinator.time.ClusterClock;
 import io.tallow.coordinator.time.HostClocks;
 import io.tallow.model.TableSchema;
@@ -294,17 +293,8 @@ public final class Workspace implements Host<Task, Change> {
     }
   }
 
-  void spend(SpentKeys.Key key) {
-    if (state.version() >= 5) {
-      change(new Change.KeySpent(key));
-    } else {
-      state.spentKeys().add(key);
-      writer.add(key);
-    }
-  }
-
   private Change abridged(Change change) {
-    if (change instanceof Change.TableAltered(TableSchema next) && state.version() >= 3) {
+    if (change instanceof Change.TableAltered(TableSchema next)) {
       return new Change.TableRevised(
           TableRevision.between(state.catalog().table(next.id()).schema(), next));
     }

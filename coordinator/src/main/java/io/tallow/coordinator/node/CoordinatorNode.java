@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ import org.slf4j.LoggerFactory;
 /** A coordinator. It always applies the log, and runs a {@link Leader} while it leads. */
 public final class CoordinatorNode implements Replica, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
-  private static final int WITNESSES_SINCE = 3;
+
   private static final Duration WARNING_LIMIT = Duration.ofSeconds(2);
 
   private final Environment environment;
@@ -61,6 +62,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   private final OldCatalogGuard guard;
   private final HostClocks clocks;
   private final Relocation relocation;
+  private final FullStop fullStop;
   private final LastHandOver lastHandOver = new LastHandOver();
   private final FaultySteps faultySteps = new FaultySteps();
   private Committed committed = new Committed();
@@ -70,6 +72,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   private @Nullable Leader leader;
   private long term;
+
+  /** Rises whenever it gives up leading, or waiting to. */
+  private long offices;
+
   private CompletableFuture<Done> logArrived = CompletableFuture.completedFuture(Done.DONE);
   private @Nullable String followed;
 
@@ -80,6 +86,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     Loop loop = environment.loop();
     clocks = new HostClocks(loop);
     relocation = new Relocation(config);
+    fullStop = new FullStop(loop);
     pages = new CatalogPages(loop, committed.history());
     syncTimer = new SyncTimer(environment);
     probeGaps = new ProbeGaps(environment.loop(), config);
@@ -150,6 +157,11 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     return logArrived;
   }
 
+  /** Says, before the start, how to learn that a node of an earlier release has called. */
+  public void listenForOlderNodes(Supplier<Optional<String>> olderPeer) {
+    fullStop.hearFrom(olderPeer);
+  }
+
   /** Call it on the loop. */
   public void start() {
     logArrived.thenRun(() -> environment.network().serve(this::handle));
@@ -168,7 +180,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   /** Completes if this coordinator finds that it must not go on. */
   public CompletableFuture<IOException> failure() {
-    return guard.failure();
+    return guard.failure().applyToEither(fullStop.failure(), cause -> cause);
   }
 
   public boolean isLeader() {
@@ -189,13 +201,10 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
 
   @Override
   public List<NodeIdentity> witnesses() {
-    var cluster = committed.cluster();
-    return cluster.version() < WITNESSES_SINCE
-        ? List.of()
-        : cluster.nodes(Role.DISK).stream()
-            .filter(disk -> !disk.draining())
-            .map(Node::identity)
-            .toList();
+    return committed.cluster().nodes(Role.DISK).stream()
+        .filter(disk -> !disk.draining())
+        .map(Node::identity)
+        .toList();
   }
 
   @Override
@@ -227,11 +236,23 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
     resign();
     term = newTerm;
     logArrived.complete(Done.DONE);
+    if (FullStop.isNeededBy(committed.cluster(), config.versions())) {
+      long office = offices;
+      fullStop.await(() -> {
+        if (office == offices) {
+          takeOffice();
+        }
+      });
+    } else {
+      takeOffice();
+    }
+  }
+
+  private void takeOffice() {
     guard.leading(committed.unconfirmedSince());
     if (guard.unconfirmedSince() != 0
         && committed.unconfirmedSince() == 0
-        && !relocation.mayBeACopy(committed.cluster())
-        && committed.cluster().version() >= PeerRequest.Identify.SINCE) {
+        && !relocation.mayBeACopy(committed.cluster())) {
       askWhetherPeersHaveRun();
     }
     LOG.info(
@@ -296,6 +317,7 @@ public final class CoordinatorNode implements Replica, AutoCloseable {
   }
 
   private void resign() {
+    offices++;
     if (leader != null) {
       Leader former = leader;
       leader = null;

@@ -107,7 +107,7 @@ public final class Cells {
   public static List<Change> changes(FailureDomains domains) {
     ClusterState state = domains.state();
     int count = count(state);
-    if (state.version() < Node.CELLS_SINCE || (count == 1 && state.sites().countCells() == 1)) {
+    if (count == 1 && state.sites().countCells() == 1) {
       return List.of();
     }
     var disks = new Cells(domains, Role.DISK, IntStream.generate(() -> 1).limit(count));

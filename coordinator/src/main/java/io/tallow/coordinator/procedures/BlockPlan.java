@@ -86,7 +86,7 @@ final class BlockPlan {
     for (Revision revision : revisions.values()) {
       TableSchema next = revision.next(context, context.expiryIn(revision.old().databaseId()));
       if (next.version() != revision.old().version()) {
-        nextVersions.add(next.storableAt(context.state().version()));
+        nextVersions.add(next);
       }
     }
   }

@@ -149,7 +149,7 @@ sealed interface ChangeTables extends Task {
           && unconfirmedOf(context, job.tableIds()).stream()
               .anyMatch(region -> failsOver(context, region))) {
         // Marks make requests wait for the coordinator, just when it has most to do.
-        return next(context, this, unmarkings(job.marked()));
+        return context.next(this, unmarkings(job.marked()));
       }
       return whenInformed(
           context,
@@ -162,7 +162,7 @@ sealed interface ChangeTables extends Task {
                           .filter(Prepared::isOfNewTable)
                           .map(Prepared::tableId)
                           .toList()),
-                  () -> isMarked ? next(context, new Commit(job), List.of()) : markAgain(context)));
+                  () -> isMarked ? context.next(new Commit(job), List.of()) : markAgain(context)));
     }
 
     private boolean onlyAlters() {
@@ -177,7 +177,7 @@ sealed interface ChangeTables extends Task {
       return context.call(
           "the requests that waited for a failover",
           io -> io.loop().sleep(AFTER_FAILOVER).thenApply(_ -> job),
-          _ -> next(context, this, List.copyOf(new BlockPlan(context, job.block()).marks())));
+          _ -> context.next(this, List.copyOf(new BlockPlan(context, job.block()).marks())));
     }
 
     @Override
@@ -261,7 +261,7 @@ sealed interface ChangeTables extends Task {
       // A dropped table needs no news: its marked regions ask until they are closed.
       return altered.isEmpty()
           ? new Outcome.Done<>(changes, count)
-          : next(context, new Publish(altered, 0, count), changes);
+          : context.next(new Publish(altered, 0, count), changes);
     }
 
     @Override
@@ -434,14 +434,9 @@ sealed interface ChangeTables extends Task {
             changes.add(new Change.CorrectionBegun(unusedId));
           }
           List<Long> marked = marks.stream().map(Change.TableMarked::id).toList();
-          return next(
-              context, new AwaitMarks(new Job(block, marked, prepared, corrections)), changes);
+          return context.next(
+              new AwaitMarks(new Job(block, marked, prepared, corrections)), changes);
         });
-  }
-
-  /** Goes on at a step, in the form that every coordinator of the cluster can read. */
-  static Outcome<Task, Change> next(Context context, ChangeTables step, List<Change> changes) {
-    return context.next(context.state().version() < SINCE ? Version4Steps.of(step) : step, changes);
   }
 
   private static Outcome<Task, Change> settle(

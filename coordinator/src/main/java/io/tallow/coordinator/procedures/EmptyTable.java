@@ -44,10 +44,7 @@ record EmptyTable(
   static EmptyTable of(CorrectionOrder order) {
     var truncate = new SchemaChange.TruncateTable(order.database(), order.table());
     return new EmptyTable(
-        SchemaChanges.submission(truncate, ChangeTables.SINCE).firstStep(),
-        order.sender(),
-        order.countedRows(),
-        null);
+        SchemaChanges.submission(truncate).firstStep(), order.sender(), order.countedRows(), null);
   }
 
   @Override

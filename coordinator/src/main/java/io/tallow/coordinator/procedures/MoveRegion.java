@@ -162,8 +162,7 @@ public sealed interface MoveRegion extends Task {
     }
 
     private long successor(Context context, Region region) {
-      Long lease =
-          RegionSteps.mayPromise(context, region) ? move.destination(context, region) : null;
+      Long lease = RegionSteps.mayPromise(region) ? move.destination(context, region) : null;
       return lease == null || lease == region.lease() ? 0 : lease;
     }
   }

@@ -85,9 +85,8 @@ final class RegionSteps {
    * Whether an order to release may name who gets the rows, so that the storage nodes can finish
    * without the coordinators (S8).
    */
-  static boolean mayPromise(Context context, Region region) {
-    return context.state().version() >= RegionSpec.Successor.SINCE
-        && region.tenure().stage() == Tenure.Stage.OPEN;
+  static boolean mayPromise(Region region) {
+    return region.tenure().stage() == Tenure.Stage.OPEN;
   }
 
   private static TallowException unknown(long regionId) {

@@ -25,7 +25,7 @@ public final class SchemaChanges {
    * changes that view's table.
    */
   public static Submission<Task> submission(SchemaChange change, ClusterState state) {
-    Submission<Task> byNames = submission(change, state.version());
+    Submission<Task> byNames = submission(change);
     Database database = state.catalog().findDatabase(change.database());
     boolean altersView =
         database != null
@@ -45,7 +45,7 @@ public final class SchemaChanges {
         : byNames;
   }
 
-  public static Submission<Task> submission(SchemaChange change, int clusterVersion) {
+  public static Submission<Task> submission(SchemaChange change) {
     return switch (change) {
       case SchemaChange.CreateDatabase c ->
           onDatabase("create_database", c, new CreateDatabase.Plan(c));
@@ -70,15 +70,14 @@ public final class SchemaChanges {
               new UndropTable.Plan(c));
       case SchemaChange.PurgeTable c ->
           onTables("purge_table", c, List.of(c.table()), new PurgeTable(c));
-      default -> ofBlock(SchemaChange.Block.of(change), clusterVersion);
+      default -> ofBlock(SchemaChange.Block.of(change));
     };
   }
 
   /** A view can depend on any table, so a block that changes one locks the whole database. */
-  private static Submission<Task> ofBlock(SchemaChange.Block block, int clusterVersion) {
+  private static Submission<Task> ofBlock(SchemaChange.Block block) {
     List<SchemaChange> changes = block.changes();
-    var plan = new ChangeTables.Plan(block);
-    Task first = clusterVersion < ChangeTables.SINCE ? Version4Steps.of(plan) : plan;
+    Task first = new ChangeTables.Plan(block);
     String type = typeOf(changes.size() == 1 ? changes.getFirst() : block);
     return changes.stream().anyMatch(SchemaChanges::changesView)
         ? onDatabase(type, block, first)

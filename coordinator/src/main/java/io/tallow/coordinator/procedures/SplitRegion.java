@@ -103,7 +103,7 @@ public sealed interface SplitRegion extends Task {
       Region parent = family.parent(context);
       // Other splits may have used the room since this one began.
       requireRoom(context.room(), parent);
-      long ancestor = context.state().version() < SplitNote.SINCE ? 0 : parent.origin();
+      long ancestor = parent.origin();
       List<Change> changes = new ArrayList<>();
       for (KeyRange half : halves) {
         changes.add(
@@ -115,7 +115,7 @@ public sealed interface SplitRegion extends Task {
                 parent.contents().disks(),
                 ancestor));
       }
-      if (!RegionSteps.mayPromise(context, parent)) {
+      if (!RegionSteps.mayPromise(parent)) {
         changes.add(new Change.RegionReleasing(regionId));
       }
       return context.next(new HandDown(family), changes);

@@ -278,7 +278,7 @@ sealed interface UndropTable extends Task {
     }
     changes.add(new Change.TableRemoved(job.keptId()));
     context.cuts().noteUndrop(job.keptId());
-    return ChangeTables.next(context, new ChangeTables.Publish(List.of(tableId)), changes);
+    return context.next(new ChangeTables.Publish(List.of(tableId)), changes);
   }
 
   /** Parking releases a kept table's regions, but not while one of them cannot open. */

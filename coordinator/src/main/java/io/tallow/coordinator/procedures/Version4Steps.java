@@ -12,57 +12,11 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * The forms in which the steps of {@link ChangeTables} are stored before cluster version 5, where
- * each kind of statement has its own. They hold no logic: each turns back into a block of one.
+ * The forms in which the steps of {@link ChangeTables} were stored before cluster version 5, where
+ * each kind of statement had its own. They hold no logic: each turns back into a block of one.
  */
 final class Version4Steps {
   private Version4Steps() {}
-
-  static Task of(ChangeTables step) {
-    return switch (step) {
-      case ChangeTables.Plan(SchemaChange.Block block) -> planOf(block.changes().getFirst());
-      case ChangeTables.AwaitMarks(Job job, _) -> of(job, false);
-      case ChangeTables.Commit(Job job) -> of(job, true);
-      case ChangeTables.Publish(List<Long> ids, _, _) -> new AlterTable.Publish(ids.getFirst());
-      default -> throw new IllegalArgumentException("no step before version 5: " + step);
-    };
-  }
-
-  private static Task planOf(SchemaChange change) {
-    return switch (change) {
-      case SchemaChange.CreateTable create -> new NewTable.Plan(create);
-      case SchemaChange.AlterTable alter -> new AlterTable.Plan(alter);
-      case SchemaChange.TruncateTable truncate -> new TruncateTable.Plan(truncate);
-      case SchemaChange.DropTable drop -> new DropTable.Plan(drop);
-      default -> new ChangeView.Plan(change);
-    };
-  }
-
-  private static Task of(Job job, boolean commits) {
-    SchemaChange change = job.block().changes().getFirst();
-    long id =
-        job.marked().isEmpty() ? job.prepared().getFirst().tableId() : job.marked().getFirst();
-    return switch (change) {
-      case SchemaChange.CreateTable _ ->
-          commits ? new CreateTable.Commit(id) : new CreateTable.AwaitRegions(id);
-      case SchemaChange.AlterTable alter ->
-          commits
-              ? new AlterTable.Commit(id, alter.actions())
-              : new AlterTable.AwaitMarks(id, alter.actions());
-      case SchemaChange.TruncateTable truncate -> {
-        Prepared regions = job.prepared().getFirst();
-        var swap =
-            new TruncateTable.Swap(id, regions.firstRegionId(), regions.count(), truncate.purge());
-        yield commits ? new TruncateTable.Commit(swap) : new TruncateTable.AwaitMarks(swap);
-      }
-      case SchemaChange.DropTable drop ->
-          commits
-              ? new DropTable.Commit(id, drop.purge())
-              : new DropTable.AwaitMarks(id, drop.purge());
-      default ->
-          commits ? new ChangeView.Commit(id, change) : new ChangeView.AwaitMarks(id, change);
-    };
-  }
 
   interface Planning extends Task.First {
     SchemaChange request();

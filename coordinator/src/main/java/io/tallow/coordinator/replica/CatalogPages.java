@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tallow.wire.CatalogBytes;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
-import io.tallow.wire.PackedEntries;
 import io.tallow.wire.node.CatalogPacking;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -103,7 +102,7 @@ public final class CatalogPages {
 
   private CompletableFuture<CatalogDelta> packed(CatalogDelta answer) {
     boolean isSmall = answer.page() == null && answer.routes().size() < FEWEST_PACKED_ROUTES;
-    return isSmall || answer.version() < PackedEntries.SINCE
+    return isSmall
         ? completedFuture(answer)
         : loop.adopt(
             CompletableFuture.supplyAsync(() -> CatalogPacking.pack(answer), loop.workers()));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param author random for each leader's term, so that a leader knows its own entries
  * @param unconfirmedSince the catalog's index at the coordinators' start, while no disk node has
  *     confirmed that it was current then; otherwise 0
- * @param spentKeys stands in for {@link Change.KeySpent} before cluster version 5
+ * @param spentKeys stood in for {@link Change.KeySpent} before cluster version 5
  * @param time when it was written. An entry of an earlier release has none, and so voids the last.
  */
 public record Entry(

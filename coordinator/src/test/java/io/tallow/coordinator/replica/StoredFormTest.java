@@ -20,7 +20,7 @@ class StoredFormTest {
   @Test
   void entriesAndSnapshotsSurviveEncoding() {
     var change = new SchemaChange.AlterTable("d", "t", List.of(new AlterAction.SetTtl(5)), false);
-    Submission<Task> alter = SchemaChanges.submission(change, 4);
+    Submission<Task> alter = SchemaChanges.submission(change);
     Task step = alter.firstStep();
     var procedure =
         new Procedure<>(

@@ -39,8 +39,7 @@ public final class QuorumLog implements SharedLog {
     this.loop = loop;
     this.network = network;
     this.coordinator = coordinator;
-    this.reads =
-        new RecordReads(loop, new HedgedReads(loop, network), () -> coordinator.isVersionOn(5));
+    this.reads = new RecordReads(loop, new HedgedReads(loop, network));
   }
 
   @Override

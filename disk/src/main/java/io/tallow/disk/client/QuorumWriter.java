@@ -112,9 +112,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
     if (!ended.isDone()) {
       earlyEntries = 0;
       checkReplicas();
-      if (coordinator.isVersionOn(LogPressure.SINCE)) {
-        pressures.refresh();
-      }
+      pressures.refresh();
       segments.rollIfNeeded();
       loop.scheduleOnTick(IDLE_CHECK_PERIOD, this::start);
     }

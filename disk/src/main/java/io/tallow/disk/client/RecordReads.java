@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Reads regions' records from logs, with only a few calls under way. After a failover every region
@@ -30,18 +29,17 @@ final class RecordReads {
 
   private final Loop loop;
   private final HedgedReads disks;
-  private final BooleanSupplier mayShareCalls;
+
   private final SequencedMap<List<Address>, Deque<Read>> waiting = new LinkedHashMap<>();
   private int calls;
 
-  RecordReads(Loop loop, HedgedReads disks, BooleanSupplier mayShareCalls) {
+  RecordReads(Loop loop, HedgedReads disks) {
     this.loop = loop;
     this.disks = disks;
-    this.mayShareCalls = mayShareCalls;
   }
 
   CompletableFuture<Page> read(List<Address> sources, ReadRecords request) {
-    var read = new Read(request, new CompletableFuture<>(), !mayShareCalls.getAsBoolean());
+    var read = new Read(request, new CompletableFuture<>(), false);
     queueFor(sources).add(read);
     startCalls();
     return read.page;

@@ -146,7 +146,7 @@ final class SegmentRoller {
       return;
     }
     rolling = true;
-    if (writer.isStuck() && coordinator.isVersionOn(Segment.WITHDRAWAL_SINCE)) {
+    if (writer.isStuck()) {
       withdrawIfTheCoordinatorAnswers();
     } else {
       searchForDisks();
@@ -229,8 +229,8 @@ final class SegmentRoller {
 
   private boolean improves(Disks offer) {
     wantedCopies = offer.wanted();
-    // A leader of 0.5.0 says so only by wanting four replicas.
-    notesMisses = offer.notesMisses() || wantedCopies >= 4;
+
+    notesMisses = offer.notesMisses();
     List<NodeIdentity> inUse = committed.replicasWhere(stream -> !stream.isAbandoned());
     return offer.disks().size() != committed.streams().size()
         || offer.quorum() != committed.segment().quorum()

@@ -28,7 +28,6 @@ import io.tallow.wire.DiskRequest.ReadRecords;
 import io.tallow.wire.DiskRequest.RestoreRegions;
 import io.tallow.wire.DiskRequest.RetainObjects;
 import io.tallow.wire.Done;
-import io.tallow.wire.LogPressure;
 import io.tallow.wire.Metric;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
@@ -177,9 +176,7 @@ public final class DiskNode {
     void tick() {
       condition.measureFreeSpace();
       logs.tick();
-      if (coordinator.isVersionOn(LogPressure.SINCE)) {
-        gate.pressWriters();
-      }
+      gate.pressWriters();
       objects.checkSomeFolders();
       environment.loop().scheduleOnTick(TICK, this::tick);
     }

@@ -2,6 +2,7 @@ package io.tallow.gateway.catalog;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.version.VersionRange;
 import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
 import io.tallow.wire.CoordinatorRequest.FetchCatalog;
@@ -171,8 +172,11 @@ public final class CatalogMirror {
 
   /** A delta covers all since an index that the mirror had reached, so any later one applies. */
   private Catalog apply(CatalogDelta delta) {
+    if (delta.version() != 0 && delta.version() < VersionRange.OF_THIS_BUILD.oldest()) {
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE, "this gateway's release lacks cluster version " + delta.version());
+    }
     coordinator.learnVersion(delta.version());
-    // A coordinator of an earlier release does not say.
     if (delta.index() >= current.index() && delta.mostRowBytes() > 0) {
       mostRowBytes = delta.mostRowBytes();
     }

@@ -123,9 +123,7 @@ public final class TokenEndpoints {
 
   /** Gateways check tokens against their own copy of the catalog, which may lag for any time. */
   private CompletableFuture<?> confirmEverywhere(String token, Catalog without) {
-    if (!router.isVersionOn(5)) {
-      return CompletableFuture.completedFuture(without);
-    }
+
     return new OtherGateways(router, router.self().name())
         .behind(without.index())
         .thenAccept(gateways -> {

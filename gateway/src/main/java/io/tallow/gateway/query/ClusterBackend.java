@@ -157,11 +157,6 @@ final class ClusterBackend implements Backend {
   }
 
   @Override
-  public boolean isVersionOn(int version) {
-    return router.isVersionOn(version);
-  }
-
-  @Override
   public int regionCount(TableSchema table) {
     TableView view = router.mirror().table(table.id());
     return view == null ? 0 : view.routes().size();
@@ -284,10 +279,7 @@ final class ClusterBackend implements Backend {
 
   @Override
   public CompletableFuture<?> changeSchema(SchemaChange change, @Nullable String idempotencyKey) {
-    if (change instanceof SchemaChange.Refusal && !router.isVersionOn(4)) {
-      return failedFuture(
-          new TallowException(ErrorCode.NOT_SUPPORTED, "this needs cluster version 4"));
-    }
+
     if (!(change instanceof SchemaChange.StageTable)) {
       statement().committing();
     }

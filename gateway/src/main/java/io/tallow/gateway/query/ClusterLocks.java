@@ -24,10 +24,12 @@ record ClusterLocks(
     RunningStatement waiting = statement.get();
     // Its place at the door may be needed by the very statement that would release the locks.
     waiting.admission().leave();
-    CompletableFuture<?> known =
-        router.isVersionOn(SessionLock.SINCE) ? completedFuture(this) : router.mirror().confirmed();
+
     return waiting
-        .resume(waiting.job().failOnStop(known.thenCompose(_ -> ask(waiting, locks, wait))))
+        .resume(
+            waiting
+                .job()
+                .failOnStop(completedFuture(this).thenCompose(_ -> ask(waiting, locks, wait))))
         .thenApply(outcome -> {
           waiting.renewPatience();
           waiting.restartStepLimit();
@@ -38,10 +40,7 @@ record ClusterLocks(
   private CompletableFuture<LockHolder.Outcome> ask(
       RunningStatement waiting, List<SessionLock> locks, Duration wait) {
     waiting.job().check();
-    if (!router.isVersionOn(SessionLock.SINCE)) {
-      throw new TallowException(
-          ErrorCode.NOT_SUPPORTED, "locks need cluster version 5; see tallow cluster version");
-    }
+
     return lease.set(principal.token().name(), locks, wait);
   }
 

@@ -62,11 +62,6 @@ record ClusterRowChanges(Router router, RunningStatement statement, long databas
   }
 
   @Override
-  public boolean hasMetOldOwner() {
-    return statement.readPoints().hasMetOldOwner();
-  }
-
-  @Override
   public boolean hasNeededPages() {
     return statement.readPoints().hasNeededPages();
   }

@@ -35,25 +35,16 @@ final class CoordinatedTry implements KeyedTry {
     begun = StatementTry.begun(router.loop().random().nextLong());
   }
 
-  /** A gateway that has just started does not know the cluster's version until it has heard. */
   @Override
   public CompletableFuture<Optional<StatementTry>> begin() {
-    CompletableFuture<?> versionKnown =
-        router.isVersionOn(3) || router.mirror().isLoaded()
-            ? completedFuture(this)
-            : statement.await(router.mirror().confirmed());
+
     return statement
-        .undecidedIfCancelled(versionKnown.thenCompose(_ -> statement.await(askForKey())))
+        .undecidedIfCancelled(statement.await(askForKey()))
         .thenApply(holder -> Optional.of(holder).filter(other -> !other.equals(begun)));
   }
 
   private CompletableFuture<StatementTry> askForKey() {
-    if (!router.isVersionOn(3)) {
-      return failedFuture(
-          new TallowException(
-              ErrorCode.NOT_SUPPORTED,
-              "this INSERT is not safe to repeat, and its Idempotency-Key needs cluster version 3; send it once, without the key"));
-    }
+
     asked = true;
     return router.ask(noteOf(begun), Router.PATIENCE);
   }

@@ -29,7 +29,6 @@ final class ReadPoints {
   private final Map<Long, OfTable> byTable = new HashMap<>();
   private boolean expectsSeveralScans;
   private boolean hasNeededPages;
-  private boolean hasMetOldOwner;
 
   private OfTable of(TableSchema table) {
     return byTable.computeIfAbsent(table.id(), _ -> new OfTable());
@@ -72,14 +71,6 @@ final class ReadPoints {
 
   boolean hasNeededPages() {
     return hasNeededPages;
-  }
-
-  void noteOldOwner() {
-    hasMetOldOwner = true;
-  }
-
-  boolean hasMetOldOwner() {
-    return hasMetOldOwner;
   }
 
   void noteRead(TableSchema table) {

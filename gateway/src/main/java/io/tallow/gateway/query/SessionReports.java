@@ -97,8 +97,7 @@ record SessionReports(Router router, Principal principal) {
 
   /** It asks by the id of the token's database, which no later database of that name has. */
   private <R> CompletableFuture<R> ask(LongFunction<AdminRequest<R>> request, R nothing) {
-    return router.isVersionOn(5)
-            && new VisibleReports(router, principal).sees(principal.ownDatabase())
+    return new VisibleReports(router, principal).sees(principal.ownDatabase())
         ? router.askForListing(
             principal.tenant(null), request.apply(principal.token().databaseId()))
         : completedFuture(nothing);

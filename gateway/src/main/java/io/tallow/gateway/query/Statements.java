@@ -80,7 +80,7 @@ public final class Statements {
   }
 
   private CompletableFuture<?> passOnCancel(long key) {
-    return router.isVersionOn(4) ? others.tell(new CancelSession(key)) : completedFuture(Done.DONE);
+    return others.tell(new CancelSession(key));
   }
 
   public Metric refusals() {

@@ -141,10 +141,7 @@ final class TableSnapshot implements RowChanges.Snapshot {
   }
 
   private boolean note(RegionRequest.Load reply) {
-    // An owner of 0.5.0 does not see the order, and reports its load.
-    if (!reply.regions().isEmpty()) {
-      statement.readPoints().noteOldOwner();
-    }
+
     RegionRequest.FollowedOrder followed = reply.followedOrder();
     if (followed != null) {
       staged.addAll(followed.staged());

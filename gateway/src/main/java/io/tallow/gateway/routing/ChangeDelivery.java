@@ -12,8 +12,6 @@ import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.CoordinatorRequest.ChangeSchema;
 import io.tallow.wire.CoordinatorRequest.TakeTicket;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +60,9 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
    * have run, and been undone since.
    */
   public <R> CompletableFuture<R> command(
-      Function<CoordinatorRequest.@Nullable Ticket, AdminRequest<R>> request) {
+      Function<CoordinatorRequest.Ticket, AdminRequest<R>> request) {
     return takeTicket()
-        .thenApply(ticket -> request.apply(ticket.orElse(null)))
-        .thenApply(full -> router.isVersionOn(5) ? full : full.withHints())
+        .thenApply(request)
         .thenCompose(sent -> checkClient().thenCompose(_ -> router.ask(sent, deadline.remaining())))
         .exceptionallyCompose(failure ->
             failedFuture(
@@ -77,7 +74,7 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
   }
 
   private CompletableFuture<Catalog> sendUntil(
-      Deadline last, Function<CoordinatorRequest.@Nullable Ticket, ChangeSchema> request) {
+      Deadline last, Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
     requireClient.run();
     return new ChangeDelivery(router, requireClient)
         .sendInTurn(null, request)
@@ -89,23 +86,18 @@ public record ChangeDelivery(Router router, Deadline deadline, Runnable requireC
 
   private CompletableFuture<Catalog> sendInTurn(
       @Nullable CompletableFuture<CoordinatorRequest.Ticket> taken,
-      Function<CoordinatorRequest.@Nullable Ticket, ChangeSchema> request) {
-    return (taken != null ? taken.thenApply(Optional::of) : takeTicket())
-        .thenApply(ticket -> request.apply(ticket.orElse(null)))
-        .thenCompose(full -> send(router.isVersionOn(5) ? full : full.withHints()))
+      Function<CoordinatorRequest.Ticket, ChangeSchema> request) {
+    return (taken != null ? taken : takeTicket())
+        .thenApply(request)
+        .thenCompose(this::send)
         .exceptionallyCompose(failure ->
             TallowException.of(failure).code() == ErrorCode.OVERTAKEN && !deadline.hasPassed()
                 ? sendInTurn(null, request)
                 : failedFuture(failure));
   }
 
-  /** Before cluster version 5, a leader of an earlier release gives none. */
-  private CompletableFuture<Optional<CoordinatorRequest.Ticket>> takeTicket() {
-    return router.isVersionOn(5)
-        ? router.ask(new TakeTicket(), deadline.remaining()).thenApply(Optional::of)
-        : router
-            .ask(new CoordinatorRequest.CheckVersions(List.of()), deadline.remaining())
-            .thenApply(reply -> Optional.ofNullable(reply.ticket()));
+  private CompletableFuture<CoordinatorRequest.Ticket> takeTicket() {
+    return router.ask(new TakeTicket(), deadline.remaining());
   }
 
   private CompletableFuture<Catalog> send(ChangeSchema request) {

@@ -175,11 +175,7 @@ public final class Corrections {
     }
 
     CompletableFuture<Corrected> start(@Nullable CorrectionOrder order) {
-      if (!router.isVersionOn(5)) {
-        throw new TallowException(
-            ErrorCode.NOT_SUPPORTED,
-            "deleting, updating or clearing stored values needs cluster version 5; see tallow cluster version");
-      }
+
       awaited.put(statement, this);
       client
           .job()

@@ -20,7 +20,7 @@ public final class EarlyTicket {
 
   /** Call it as each schema change begins. A ticket from before that could not order it. */
   public void ask() {
-    taken = router.isVersionOn(5) ? router.ask(new TakeTicket(), Router.PATIENCE) : null;
+    taken = router.ask(new TakeTicket(), Router.PATIENCE);
   }
 
   /** Gives the ticket once. A block commits long after its statements began, so it gets none. */

@@ -202,10 +202,7 @@ final class ReadDelivery<R, T> {
         assign(part, calls);
       }
     }
-    boolean confirmsHere =
-        !hasCalled
-            && calls.size() >= FEWEST_NODES_CHECKED_HERE
-            && links.coordinator().isVersionOn(5);
+    boolean confirmsHere = !hasCalled && calls.size() >= FEWEST_NODES_CHECKED_HERE;
     hasCalled |= !calls.isEmpty();
     for (int i = 0; i < calls.size() && !ended; i++) {
       calls.get(i).gatewayConfirms = confirmsHere;

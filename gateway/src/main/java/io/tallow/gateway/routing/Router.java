@@ -108,10 +108,8 @@ public final class Router {
   }
 
   private CompletableFuture<Boolean> greet(Address gateway) {
-    return isVersionOn(4)
-        ? call(gateway, new GatewayRequest.Greet(self.address()), GREETING_LIMIT)
-            .handle((_, failure) -> failure == null)
-        : CompletableFuture.completedFuture(false);
+    return call(gateway, new GatewayRequest.Greet(self.address()), GREETING_LIMIT)
+        .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<?> handle(Request<?> request) {
@@ -180,15 +178,12 @@ public final class Router {
     return clock.agreedNanos();
   }
 
+
   public Expiry expiry(Duration undropWindow) {
     return clock.expiry(undropWindow);
   }
 
-  /** See {@link CoordinatorClient#isVersionOn}. */
-  public boolean isVersionOn(int version) {
-    return coordinator.isVersionOn(version);
-  }
-
+  
   public CatalogMirror mirror() {
     return mirror;
   }

@@ -1,7 +1,6 @@
 package io.tallow.gateway.routing;
 
 import io.tallow.gateway.catalog.CatalogMirror;
-import io.tallow.wire.RegionSpec;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.node.CoordinatorClient;
@@ -30,9 +29,8 @@ final class Successors {
 
   void refused(long regionId) {
     Route route = mirror.route(regionId);
-    if (route != null
-        && coordinator.isVersionOn(RegionSpec.Successor.SINCE)
-        && inDoubt.add(route)) {
+    if (route != null && inDoubt.add(route)) {
+
       loop.schedule(PATIENCE, () -> ask(route));
     }
   }

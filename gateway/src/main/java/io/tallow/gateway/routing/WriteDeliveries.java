@@ -2,7 +2,6 @@ package io.tallow.gateway.routing;
 
 import io.tallow.wire.ChangeId;
 import io.tallow.wire.runtime.Chain;
-import org.jspecify.annotations.Nullable;
 
 /** The writes that one gateway has on their way to storage nodes, and the ids of their batches. */
 final class WriteDeliveries {
@@ -28,7 +27,7 @@ final class WriteDeliveries {
     return underWay.add(write);
   }
 
-  @Nullable ChangeId nextId() {
-    return links.coordinator().isVersionOn(5) ? new ChangeId(sender, serial++) : null;
+  ChangeId nextId() {
+    return new ChangeId(sender, serial++);
   }
 }

@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * is stored or finally refused.
  *
  * <p>A batch that gets no answer is sent again under the same id, to the same owner or to the next
- * one, or to the children of a split, and each region takes it once (S9). That is impossible before
- * cluster version 5, and after the table was dropped or truncated. The write then fails, but only
- * when none of its tries can still land.
+ * one, or to the children of a split, and each region takes it once (S9). That is impossible after
+ * the table was dropped or truncated. The write then fails, but only when none of its tries can
+ * still land.
  *
  * <p>A subclass makes the batches and the reply, so that one object holds all of a write's state.
  */
@@ -62,7 +62,7 @@ public abstract class WriteDelivery<R> extends Steps<R> {
   /** One batch, and what has become of its tries. */
   private final class Part {
     final RegionBatch batch;
-    final @Nullable ChangeId id;
+    final ChangeId id;
 
     /** The call that may still settle it. A reply to any other call is ignored. */
     @Nullable Call call;
@@ -76,7 +76,7 @@ public abstract class WriteDelivery<R> extends Steps<R> {
     boolean settled;
     boolean awaitsLastWord;
 
-    Part(RegionBatch batch, @Nullable ChangeId id) {
+    Part(RegionBatch batch, ChangeId id) {
       this.batch = batch;
       this.id = id;
     }
@@ -251,8 +251,7 @@ public abstract class WriteDelivery<R> extends Steps<R> {
   }
 
   private boolean canBeResent(Part part) {
-    return part.id != null
-        && (links.mirror().route(part.batch.regionId()) != null || tableAfterSplit(part) != null);
+    return links.mirror().route(part.batch.regionId()) != null || tableAfterSplit(part) != null;
   }
 
   /** Only a split replaces a table's regions without a change that writes must see. */

@@ -136,10 +136,4 @@ final class EmptyCluster implements Backend {
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, Runnable::run);
   }
-
-  /** Its changes take effect as they are sent. */
-  @Override
-  public boolean isVersionOn(int version) {
-    return version < 5;
-  }
 }

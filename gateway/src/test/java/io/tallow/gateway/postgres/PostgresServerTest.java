@@ -161,14 +161,13 @@ class PostgresServerTest {
   }
 
   @Test
-  void onlyAChangeOfUnknownFateMayHaveTakenEffect() {
+  void aRefusedChangeIsNotSaidToHaveTakenEffect() {
     exchange(LOGIN, message('Q', "CREATE DATABASE refused"));
     assertThat(lastError).contains("stays empty").doesNotContain("effect");
 
-    assertThat(exchange(message('Q', "BEGIN; CREATE DATABASE unanswered"))).isEqualTo("C E57P03 Z");
-    assertThat(lastError).contains("no answer; 1 failed statement may have taken effect");
-    assertThat(exchange(message('Q', "ROLLBACK"))).isEqualTo("E0A000 Z");
-    assertThat(lastError).contains("1 failed statement may have taken effect");
+    assertThat(exchange(message('Q', "CREATE DATABASE unanswered"))).isEqualTo("E57P03 Z");
+    assertThat(exchange(message('Q', "BEGIN; CREATE DATABASE unanswered"))).isEqualTo("C E25001 Z");
+    assertThat(exchange(message('Q', "ROLLBACK"))).isEqualTo("C Z");
   }
 
   @Test

@@ -68,11 +68,6 @@ public interface Backend {
 
   int regionCount(TableSchema table);
 
-  /** Whether the cluster has turned this version on, so that its messages may be used. */
-  default boolean isVersionOn(int version) {
-    return true;
-  }
-
   /**
    * Completes once the copy of the catalog is at least as new as the coordinator's was at the call.
    * It comes before any answer that no region has confirmed (S5).

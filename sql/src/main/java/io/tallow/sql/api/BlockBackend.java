@@ -203,7 +203,7 @@ final class BlockBackend extends ForwardingBackend {
 
   /** Whether rows for this table wait for the commit. Other telemetry is stored at once. */
   boolean defers(TableSchema table) {
-    return block.touched(table) != null || (!table.hasTime() && isVersionOn(Block.SINCE));
+    return block.touched(table) != null || !table.hasTime();
   }
 
   @Override

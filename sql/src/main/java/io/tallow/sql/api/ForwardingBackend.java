@@ -48,11 +48,6 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
-  public boolean isVersionOn(int version) {
-    return cluster.isVersionOn(version);
-  }
-
-  @Override
   public StagingLease leaseStagedName(String database) {
     return cluster.leaseStagedName(database);
   }

@@ -49,9 +49,6 @@ public interface RowChanges {
   /** Whether a reading has failed because it expected one scan, and needed a second page. */
   boolean hasNeededPages();
 
-  /** Whether a snapshot has failed because an owner runs 0.5.0, so that trying again is useless. */
-  boolean hasMetOldOwner();
-
   /**
    * The tables that are read include the corrected one, which is null if no correction will rest on
    * the snapshot. Gives none if an owner cannot take part.

@@ -32,9 +32,7 @@ final class Casts {
       return new CatalogValues(binder).cast(cast.value(), target);
     }
     ValueType type = target.type();
-    if (type.element() == ValueType.UUID) {
-      binder.context().requireVersionFive("the type uuid");
-    }
+
     Syntax syntax = cast.value();
     if (type.isArray() && (target.fields() != null || !target.modifiers().isEmpty())) {
       throw Errors.unsupported("a modifier in the type of an array");

@@ -172,24 +172,16 @@ public final class Context {
   }
 
   /**
-   * Whether scans may have the steps of cluster version 5. Rows that wait in a batch or a block are
-   * merged into a scan's answer on the gateway, which those steps do not allow.
+   * Whether scans may have any steps. Rows that wait in a batch or a block are merged into a scan's
+   * answer on the gateway, which allows only those of {@code MergeableSteps}.
    */
   public boolean sendsNewSteps() {
-    return session.backend().isVersionOn(5)
-        && session.waitingRows() == null
-        && session.transaction().block().isEmpty();
-  }
-
-  void requireVersionFive(String feature) {
-    if (!session.backend().isVersionOn(5)) {
-      throw Errors.unsupported(feature + " before cluster version 5");
-    }
+    return session.waitingRows() == null && session.transaction().block().isEmpty();
   }
 
   /** The seed of one call of {@code random()}. */
   long nextSeed() {
-    requireVersionFive("random()");
+
     if (conditions != null) {
       conditions.forbidReuse();
     }

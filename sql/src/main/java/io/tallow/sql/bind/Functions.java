@@ -38,7 +38,7 @@ final class Functions {
   }
 
   Expression bind() {
-    ViewBinder.requireStorable(binder.context(), call.name());
+
     Expression bound = new Aggregates(binder, call).bind();
     if (bound != null) {
       return bound;
@@ -57,11 +57,11 @@ final class Functions {
   private @Nullable Expression scalar() {
     String name = call.name();
     return switch (name) {
-      case "hashtext" -> {
-        binder.context().requireVersionFive("hashtext()");
-        yield Calls.call(
-            Operation.HASH_TEXT, ValueType.INTEGER, arguments.expect(1, 1).get(0, ValueType.TEXT));
-      }
+      case "hashtext" ->
+          Calls.call(
+              Operation.HASH_TEXT,
+              ValueType.INTEGER,
+              arguments.expect(1, 1).get(0, ValueType.TEXT));
       case "coalesce", "greatest", "least" -> {
         arguments.expect(1, ANY_NUMBER);
         List<Expression> values = binder.unify(call.arguments(), arguments.function());

@@ -74,13 +74,7 @@ final class NumberSignatures {
             Operation.ASIND,
             Operation.ACOSD)) {
       String name = operation.name().toLowerCase(Locale.ROOT);
-      all.define(
-          name,
-          (values, context) -> {
-            context.requireVersionFive(name + "()");
-            return Calls.call(operation, DOUBLE, values);
-          },
-          DOUBLE);
+      all.define(name, (values, _) -> Calls.call(operation, DOUBLE, values), DOUBLE);
     }
     all.define("atand", inDegrees(Operation.ATAN), DOUBLE);
     all.define("atan2d", inDegrees(Operation.ATAN2), DOUBLE, DOUBLE);

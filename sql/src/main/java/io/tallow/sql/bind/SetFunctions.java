@@ -68,7 +68,7 @@ final class SetFunctions {
 
   List<Expression> values(Binder binder, Syntax.Call call) {
     Arguments arguments = new Arguments(binder, call);
-    ViewBinder.requireStorable(binder.context(), call.name());
+
     if (call.hasAggregateClause()) {
       throw Errors.syntax(arguments.function() + " is not an aggregate function");
     }

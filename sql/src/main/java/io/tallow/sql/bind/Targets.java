@@ -196,10 +196,6 @@ public final class Targets {
     }
   }
 
-  public boolean upserts() {
-    return upserts;
-  }
-
   /** Whether a NULL for some field takes away its stored value. */
   public boolean mayClear() {
     return upserts ? !replaced.isEmpty() : !table.hasTime();

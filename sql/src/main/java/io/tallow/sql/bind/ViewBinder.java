@@ -41,19 +41,6 @@ import java.util.function.Supplier;
 public abstract sealed class ViewBinder {
   private static final int DEEPEST = 16;
 
-  /** A gateway computes these at any cluster version, but one of 0.4.0 does not know them. */
-  private static final Set<String> FUNCTIONS_SINCE_0_5 =
-      Set.of(
-          "integral",
-          "duration_where",
-          "counter_increase",
-          "atand",
-          "atan2d",
-          "string_to_table",
-          "regexp_split_to_table",
-          "pg_backend_pid",
-          "pg_partition_ancestors");
-
   /** How many views lie around this one. */
   final int depth;
 
@@ -110,13 +97,6 @@ public abstract sealed class ViewBinder {
     return !(this instanceof Using using) || using.viewed.view().materialized();
   }
 
-  /** Until version 5 is on, a cluster may go back to 0.4.0, which must then read every view. */
-  static void requireStorable(Context context, String function) {
-    if (context.view() instanceof Defining && FUNCTIONS_SINCE_0_5.contains(function)) {
-      context.requireVersionFive("a view with " + function + "()");
-    }
-  }
-
   /** Called if the query finds a table by a name in a text. */
   void noteRegclass() {}
 
@@ -149,8 +129,7 @@ public abstract sealed class ViewBinder {
             new Defining(
                 tables.homeOf(create.name()).id(),
                 zone == null ? context.zone() : Timestamps.zone(zone),
-                new ResolvedQuery(create.text()),
-                context.session().backend().isVersionOn(5));
+                new ResolvedQuery(create.text()));
     BoundView view = define(context, tables, create, binders.get());
     return create.materialized() == null
         ? view
@@ -238,8 +217,8 @@ public abstract sealed class ViewBinder {
     private final long databaseId;
     private final Map<String, Read> reads = new LinkedHashMap<>();
 
-    Defining(long databaseId, ZoneId zone, ResolvedQuery resolved, boolean typesAsDeclared) {
-      super(0, zone, resolved, CaseRule.CURRENT, typesAsDeclared);
+    Defining(long databaseId, ZoneId zone, ResolvedQuery resolved) {
+      super(0, zone, resolved, CaseRule.CURRENT, true);
       this.databaseId = databaseId;
     }
 

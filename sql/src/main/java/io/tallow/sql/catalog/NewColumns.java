@@ -10,23 +10,17 @@ import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.TypeName;
 import java.util.List;
 
-/**
- * Says how a declared column is stored.
- *
- * @param bindsWidths false while the cluster cannot store declarations
- */
-public record NewColumns(DefaultBinder defaults, boolean bindsWidths) {
+/** Says how a declared column is stored. */
+public record NewColumns(DefaultBinder defaults) {
   /** A double holds any decimal of this many digits exactly enough to give it back. */
   private static final int DIGITS_OF_A_DOUBLE = 15;
 
   private static final int MOST_DIGITS = 1000;
 
   /** The column as a field. {@link ColumnDefinition#inKey} makes it a part of the key. */
-  ColumnDefinition field(String name, Definition.NewColumn column, boolean inKey) {
+  ColumnDefinition field(String name, Definition.NewColumn column) {
     ColumnDefinition field = ofType(name, column.type());
-    if (!bindsWidths && !inKey && column.type().stored().isInteger()) {
-      field = field.withDeclaration(Declaration.NONE);
-    }
+
     Declaration.Default byDefault =
         column.isSerial()
             ? new Declaration.Default(Declaration.Default.Kind.SERIAL, null)

@@ -34,19 +34,16 @@ final class NewTable {
       switch (element) {
         case Definition.Like like -> copy(sources.apply(like.source()), like.including());
         case Definition.NewColumn column -> {
-          fields.add(binder.field(column.name().text(), column, column.isTag()));
+          fields.add(binder.field(column.name().text(), column));
           if (column.isTag()) {
             tags.add(column.name().text());
           }
         }
       }
     }
-    create.constraints().forEach(constraint -> add(constraint, binder.bindsWidths()));
+    create.constraints().forEach(this::add);
     addToKey(tags);
-    if (key.isEmpty() && !binder.bindsWidths()) {
-      throw invalid(
-          "before cluster version 5, a table needs a PRIMARY KEY, as in PRIMARY KEY (farm, time) or PRIMARY KEY (turbine)");
-    }
+
     long times =
         fields.stream().filter(field -> isTimestamp(field) && key.contains(field.name())).count();
     if (times > 1) {
@@ -70,7 +67,7 @@ final class NewTable {
     return columns;
   }
 
-  /** Null if there are none, as an earlier cluster version needs it. */
+  /** Null if there are none. */
   @Nullable List<AlterAction> constraints() {
     return constraints.isEmpty() ? null : constraints;
   }
@@ -109,10 +106,10 @@ final class NewTable {
     }
   }
 
-  private void add(Definition.Action constraint, boolean keepsNames) {
+  private void add(Definition.Action constraint) {
     if (constraint instanceof Definition.AddPrimaryKey(Name name, List<Name> written)) {
       declareKey(resolve(written));
-      if (name != null && keepsNames) {
+      if (name != null) {
         constraints.add(new AlterAction.NameKey(name.text()));
       }
     } else if (constraint instanceof Definition.AddIndex index) {

@@ -10,7 +10,6 @@ import io.tallow.model.SchemaChange;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.sql.api.Backend;
-import io.tallow.sql.api.Block;
 import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.Transaction;
@@ -52,7 +51,7 @@ public final class SchemaChanges {
       @Nullable String idempotencyKey) {
     SchemaChanges changes = new SchemaChanges(session, view, defaults);
     // What is refused in any catalog is refused without the coordinators.
-    if (!definition.needsBlock() && session.backend().isVersionOn(5)) {
+    if (!definition.needsBlock()) {
       var _ = changes.bind(definition);
     }
     Backend backend = session.backend();
@@ -84,7 +83,7 @@ public final class SchemaChanges {
       @Nullable String idempotencyKey) {
     Transaction transaction = session.transaction();
     Backend backend = session.backend();
-    if (backend.isVersionOn(Block.SINCE) && transaction.defersDefinitions()) {
+    if (transaction.defersDefinitions()) {
       if (definition instanceof Definition.InBlock) {
         if (change instanceof SchemaChange.Block) {
           return completedFuture(change);
@@ -305,8 +304,7 @@ public final class SchemaChanges {
   private SchemaChange createTable(Definition.CreateTable create) {
     String database = administered(create.name());
 
-    NewTable table =
-        new NewTable(create, new NewColumns(defaults, backend.isVersionOn(5)), this::readable);
+    NewTable table = new NewTable(create, new NewColumns(defaults), this::readable);
     Options options = new Options(create.options());
     int regions = options.regions();
     AlterAction.SetTtl ttl = options.ttl(() -> ttlOf(database));
@@ -361,7 +359,7 @@ public final class SchemaChanges {
     List<AlterAction> actions =
         new TableActions(
                 table,
-                new NewColumns(defaults, backend.isVersionOn(5)),
+                new NewColumns(defaults),
                 () -> ttlOf(database),
                 name ->
                     catalog.withIndex(database, name) != null

@@ -112,7 +112,7 @@ final class TableActions {
     boolean exists = columns.find(add.column().name()) != null;
     String name = exact(add.column().name());
     columns.add(name);
-    ColumnDefinition field = binder.field(name, add.column(), add.column().isTag());
+    ColumnDefinition field = binder.field(name, add.column());
     ColumnDefinition column = add.column().isTag() ? field.inKey() : field;
     if (column.role() == ColumnRole.TIME) {
       throw NewTable.invalid("only a text or an integer column can be added as a tag");

@@ -49,10 +49,7 @@ public final class StoredTimes {
 
   /** Returns the rows for their owner to check, or null if they may have several owners. */
   public @Nullable InsertedRows unmatched(TableSchema table, InsertedRows rows) {
-    if (!session.readsMicroseconds()
-        || !table.hasTime()
-        || rows.size() >= ROWS_WORTH_A_THREAD
-        || !session.backend().isVersionOn(5)) {
+    if (!session.readsMicroseconds() || !table.hasTime() || rows.size() >= ROWS_WORTH_A_THREAD) {
       return null;
     }
     IntFunction<RowKey> keys = row -> RowKey.of(rows.columnsOf(row), rows.valuesOf(row));

@@ -94,14 +94,13 @@ final class Clearing {
       InsertedRows rows,
       IntFunction<Targets> targets,
       Set<RowKey> presumedStored) {
-    // Until then a plain INSERT must mean what it means at a gateway of 0.4.0.
-    boolean mayCorrect = session.backend().isVersionOn(5);
+
     boolean clears =
         IntStream.range(0, rows.size())
             .filter(row -> targets.apply(row).mayClear())
             .mapToObj(
                 row -> new GivenRow(targets.apply(row), rows.columnsOf(row), rows.valuesOf(row)))
-            .anyMatch(row -> (mayCorrect || row.targets().upserts()) && clearsAny(row));
+            .anyMatch(Clearing::clearsAny);
     if (!clears) {
       return session.backend().write(table, rows);
     }

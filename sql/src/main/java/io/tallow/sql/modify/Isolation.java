@@ -96,9 +96,7 @@ final class Isolation {
           return found.isPresent();
         })
         .thenCompose(isTaken ->
-            isTaken || session.backend().rowChanges().hasMetOldOwner()
-                ? completedFuture(isTaken)
-                : countWrites(read).thenApply(_ -> false));
+            isTaken ? completedFuture(isTaken) : countWrites(read).thenApply(_ -> false));
   }
 
   private CompletableFuture<?> countWrites(List<TableSchema> read) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.tallow.model.FieldDefault;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
-import io.tallow.sql.api.Block;
 import io.tallow.sql.api.InsertedRows;
 import io.tallow.sql.api.Session;
 import io.tallow.sql.api.StaleSchemaException;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,29 +62,7 @@ public final class PreparedRows {
       InsertedRows given,
       IntFunction<Targets> targets) {
     var prepared = new PreparedRows(session, times, table, given, targets);
-    return knowVersion(session, table, given)
-        .thenCompose(_ -> prepared.completion.awaitTurn())
-        .thenCompose(_ -> prepared.prepare());
-  }
-
-  /**
-   * From cluster version 5 on, rows of a table without a time wait for their transaction's commit,
-   * and their NULLs clear fields. A gateway that has just started or was cut off may not have heard
-   * of that version, so only the leader can say that it is still off.
-   */
-  private static CompletableFuture<?> knowVersion(
-      Session session, TableSchema table, InsertedRows rows) {
-    IntPredicate hasNull =
-        row ->
-            IntStream.range(0, rows.columnsOf(row).size())
-                .mapToObj(rows.valuesOf(row))
-                .anyMatch(value -> !value.hasValue());
-    boolean isInDoubt =
-        !session.backend().isVersionOn(Block.SINCE)
-            && !table.hasTime()
-            && (session.transaction().defersDefinitions()
-                || IntStream.range(0, rows.size()).anyMatch(hasNull));
-    return isInDoubt ? session.backend().refreshCatalog() : completedFuture(table);
+    return prepared.completion.awaitTurn().thenCompose(_ -> prepared.prepare());
   }
 
   private CompletableFuture<PreparedRows> prepare() {

@@ -37,9 +37,7 @@ record RowLocks(Session session, TableSchema table) {
 
   /** A table that the block has made or emptied has no row that others could see. */
   boolean apply() {
-    return !table.hasTime()
-        && session.backend().isVersionOn(SessionLock.SINCE)
-        && (session.carries(table) || !session.defers(table));
+    return !table.hasTime() && (session.carries(table) || !session.defers(table));
   }
 
   CompletableFuture<?> requireForChange(Collection<RowKey> keys) {

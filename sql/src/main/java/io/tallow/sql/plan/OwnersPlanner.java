@@ -24,9 +24,7 @@ record OwnersPlanner(Planner planner, boolean triesNames) {
   /** Returns null for a plain table too. */
   @Nullable SeriesChain chainOf(Node node) {
     SeriesChain chain = Nodes.tableOf(node) == null ? SeriesChain.of(node) : null;
-    return chain != null && (planner.sendsNewSteps() || OlderSeriesSteps.suit(chain))
-        ? chain
-        : null;
+    return chain != null && (planner.sendsNewSteps() || MergeableSteps.suit(chain)) ? chain : null;
   }
 
   private @Nullable NamedSeries namesOf(Node node) {

@@ -44,7 +44,7 @@ public final class Planner {
   /**
    * Makes a planner.
    *
-   * @param sendsNewSteps whether scans may have the steps of cluster version 5
+   * @param sendsNewSteps whether scans may have any steps, or only {@link MergeableSteps}
    * @param later rewrites and plans a part that can be made only while the query runs
    * @param weighing plans time-weighted aggregates
    */

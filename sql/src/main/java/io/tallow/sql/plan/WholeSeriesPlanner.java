@@ -194,6 +194,6 @@ final class WholeSeriesPlanner {
         new ScanPlan.WholeSeries(
             scan.scan().output(), series, null, List.of(), null, then, null, gaps, steps);
     return new Plan.Scan(
-        scan.table(), scan.scan().giving(planner.sendsNewSteps() ? all : OlderSeriesSteps.of(all)));
+        scan.table(), scan.scan().giving(planner.sendsNewSteps() ? all : MergeableSteps.of(all)));
   }
 }

@@ -52,22 +52,6 @@ public sealed interface Modification extends Statement {
     public String command() {
       return "INSERT 0";
     }
-
-    /** Returns a DO NOTHING as a plain write, which takes it if it inserts only the key. */
-    public @Nullable Statement asWriteOfKeys() {
-      if (conflict == null || !conflict.assignments().isEmpty() || !returning.isEmpty()) {
-        return null;
-      }
-      var nothing = new Into.OnConflict(conflict.key(), conflict.constraint(), List.of());
-      return switch (insert) {
-        case Statement.Insert plain ->
-            new Statement.Insert(new Into(table, plain.into().columns(), nothing), plain.rows());
-        case Statement.InsertQuery plain ->
-            new Statement.InsertQuery(
-                new Into(table, plain.into().columns(), nothing), plain.query());
-        default -> null;
-      };
-    }
   }
 
   /** ON CONFLICT. With no assignments it is DO NOTHING. */

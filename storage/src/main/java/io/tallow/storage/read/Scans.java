@@ -316,7 +316,7 @@ public final class Scans {
     void reply() {
       if (requireNonNull(rows).state() == State.SUCCESS) {
         ScanResult result = rows.resultNow();
-        FoldedPage folded = services.coordinator().isVersionOn(5) ? FoldedPage.of(result) : null;
+        FoldedPage folded = FoldedPage.of(result);
         answerIfOwner(
             new Scanned(Outcome.DONE, folded == null ? result : null, unconfirmed, folded, null));
       } else if (request.targets().stream().anyMatch(target -> regions.serving(target) == null)) {

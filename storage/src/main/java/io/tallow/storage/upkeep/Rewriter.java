@@ -4,7 +4,6 @@ import io.tallow.engine.RegionStore;
 import io.tallow.engine.object.Section;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.FlushMark;
-import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;
 import io.tallow.storage.region.Region;
@@ -149,9 +148,8 @@ public final class Rewriter {
   }
 
   private boolean storesMinutes() {
-    return services.coordinator().isVersionOn(Rollup.SINCE)
-        && region.unflushedBytes()
-            >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
+    return region.unflushedBytes()
+        >= services.config().flushBytes() / FLUSHES_TOO_SMALL_FOR_MINUTES;
   }
 
   /** Starts a rewrite once no other is under way. Gives false if it was not committed. */
@@ -307,9 +305,7 @@ public final class Rewriter {
       RegionStore.Rewrite rewrite, @Nullable Long flushedBefore) {
     RegionFolder folder = region.folder();
     RegionSpec spec = region.spec();
-    if (services.coordinator().isVersionOn(Rollup.SINCE)) {
-      expiry.recordIn(rewrite);
-    }
+    expiry.recordIn(rewrite);
     // Until earlier owners' logs are flushed, the mark of the last manifest stays true.
     if (flushedBefore != null || !region.tail().isInherited()) {
       long entry = flushedBefore != null ? flushedBefore : region.tail().flushedBefore();

@@ -26,6 +26,7 @@ public final class Transport {
   private final Map<Address, NettyNetwork> neighbours = new ConcurrentHashMap<>();
   private final Map<String, Callable<StatusPage>> pages = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
+  private volatile @Nullable String olderPeer;
   private long lastComplaint = System.nanoTime() - COMPLAINT_GAP_NANOS;
 
   public Transport(Optional<Credentials> credentials) {
@@ -45,6 +46,11 @@ public final class Transport {
   /** Serves a page over HTTP on every port that this process opens to other nodes. */
   public void publish(String path, Callable<StatusPage> page) {
     pages.put(path, page);
+  }
+
+  /** Where a process of this cluster with an earlier release was last greeted, if one ever was. */
+  public Optional<String> olderPeer() {
+    return Optional.ofNullable(olderPeer);
   }
 
   Map<String, Callable<StatusPage>> pages() {
@@ -69,6 +75,11 @@ public final class Transport {
 
   boolean accepts(String peer, Hello theirs) {
     Hello ours = hello(true);
+    if (theirs.versions().newest() < ours.versions().newest()
+        && !clusterId.isEmpty()
+        && clusterId.equals(theirs.clusterId())) {
+      olderPeer = peer;
+    }
     ours.conflictWith(theirs).ifPresent(conflict -> complain(peer, conflict));
     return ours.matches(theirs);
   }

@@ -56,14 +56,10 @@ public final class CoordinatorClient {
   }
 
   /**
-   * Whether this node may send or write what came with a cluster version. Any thread may ask. It
-   * never turns false again while the process lives, but it is false after a start until the leader
-   * is heard. So it says nothing of what others may send, or of what is already stored.
+   * Whether this node may send or write what came with a feature. Any thread may ask. It never
+   * turns false again while the process lives, but it is false after a start until the leader is
+   * heard. So it says nothing of what others may send, or of what is already stored.
    */
-  public boolean isVersionOn(int wanted) {
-    return version >= wanted;
-  }
-
   public boolean isOn(Feature feature) {
     return feature.isOn(version);
   }

@@ -26,7 +26,7 @@ public final class Presence {
   private final Supplier<Probe.Reply> state;
   private @Nullable NodeIdentity self;
   private boolean probed;
-  private @Nullable NodeIdentity rackToReport;
+
   private Probe.Cores cores = Probe.Cores.UNKNOWN;
   private CoreTimes coreTimes = CoreTimes.UNKNOWN;
   private long coresReadAt;
@@ -42,7 +42,7 @@ public final class Presence {
   /** Registers a disk node or a gateway. A storage node acquires a lease instead. */
   public void register(NodeIdentity node) {
     self = node;
-    reportRackLater(node);
+
     coordinator
         .call(new CoordinatorRequest.Register(node), SILENCE)
         .whenComplete((_, failure) -> {
@@ -54,18 +54,6 @@ public final class Presence {
             watch(node, failure == null);
           }
         });
-  }
-
-  /** The leader stores no rack before their version is on, so the node then registers once more. */
-  public void reportRackLater(NodeIdentity node) {
-    rackToReport = node.rack() == null ? null : node;
-  }
-
-  private void reportRack(NodeIdentity node) {
-    rackToReport = null;
-    coordinator
-        .call(new CoordinatorRequest.Register(node), SILENCE)
-        .whenComplete((_, failure) -> rackToReport = failure == null ? null : node);
   }
 
   private void watch(NodeIdentity node, boolean registered) {
@@ -89,9 +77,7 @@ public final class Presence {
     loop.scheduleOnTick(
         SILENCE,
         () -> {
-          if (!probed
-              && hasLease.getAsBoolean()
-              && coordinator.isVersionOn(NodeIdentity.RACKS_SINCE)) {
+          if (!probed && hasLease.getAsBoolean()) {
             coordinator.call(new CoordinatorRequest.Register(node), SILENCE);
           }
           registerWhileUnprobed(node, hasLease);
@@ -106,9 +92,7 @@ public final class Presence {
     probed = true;
     coordinator.learnVersion(probe.version());
     coordinator.heardFrom(probe.leader());
-    if (rackToReport != null && probe.version() >= NodeIdentity.RACKS_SINCE) {
-      reportRack(rackToReport);
-    }
+
     Duration hold = Duration.ofMillis(probe.holdMillis());
     long dueAt = loop.nanoTime() + hold.toNanos();
     return loop.sleep(hold)

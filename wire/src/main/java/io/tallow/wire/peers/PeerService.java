@@ -23,7 +23,6 @@ public final class PeerService implements Network.Handler {
 
   private final Network direct;
   private final Network.Handler node;
-  private final WritesSeen writes = new WritesSeen();
 
   public PeerService(Network direct, Network.Handler node) {
     this.direct = direct;
@@ -57,13 +56,14 @@ public final class PeerService implements Network.Handler {
 
   @Override
   public CompletableFuture<?> handle(Request<?> request) {
+    ReleaseQuestion.refuseIfAsked(request);
     return request instanceof PeerRequest<?> own ? handleOwn(own) : node.handle(request);
   }
 
   private CompletableFuture<?> handleOwn(PeerRequest<?> request) {
     return switch (request) {
       case PeerRequest.Ping _ -> CompletableFuture.completedFuture(Done.DONE);
-      case PeerRequest.Numbered numbered -> writes.once(numbered, node);
+
       case Relay relay -> {
         CompletableFuture<?> call =
             direct.call(relay.to(), relay.request(), Duration.ofMillis(relay.timeoutMillis()));

@@ -7,6 +7,7 @@ import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
 import io.tallow.wire.Done;
+import io.tallow.wire.GatewayRequest;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Probe;
@@ -52,24 +53,10 @@ class PeerNetworkTest {
   }
 
   @Test
-  void aWriteWhoseReplyIsCutOffIsAnsweredThroughARelayAndCarriedOutOnce() {
+  void aCallWhoseReplyIsCutOffIsAnsweredThroughARelay() {
     world.links().cut(target.address(), caller.address());
 
-    assertThat(world.await(numbered(1)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
-    assertThat(handled).hasSize(1);
-  }
-
-  @Test
-  void aCopyThatArrivesLateCannotUndoALaterWrite() {
-    world.links().impair(caller.address(), target.address(), Duration.ofSeconds(20), 0);
-
-    world.await(numbered(1));
-    world.await(numbered(2));
-    world.runFor(Duration.ofSeconds(30));
-
-    assertThat(handled)
-        .extracting(write -> ((StorageRequest.Write) write).batches().getFirst().rows()[0])
-        .containsExactly((byte) 1, (byte) 2);
+    assertThat(world.await(repeatable())).isEqualTo(Done.DONE);
   }
 
   @Test
@@ -99,7 +86,7 @@ class PeerNetworkTest {
   @Test
   void aCutIsReportedUntilItHealsAlthoughNoRequestCrossesIt() {
     world.links().cutBothWays(caller.address(), target.address());
-    world.await(numbered(1));
+    world.await(repeatable());
     world.runFor(Duration.ofMinutes(2));
     assertThat(complaints()).containsExactly(new Probe.Complaint(target.address(), true));
 
@@ -112,13 +99,13 @@ class PeerNetworkTest {
   void aRelayThatFallsSilentIsReplaced() {
     world.links().cutBothWays(caller.address(), target.address());
     other.pause();
-    world.await(numbered(1));
+    world.await(repeatable());
     other.resume();
     world.await(network.call(other.address(), new PeerRequest.Ping(), LIMIT));
 
     leader.pause();
 
-    assertThat(world.await(numbered(2)).outcomes()).containsExactly(StorageRequest.Outcome.DONE);
+    assertThat(world.await(repeatable())).isEqualTo(Done.DONE);
   }
 
   @Test
@@ -176,7 +163,7 @@ class PeerNetworkTest {
     List<Request<?>> answered = new ArrayList<>();
     world.links().observeWith((_, request, _, _) -> answered.add(request));
     for (int i = 0; i < 50; i++) {
-      world.await(numbered(i));
+      world.await(repeatable());
     }
 
     assertThat(answered).filteredOn(PeerRequest.Relay.class::isInstance).hasSizeLessThan(25);
@@ -285,10 +272,8 @@ class PeerNetworkTest {
     return network.call(target.address(), writeOf(value), LIMIT);
   }
 
-  /** Sends a write as a gateway of 0.4.0 does. */
-  private CompletableFuture<StorageRequest.Written> numbered(int value) {
-    return network.call(
-        target.address(), new PeerRequest.Numbered(7, value, value, writeOf(value)), LIMIT);
+  private CompletableFuture<Done> repeatable() {
+    return network.call(target.address(), new GatewayRequest.Greet(caller.address()), LIMIT);
   }
 
   private static StorageRequest.Write writeOf(int value) {

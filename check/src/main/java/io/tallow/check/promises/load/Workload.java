@@ -76,13 +76,13 @@ public final class Workload {
     return workload;
   }
 
-  /** Adds INSERTs that are sent again under their keys. Those need cluster version 3. */
+  /** Adds INSERTs that are sent again under their keys. */
   public void repeatInserts() throws IOException {
     repeated.createTable();
     pacer.repeatOneAtATime(REPEATED_INSERTS, (_, _) -> repeated.nextRound());
   }
 
-  /** Adds DELETEs, UPDATEs and a materialized view. Those need cluster version 5. */
+  /** Adds DELETEs, UPDATEs and a materialized view. */
   public void deleteAndUpdate() throws IOException {
     corrected.createTable();
     pacer.repeatOneAtATime(DELETES_AND_UPDATES, (_, _) -> corrected.nextRound());
@@ -92,9 +92,7 @@ public final class Workload {
     pacer.repeatOneAtATime(ROUNDS_OF_ROLLUPS, (_, _) -> dashboards.nextRound());
   }
 
-  /**
-   * Adds PostgreSQL clients that compete for a lock. Those need cluster version 5, and no token.
-   */
+  /** Adds PostgreSQL clients that compete for a lock. Those need a cluster without tokens. */
   public void takeLocks() throws IOException {
     locks.createTable();
     pacer.repeat(TURNS_UNDER_A_LOCK, (gateway, _) -> locks.nextTurn(gateway));

@@ -13,15 +13,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What storage nodes can do with whole series before cluster version 5: groups, then lag and lead
- * in the order of time, then a filter.
+ * What storage nodes do with whole series while rows wait in a batch or a block: groups, then lag
+ * and lead in the order of time, then a filter.
  */
-final class OlderSeriesSteps {
+final class MergeableSteps {
 
   /** Such a node walks from row to row. */
   private static final int FURTHEST_NEIGHBOUR = 64;
 
-  private OlderSeriesSteps() {}
+  private MergeableSteps() {}
 
   static boolean suit(SeriesChain chain) {
     Deque<Node> steps = new ArrayDeque<>(chain.steps);

@@ -1,6 +1,5 @@
-package io.tallow.cli.admin;
+package io.tallow.cli.server;
 
-import io.tallow.cli.server.ClusterIds;
 import io.tallow.coordinator.raft.RaftPort;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
@@ -15,6 +14,7 @@ import io.tallow.wire.netty.NettyLoop;
 import io.tallow.wire.netty.NettyNetwork;
 import io.tallow.wire.netty.Transport;
 import io.tallow.wire.node.CoordinatorClient;
+import io.tallow.wire.peers.ReleaseQuestion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -25,9 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Talks to a cluster as its nodes do, so that it needs no gateway. Its methods block. */
 public final class NodeClient implements AutoCloseable {
+  private static final Duration GREETING_LIMIT = Duration.ofSeconds(3);
+
   private final NettyLoop loop = new NettyLoop("client");
   private final Transport transport;
   private final NettyNetwork network;
@@ -101,9 +104,26 @@ public final class NodeClient implements AutoCloseable {
   public Optional<VersionRange> versionsOf(Address node) {
     return CompletableFuture.completedFuture(node)
         .thenComposeAsync(network::greet, loop)
-        .orTimeout(3, TimeUnit.SECONDS)
+        .orTimeout(GREETING_LIMIT.toSeconds(), TimeUnit.SECONDS)
         .handle((hello, _) -> Optional.ofNullable(hello).map(Hello::versions))
         .join();
+  }
+
+  /** Returns those of the nodes that answer as release 0.5.0 does. */
+  List<Address> findTooOld(List<Address> nodes) throws IOException {
+    List<CompletableFuture<ReleaseQuestion.Answer>> answers =
+        await(() ->
+            CompletableFuture.completedFuture(
+                nodes.stream()
+                    .map(node ->
+                        network
+                            .call(node, ReleaseQuestion.REQUEST, GREETING_LIMIT)
+                            .handle((_, failure) -> ReleaseQuestion.answerOf(failure)))
+                    .toList()));
+    return IntStream.range(0, nodes.size())
+        .filter(i -> answers.get(i).join() == ReleaseQuestion.Answer.TOO_OLD)
+        .mapToObj(nodes::get)
+        .toList();
   }
 
   @Override

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but
  * only so that its scans agree.
  *
- * <p>If an owner answers too late for a snapshot, regions are read at different moments. The
- * attempt then commits only if the tables of its subqueries have had no write meanwhile.
+ * <p>If an owner answers too late for a snapshot, or has no memory for one, regions are read at different moments. The attempt then commits only if the tables of its subqueries have had no write meanwhile.
  */
 final class Isolation {
   private final Session session;
@@ -78,7 +77,7 @@ final class Isolation {
     dropSnapshot();
     session.backend().rowChanges().setReadsToChange(true);
     session.backend().rowChanges().expectSeveralScans();
-    return hasLostSnapshot ? completedFuture(false) : take(null, read);
+    return hasLostSnapshot ? countWrites(read).thenApply(_ -> false) : take(null, read);
   }
 
   private CompletableFuture<Boolean> take(@Nullable TableSchema corrected, List<TableSchema> read) {

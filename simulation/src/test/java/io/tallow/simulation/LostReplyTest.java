@@ -65,9 +65,11 @@ final class LostReplyTest {
     stage.world.runFor(Duration.ofSeconds(5));
 
     assertThat(stored()).isEqualTo(2);
-    assertThat(unanswered.resultNow().status()).isEqualTo(204); }
+    assertThat(unanswered.resultNow().status()).isEqualTo(204);
+  }
 
- @Test void aWriteThatNeverReachedItsRegionIsStoredByTheChildrenOfItsSplit() {
+  @Test
+  void aWriteThatNeverReachedItsRegionIsStoredByTheChildrenOfItsSplit() {
     Machine owner = ownerThatFirstCannotHear();
     stage.world.links().cut(first.address(), owner.address());
     CompletableFuture<Answer> unanswered = write(first, 1);

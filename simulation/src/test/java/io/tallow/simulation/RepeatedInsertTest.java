@@ -294,7 +294,7 @@ final class RepeatedInsertTest {
 
   @Test
   void anUpsertOfOnlyAKeyRunsOnce() {
-start(1);
+    start(1);
     run("CREATE TABLE visits (time TIMESTAMPTZ PRIMARY KEY)");
     for (int tries = 0; tries < 2; tries++) {
       assertThat(decide("INSERT INTO visits VALUES (now()) ON CONFLICT DO NOTHING").error())

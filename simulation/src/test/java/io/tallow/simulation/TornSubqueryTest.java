@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
-import io.tallow.wire.StorageRequest;
 import io.tallow.wire.Role;
-import io.tallow.model.ErrorCode;
-import io.tallow.model.TallowException;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
@@ -38,7 +35,8 @@ final class TornSubqueryTest extends SqlStage {
    * end after a while, and the statement must then commit.
    */
   private void assertThatNoReadingIsTorn(Duration delay) {
-    run("CREATE TABLE ring (id BIGINT PRIMARY KEY, n BIGINT) WITH (regions = 6)",
+    run(
+        "CREATE TABLE ring (id BIGINT PRIMARY KEY, n BIGINT) WITH (regions = 6)",
         "INSERT INTO ring SELECT g, g FROM generate_series(0, 11) g",
         "CREATE TABLE readings (id BIGINT PRIMARY KEY, spread BIGINT)",
         "INSERT INTO readings (id) VALUES (1)");
@@ -46,10 +44,7 @@ final class TornSubqueryTest extends SqlStage {
     var reader = new TextClient(stage.world, stage.cluster, gateways.getFirst());
     var writer = new TextClient(stage.world, stage.cluster, gateways.getLast());
     Machine far = stage.cluster.machines(Role.STORAGE).getFirst();
-    stage
-        .world
-        .links()
-        .impair(gateways.getFirst().address(), far.address(), delay, 0);
+    stage.world.links().impair(gateways.getFirst().address(), far.address(), delay, 0);
 
     int n = 12;
     for (int round = 0; round < 10; round++) {

@@ -40,11 +40,11 @@ final class UpgradeTest {
       install(stage, machine, THIS);
     }
     assertThat(stage.state().version()).isEqualTo(LAST.newest());
-    assertThat(stage.cluster.isOn(Feature.values()[0])).containsOnly(false);
+    assertThat(stage.cluster.isOn(Feature.STAMPS)).containsOnly(false);
     raise(stage);
     stage.world.runFor(Duration.ofSeconds(1));
     stage.settle();
-    assertThat(stage.cluster.isOn(Feature.values()[0])).containsOnly(true);
+    assertThat(stage.cluster.isOn(Feature.STAMPS)).containsOnly(true);
     assertThat(stage.state().version()).isEqualTo(THIS.newest());
   }
 

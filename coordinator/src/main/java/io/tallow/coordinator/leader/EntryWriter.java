@@ -227,7 +227,8 @@ final class EntryWriter {
             batch.changes,
             batch.events,
             unconfirmedSince.getAsLong(),
-null, time.get());
+            null,
+            time.get());
     propose(batch);
   }
 

@@ -59,7 +59,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
   private record Round(long number, long since, CompletableFuture<Done> result) {}
 
   private final Loop loop;
-  private final CoordinatorClient coordinator;
+
   private final long lease;
   private final long mostLagBytes;
   private final Backlog backlog = new Backlog();
@@ -89,7 +89,7 @@ final class QuorumWriter implements LogWriter, ReplicaStream.Owner, SegmentRolle
       Loop loop, Network network, CoordinatorClient coordinator, long lease, long mostLagBytes) {
     this.mostLagBytes = mostLagBytes;
     this.loop = loop;
-    this.coordinator = coordinator;
+
     this.lease = lease;
     this.segments =
         new SegmentRoller(

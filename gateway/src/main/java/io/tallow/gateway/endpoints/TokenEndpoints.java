@@ -137,7 +137,7 @@ public final class TokenEndpoints {
   }
 
   private CompletableFuture<Catalog> apply(
-      HttpCall call, Function<@Nullable Ticket, AdminRequest<Changed>> request) {
+      HttpCall call, Function<Ticket, AdminRequest<Changed>> request) {
     return new ChangeDelivery(router, call.job()::check)
         .command(request)
         .thenCompose(changed -> router.mirror().reach(changed.index()));

@@ -84,7 +84,7 @@ public final class Router {
             new DoubtedRegions(loop),
             new Credit(loop),
             new OwnerClocks(),
-            new Successors(loop, network, coordinator, mirror));
+            new Successors(loop, network, mirror));
     writes = new WriteDeliveries(links, self.bootId());
     listings = new Window(loop, LISTINGS_AT_ONCE, "other listings are waiting for a coordinator");
     tryReports = new TryReports(loop, coordinator, mirror);
@@ -178,12 +178,10 @@ public final class Router {
     return clock.agreedNanos();
   }
 
-
   public Expiry expiry(Duration undropWindow) {
     return clock.expiry(undropWindow);
   }
 
-  
   public CatalogMirror mirror() {
     return mirror;
   }

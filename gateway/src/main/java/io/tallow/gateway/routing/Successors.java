@@ -3,7 +3,6 @@ package io.tallow.gateway.routing;
 import io.tallow.gateway.catalog.CatalogMirror;
 import io.tallow.wire.Route;
 import io.tallow.wire.StorageRequest;
-import io.tallow.wire.node.CoordinatorClient;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
 import java.time.Duration;
@@ -16,14 +15,14 @@ final class Successors {
 
   private final Loop loop;
   private final Network network;
-  private final CoordinatorClient coordinator;
+
   private final CatalogMirror mirror;
   private final Set<Route> inDoubt = new HashSet<>();
 
-  Successors(Loop loop, Network network, CoordinatorClient coordinator, CatalogMirror mirror) {
+  Successors(Loop loop, Network network, CatalogMirror mirror) {
     this.loop = loop;
     this.network = network;
-    this.coordinator = coordinator;
+
     this.mirror = mirror;
   }
 

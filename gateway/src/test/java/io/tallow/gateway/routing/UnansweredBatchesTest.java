@@ -3,13 +3,7 @@ package io.tallow.gateway.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallow.gateway.SimulatedGateway;
-import io.tallow.gateway.StandInStorage;
-import io.tallow.model.Database;
-import io.tallow.model.ErrorCode;
 import io.tallow.wire.Route;
-import io.tallow.wire.StorageRequest.Outcome;
-import io.tallow.wire.StorageRequest.Target;
-import io.tallow.wire.fair.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of batches whose owner does not answer (S9). */
 class UnansweredBatchesTest {
@@ -44,7 +36,8 @@ class UnansweredBatchesTest {
     var write = cluster.send("north", "m v=1 1\nother v=1 1");
     cluster.world.runFor(MOMENT);
     cluster.coordinator.drop("m");
-cluster.world.runFor(Duration.ofSeconds(1)); assertThat(write).isNotDone();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(write).isNotDone();
 
     cluster.spare.gate.complete(null);
     cluster.world.runFor(MOMENT);
@@ -65,6 +58,6 @@ cluster.world.runFor(Duration.ofSeconds(1)); assertThat(write).isNotDone();
     cluster.world.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.spare.received).hasSize(40);
-assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
+    assertThat(writes).allMatch(write -> write.state() == Future.State.SUCCESS);
   }
 }

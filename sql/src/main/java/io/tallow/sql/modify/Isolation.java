@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * disturb, since they wait for it. Each of its two readings still takes a snapshot if it can, but
  * only so that its scans agree.
  *
- * <p>If an owner answers too late for a snapshot, or has no memory for one, regions are read at different moments. The attempt then commits only if the tables of its subqueries have had no write meanwhile.
+ * <p>If an owner answers too late for a snapshot, or has no memory for one, regions are read at
+ * different moments. The attempt then commits only if the tables of its subqueries have had no
+ * write meanwhile.
  */
 final class Isolation {
   private final Session session;

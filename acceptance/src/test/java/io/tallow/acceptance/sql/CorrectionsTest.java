@@ -142,9 +142,12 @@ class CorrectionsTest extends InDatabase {
   }
 
   @Test
-  void aTimeFromASubqueryIsComparedExactly() throws Exception {
+  void aTimeFromASubqueryDoesNotTakeItsNeighbourAlong() throws Exception {
     cluster.http().store(database, "n v=1i 5000\nn v=2i 5001");
-    run("DELETE FROM n WHERE time <= (SELECT min(time) FROM n)");
+    String delete = "DELETE FROM n WHERE time <= (SELECT min(time) FROM n)";
+    refuse(delete, "21000", "over HTTP");
+    expect("SELECT v FROM n ORDER BY v", "[[1], [2]]");
+    cluster.http().execute(database, delete);
     expect("SELECT v FROM n", "[[2]]");
   }
 

@@ -61,7 +61,7 @@ class NanosecondsTest {
         "EXISTS (SELECT 1 FROM (VALUES (@), (NULL)) p (s) WHERE time = s::timestamptz)", 2L);
     assertFinds("EXISTS (SELECT 1 FROM unnest(ARRAY[@::timestamptz]) u WHERE u = time)", 2L);
     assertFinds("time = '2026-01-05 10:00:00.123456388Z'");
-    assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))");
+    assertFinds("time IN (VALUES ('2026-01-05 10:00:00.123456388Z'::timestamptz), (now()))", 2L);
     assertThat(
             column(
                 "SELECT v FROM (VALUES (%s::timestamptz), (now())) sent (u) ASOF JOIN t ON t.time BETWEEN u - interval '1 s' AND u"
@@ -84,13 +84,13 @@ class NanosecondsTest {
         2L);
 
     run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
-    assertFinds("time = coalesce((SELECT time FROM t WHERE v = 3), @)", 3L);
-    assertFinds("time > (SELECT coalesce(max(time), @) FROM t WHERE v <= 3)", 4L);
+    assertFinds("time = coalesce((SELECT time FROM t WHERE v = 3), @)", 3L, 4L);
+    assertFinds("time > (SELECT coalesce(max(time), @) FROM t WHERE v <= 2)", 3L, 4L);
   }
 
   @Test
   void aListOfTimesInAUnionWithStoredOnesStillFindsItsRows() throws SQLException {
-    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123458001Z', 'a', 4)");
     for (String list :
         List.of(
             "VALUES (@::timestamptz), ('2000-01-01'), (NULL)",
@@ -166,6 +166,8 @@ class NanosecondsTest {
         "OWN @> ARRAY[SENT]",
         "ARRAY[SENT] @> OWN",
         "ARRAY[time] = ARRAY[SENT]",
+        "ARRAY[time] IN (ARRAY[SENT], ARRAY[TIMESTAMPTZ '2020-01-01'])",
+        "v IN (SELECT v FROM (SELECT v, lag(time, 5, SENT) OVER (ORDER BY time) = time AS same FROM t) x WHERE same)",
         "SENT = ANY (OWN)",
         "v > 1 AND SENT >= ALL (OWN)",
         "time IN (SELECT lag(time, 5, SENT) OVER (ORDER BY time) FROM t)",
@@ -207,18 +209,19 @@ class NanosecondsTest {
   }
 
   @Test
-  void functionsCompareStoredTimesExactly() throws SQLException {
+  void functionsCompareStoredTimesByTheMicrosecond() throws SQLException {
     run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123457001Z', 'a', 4)");
     String whole = "(SELECT time FROM t WHERE v = 3)";
-    assertFinds("array_position(ARRAY[@, %s], time) > 0".formatted(whole), 2L, 3L);
-    assertFinds("ARRAY[time] && ARRAY[@, %s]".formatted(whole), 2L, 3L);
-    assertFinds("ARRAY%s && (ARRAY[time])[1:v]".formatted(whole), 3L);
-    assertFinds("cardinality(array_remove(ARRAY[time], %s)) = 0".formatted(whole), 3L);
+    assertFinds("array_position(ARRAY[@, %s], time) > 0".formatted(whole), 2L, 3L, 4L);
+    assertFinds("ARRAY[time] && ARRAY[@, %s]".formatted(whole), 2L, 3L, 4L);
+    assertFinds("ARRAY%s && (ARRAY[time])[1:v]".formatted(whole), 3L, 4L);
+    assertFinds("cardinality(array_remove(ARRAY[time], %s)) = 0".formatted(whole), 3L, 4L);
     assertFinds(
         "time IN (SELECT DISTINCT lag(time) OVER (ORDER BY time) + v * interval '0' FROM t)",
         1L,
         2L,
-        3L);
+        3L,
+        4L);
   }
 
   @Test
@@ -231,11 +234,10 @@ class NanosecondsTest {
     assertFinds("EXISTS (SELECT unnest(ARRAY[@::timestamptz]) EXCEPT SELECT time FROM t)");
     assertFinds("(k, time) IN (SELECT k, time FROM t INTERSECT SELECT 'a', @)", 2L);
     assertFinds("(k, time) IN (SELECT k, time FROM t INTERSECT SELECT 'b', @)");
-    assertFinds("time IN (SELECT time FROM t INTERSECT SELECT '2026-01-05 10:00:00.123456388Z')");
     assertFinds(
-        "time IN (SELECT time FROM t EXCEPT (SELECT time FROM t WHERE v = 3 UNION SELECT @))",
-        1L,
-        4L);
+        "time IN (SELECT time FROM t INTERSECT SELECT '2026-01-05 10:00:00.123456388Z')", 2L);
+    assertFinds(
+        "time IN (SELECT time FROM t EXCEPT (SELECT time FROM t WHERE v = 3 UNION SELECT @))", 1L);
     assertFinds("EXISTS (SELECT t.time INTERSECT SELECT @)", 2L);
     run("DELETE FROM t WHERE v = 4");
     run("DELETE FROM t WHERE time IN (SELECT time FROM t EXCEPT SELECT " + READ + ")");
@@ -243,26 +245,72 @@ class NanosecondsTest {
   }
 
   @Test
-  void aChangeThatMissesACopiedTimeIsRefused() throws SQLException {
+  void aTimeThatADriverCopiedFindsItsRow() throws SQLException {
     run("CREATE TABLE kept (time timestamptz, k text, ok boolean, PRIMARY KEY (k, time))");
     run("CREATE TABLE jobs (name text PRIMARY KEY, done timestamptz)");
     run("INSERT INTO kept VALUES (" + READ + ", 'a', true)");
     run("INSERT INTO jobs VALUES ('check', " + READ + ")");
-    for (String condition :
-        List.of(
-            "time NOT IN (SELECT time FROM kept)",
-            "NOT EXISTS (SELECT FROM kept WHERE (kept.k, kept.time) = (t.k, t.time))",
-            "time > (SELECT max(done) FROM jobs)")) {
-      assertThatThrownBy(() -> run("DELETE FROM t WHERE " + condition))
-          .as(condition)
-          .hasMessageContaining("date_trunc('microseconds'");
-    }
-    run("DELETE FROM t WHERE date_trunc('microseconds', time) > (SELECT max(done) FROM jobs)");
-    assertFinds("true", 1L, 2L);
+    run("CREATE VIEW checked AS SELECT v FROM t JOIN kept USING (k, time)");
+    assertThat(column("SELECT v FROM checked")).containsExactly(2L);
+    assertThat(
+            column("SELECT count(*) FROM (SELECT k, time FROM t UNION SELECT k, time FROM kept) u"))
+        .containsExactly(3L);
+    assertThat(
+            column(
+                "SELECT a::text FROM (SELECT ARRAY[time] a FROM kept INTERSECT SELECT ARRAY[time] FROM t) u"))
+        .containsExactly("{\"2026-01-05 10:00:00.123456389+00\"}");
 
-    run("INSERT INTO kept SELECT time, k, true FROM t WHERE v = 2");
-    run("DELETE FROM t WHERE time NOT IN (SELECT time FROM kept)");
+    run("DELETE FROM t WHERE time > (SELECT max(done) FROM jobs)");
+    assertFinds("true", 1L, 2L);
+    run(
+        "DELETE FROM t WHERE NOT EXISTS (SELECT FROM kept WHERE (kept.k, kept.time) = (t.k, t.time))");
     assertFinds("true", 2L);
+  }
+
+  @Test
+  void aMaterializedViewHasTheSameRowsForEveryClient() throws SQLException {
+    run(
+        "CREATE MATERIALIZED VIEW days AS SELECT time_bucket('1 day', time) AS day, count(*) FILTER (WHERE time <= %s) AS n FROM t GROUP BY 1"
+            .formatted(READ));
+    assertThat(column("SELECT n FROM days")).containsExactly(1L);
+  }
+
+  @Test
+  void theFirstAndLastTimesCompare() throws SQLException {
+    run("CREATE TABLE ends (n bigint PRIMARY KEY, at timestamptz)");
+    run(
+        "INSERT INTO ends VALUES (1, '1677-09-21 00:12:43.145224193Z'), (2, '2262-04-11 23:47:16.854775806Z')");
+    assertThat(column("SELECT count(*) FROM ends a JOIN ends b ON a.at <= b.at"))
+        .containsExactly(3L);
+    assertThat(column("SELECT n FROM ends WHERE at IN (SELECT at FROM ends) ORDER BY n"))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aCorrectionThatCannotTellRowsApartIsRefused() throws SQLException {
+    run("CREATE TABLE fixes (time timestamptz, k text, v bigint, PRIMARY KEY (k, time))");
+    run("INSERT INTO fixes SELECT time, k, 10 * v FROM t WHERE v = 2");
+    run("INSERT INTO fixes VALUES ('2026-01-05 10:00:00.123456689Z', 'a', 40)");
+    String update = "UPDATE t SET v = f.v FROM fixes f WHERE (f.k, f.time) = (t.k, t.time)";
+    assertThatThrownBy(() -> run(update)).hasMessageContaining("names several rows");
+    assertFinds("true", 1L, 2L, 3L);
+
+    run("INSERT INTO t VALUES ('2026-01-05 10:00:00.123456689Z', 'a', 4)");
+    for (String sql :
+        List.of(
+            update,
+            "UPDATE t SET v = (SELECT max(v) FROM fixes f WHERE f.time = t.time)",
+            "DELETE FROM t USING fixes f WHERE f.time = t.time AND f.v = 40",
+            "DELETE FROM t WHERE time = " + READ)) {
+      assertThatThrownBy(() -> run(sql)).as(sql).hasMessageContaining("names several rows");
+    }
+    assertFinds("true", 1L, 2L, 4L, 3L);
+
+    // Here the nanoseconds would make no difference.
+    run("DELETE FROM t USING fixes f WHERE f.time = t.time");
+    assertFinds("true", 1L, 3L);
+    run("DELETE FROM fixes WHERE time NOT IN (SELECT time FROM t)");
+    assertThat(column("SELECT v FROM fixes")).isEmpty();
   }
 
   @Test

@@ -211,7 +211,7 @@ class StatedMeaningTest extends InDatabase {
     for (int nanos : new int[] {1000, 1999, 1000, 3999}) {
       expect(query + "'2026-01-01 10:00:00.00000" + nanos + "Z'", "[[" + nanos + "]]");
     }
-    expect(query + "(SELECT min(time) FROM fleet WHERE turbine = 't3')", "[[2999]]");
+    expect(query + "(SELECT min(time) FROM fleet WHERE turbine = 't3')", "[[2000]]");
     expect(
         query + "(SELECT max(t) FROM unnest(ARRAY[TIMESTAMPTZ '2026-01-01 10:00:00.000002Z']) t)",
         "[[2000]]");

@@ -173,10 +173,14 @@ public sealed interface Expression {
     public long floor(long time) {
       long offset = Math.floorMod(time, width) - origin;
       long start = time - (offset < 0 ? offset + width : offset);
-      if (start > time) {
-        throw Failures.outOfRange(ValueType.TIMESTAMP);
+      if (start <= time) {
+        return start;
       }
-      return start;
+      // Comparisons cut times to microseconds, and must not fail on the very first times.
+      if (width == Timestamps.MICROSECOND && origin == 0) {
+        return Long.MIN_VALUE;
+      }
+      throw Failures.outOfRange(ValueType.TIMESTAMP);
     }
   }
 

@@ -72,7 +72,7 @@ public final class TimeText {
     return ((Math.max(hour, 0) * 60L + minute) * 60 + second) * SECOND + nanos;
   }
 
-  LocalDateTime local() {
+  public LocalDateTime local() {
     return date().atStartOfDay().plusNanos(nanoOfDay());
   }
 
@@ -85,7 +85,7 @@ public final class TimeText {
   }
 
   /** The zone that the text states, or else this one. */
-  ZoneId zone(ZoneId otherwise) {
+  public ZoneId zone(ZoneId otherwise) {
     if (!statesZone()) {
       return otherwise;
     }

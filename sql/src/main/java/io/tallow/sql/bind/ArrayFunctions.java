@@ -11,6 +11,7 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Values;
+import io.tallow.sql.plan.Expressions;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Syntax;
 import java.time.ZoneId;
@@ -107,12 +108,12 @@ final class ArrayFunctions {
     }
     ZoneId zone = binder.context().zone();
     if (Comparisons.named(symbol) == (test.all() ? Operation.NOT_EQUAL : Operation.EQUAL)) {
-      Expression in = binder.sentTimes().widen(Comparisons.in(left, elements, zone));
+      Expression in = binder.microseconds().applyTo(Comparisons.in(left, elements, zone));
       return test.all() ? Operators.not(in) : in;
     }
     return joined(
         elements.stream()
-            .map(each -> binder.sentTimes().widen(Comparisons.of(symbol, left, each, zone)))
+            .map(each -> binder.microseconds().applyTo(Comparisons.of(symbol, left, each, zone)))
             .toList(),
         test.all());
   }
@@ -152,8 +153,12 @@ final class ArrayFunctions {
         Map.of("=", "<>", "<", ">=", "<=", ">", ">", "<=", ">=", "<").getOrDefault(symbol, "=");
     Operation comparison = Objects.requireNonNull(Comparisons.named(all ? opposite : symbol));
     Expression any =
-        searches()
-            .any(binder.convert(value, type), comparison, binder.convert(array, type.array()));
+        binder
+            .microseconds()
+            .any(
+                Comparisons.saturating(binder.convert(value, type), value),
+                comparison,
+                binder.convert(array, type.array()));
     return all ? Operators.not(any) : any;
   }
 
@@ -169,11 +174,7 @@ final class ArrayFunctions {
     array(sides.getFirst(), symbol);
     List<Expression> turned = symbol.equals("<@") ? sides.reversed() : sides;
     Operation operation = symbol.equals("&&") ? Operation.OVERLAPS : Operation.CONTAINS;
-    return searches().compare(operation, turned.getFirst(), turned.getLast());
-  }
-
-  private SentArrays searches() {
-    return new SentArrays(binder.sentTimes());
+    return Calls.call(operation, BOOLEAN, Expressions.map(turned, binder.microseconds()::searched));
   }
 
   /** Each side is an array or an element. */
@@ -222,11 +223,17 @@ final class ArrayFunctions {
       }
       case "array_position" -> {
         List<Expression> both = withElement(arguments, 0);
-        yield searches().position(both.get(0), both.get(1));
+        yield Calls.call(
+            Operation.ARRAY_POSITION,
+            INTEGER,
+            Expressions.map(both, binder.microseconds()::searched));
       }
       case "array_remove" -> {
         List<Expression> both = withElement(arguments, 0);
-        yield Label.carryElements(both.getFirst(), searches().remove(both.get(0), both.get(1)));
+        Expression array = binder.microseconds().searchedFor(both.get(0), both.get(1));
+        Expression value = binder.microseconds().searched(both.get(1));
+        yield Label.carryElements(
+            both.getFirst(), Calls.call(Operation.ARRAY_REMOVE, array.type(), array, value));
       }
       case "array_to_string" ->
           join(

@@ -39,8 +39,8 @@ final class Binder {
     return context;
   }
 
-  SentTimes sentTimes() {
-    return new SentTimes(place.scope());
+  MicrosecondRule microseconds() {
+    return new MicrosecondRule(place.scope());
   }
 
   Tables tables() {

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * @param assigned the columns that it sets, to the {@code values}
  * @param returning over the rows as they will be
  * @param unreadSubquery why a subquery that is not correlated could not be replaced by its values
- * @param comparedTimes the columns of other tables that it compares with the table's time
  * @param otherReads the tables that its subqueries and joins read
  * @param choosesByAbsence see {@link ExpiringSubqueries}
  * @param mayMissPartners whether what it does to a row can depend on rows that have expired
@@ -50,7 +49,6 @@ public record BoundUpdate(
     List<Expression> values,
     Relation returning,
     @Nullable TallowException unreadSubquery,
-    List<Projection> comparedTimes,
     List<TableSchema> otherReads,
     boolean choosesByAbsence,
     boolean mayMissPartners,
@@ -59,6 +57,15 @@ public record BoundUpdate(
   public static BoundUpdate bind(
       Context context, Tables tables, ColumnIds ids, Modification.Update update) {
     return bind(context, tables, ids, update, false);
+  }
+
+  /**
+   * The statement as it would be if times were matched to the nanosecond. Its subqueries are left
+   * to run with its rows, which few statements need.
+   */
+  public static BoundUpdate bindExact(
+      Context context, Tables tables, ColumnIds ids, Modification.Update update) {
+    return bind(context.matchingExactly(), tables, ids, update, false);
   }
 
   /** With {@code readsHiddenRows}, its subqueries and joins also read what a shorter TTL hides. */
@@ -111,9 +118,9 @@ public record BoundUpdate(
                         ? withHiddenRows(other)
                         : node)
             : found.node();
-    Projection plain =
-        subqueries.putInto(
-            new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added());
+    Projection whole =
+        new OrderedLimits(new Projection(rows, Expressions.concat(values, returned))).added();
+    Projection plain = context.matchesExactly() ? whole : subqueries.putInto(whole);
     List<Expression> all = plain.outputs();
     var expiring = new ExpiringSubqueries(found.node(), source);
     boolean byAbsence = expiring.mayChooseByAbsence();
@@ -125,7 +132,6 @@ public record BoundUpdate(
         all.subList(0, values.size()),
         Relation.of(plain.input(), names, all.subList(values.size(), all.size())),
         subqueries.failure(),
-        ComparedTimes.in(found.node(), source),
         otherReadsIn(found.node(), source),
         !table.allRollups().isEmpty() && byAbsence,
         byAbsence || expiring.usesResult(values) || !otherReadsIn(plain.input(), source).isEmpty(),
@@ -228,6 +234,13 @@ public record BoundUpdate(
       throw Errors.unsupported("locking or changing the rows of anything but a table");
     }
     return found.getFirst();
+  }
+
+  /** The columns of the table's key, with the types that they were declared with. */
+  public List<Expression> shownKey() {
+    return table.key().stream()
+        .map(column -> DeclaredValues.shown(table, column, source::column))
+        .toList();
   }
 
   /** A column as it is stored, which may be one that users do not see. */

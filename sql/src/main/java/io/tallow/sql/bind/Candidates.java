@@ -47,7 +47,7 @@ final class Candidates {
     }
     boolean areAllEqualities = !parts.isEmpty() && candidates.equalities.size() == parts.size();
     if (!areAllEqualities) {
-      // The test is copied for each row, and may itself hold a long list of sent times.
+      // The test is copied for each row, and may itself hold a long list.
       requireFew(
           (long) known.rows().size() * Math.ceilDiv(Expressions.parts(test).size(), MOST_CHOICES));
     }

@@ -1,9 +1,11 @@
 package io.tallow.sql.bind;
 
 import static io.tallow.model.expression.ValueType.BOOLEAN;
+import static io.tallow.model.expression.ValueType.DATE;
 import static io.tallow.model.expression.ValueType.NUMERIC;
 import static io.tallow.model.expression.ValueType.UNSIGNED;
 
+import io.tallow.model.expression.Dates;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Numerics;
@@ -13,7 +15,10 @@ import io.tallow.model.expression.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +54,12 @@ final class Comparisons {
             : Types.ofOperands(left, right, symbol);
     Operation operation = Objects.requireNonNull(named(symbol));
     boolean exact = type == NUMERIC || type.isInteger();
+    if (left.type() == DATE && Literals.farSide(right) != 0) {
+      return withFarTime(operation, left, right, zone);
+    }
+    if (right.type() == DATE && Literals.farSide(left) != 0) {
+      return withFarTime(mirrored(operation), right, left, zone);
+    }
     Expression one = exact ? left : Calls.cast(left, type, zone);
     Expression other = exact ? right : Calls.cast(right, type, zone);
     if (type.isTimestamp() && Literals.farSide(one) == 0 && Literals.farSide(other) == 0) {
@@ -62,10 +73,27 @@ final class Comparisons {
         : ordered(operation, one, other, type);
   }
 
+  /** A date can lie as far off as a constant that no time can hold, so they compare as days. */
+  private static Expression withFarTime(
+      Operation operation, Expression date, Expression time, ZoneId zone) {
+    LocalDateTime reading = Literals.farReading(time);
+    if (reading.equals(LocalDateTime.MAX) || reading.equals(LocalDateTime.MIN)) {
+      long end = reading.equals(LocalDateTime.MAX) ? Dates.INFINITY : Dates.MINUS_INFINITY;
+      return Calls.test(operation, date, Constant.of(DATE, end));
+    }
+    if (time.type() == ValueType.TIMESTAMP) {
+      reading = LocalDateTime.ofInstant(reading.toInstant(ZoneOffset.UTC), zone);
+    }
+    // Any time after midnight lies between two dates.
+    double rest = reading.toLocalTime().equals(LocalTime.MIDNIGHT) ? 0 : 0.5;
+    return withWhole(
+        operation, date, BigDecimal.valueOf(reading.toLocalDate().toEpochDay() + rest));
+  }
+
   /** Lets a row's date lie beyond all times, as 9999-12-31 does, without failing its conversion. */
-  private static Expression saturating(Expression time, Expression date) {
+  static Expression saturating(Expression time, Expression date) {
     Expression source = Calls.operand(date, Operation.CAST, 0);
-    if (date.type() != ValueType.DATE
+    if (date.type() != DATE
         || (source != null && source.type().isTimestamp())
         || !(time instanceof Expression.Call call && call.type().isTimestamp())) {
       return time;

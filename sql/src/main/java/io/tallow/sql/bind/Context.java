@@ -46,6 +46,7 @@ public final class Context {
   private int draws;
   private @Nullable SplittableRandom seeds;
   private boolean settling;
+  private boolean matchesExactly;
   private @Nullable Conditions conditions;
   private final List<Lookup> lookups = new ArrayList<>(0);
   private final List<Expression> identifiers = new ArrayList<>(0);
@@ -82,6 +83,17 @@ public final class Context {
   /** A context for planning the same statement again. Its {@code now()} does not move. */
   public Context again() {
     return new Context(session, arguments, describing, now);
+  }
+
+  /** Like {@link #again}, but only constant bounds of a range go by the microsecond. */
+  Context matchingExactly() {
+    Context exact = again();
+    exact.matchesExactly = true;
+    return exact;
+  }
+
+  boolean matchesExactly() {
+    return matchesExactly;
   }
 
   public Description description(List<ResultColumn> columns) {
@@ -127,7 +139,9 @@ public final class Context {
     return identifiers;
   }
 
-  /** The bounds that end in 999 ns as written, and not because {@link SentTimes} widened them. */
+  /**
+   * The bounds that end in 999 ns as written, and not because {@link MicrosecondRule} widened them.
+   */
   public Set<Long> exactEnds() {
     return exactEnds;
   }
@@ -207,7 +221,7 @@ public final class Context {
   }
 
   public ZoneId zone() {
-    return view != null && view.keepsItsZone() ? view.zone : session.settings().zone();
+    return view != null && !view.isPlain() ? view.zone : session.settings().zone();
   }
 
   /** The zone in which literals were written. */

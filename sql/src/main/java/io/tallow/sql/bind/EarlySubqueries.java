@@ -111,17 +111,6 @@ final class EarlySubqueries {
     return Nodes.referenced(whole).stream().noneMatch(scope::isOuter) && !readsRecursion(whole);
   }
 
-  /** A value at the first of some rows, or null if they fail or cannot run alone. */
-  @Nullable Page valuesOf(Column result, Expression value, Node rows, int most) {
-    try {
-      Node first = new Node.Compute(Node.Top.limit(rows, most), Map.of(result, value));
-      return runsAlone(rows) ? rowsOf(result, first, List.of(result)) : null;
-    } catch (TallowException refusal) {
-      noteFailure(refusal);
-      return null;
-    }
-  }
-
   private void noteFailure(TallowException refusal) {
     if (refusal.code().httpStatus() >= 500
         || refusal.code() == ErrorCode.CANCELLED

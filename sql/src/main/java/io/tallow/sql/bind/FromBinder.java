@@ -30,7 +30,7 @@ final class FromBinder {
 
   /** {@code lateral} also sees the items before this one. */
   private static Relation bind(Scope scope, Scope lateral, From from, ListingConditions where) {
-    return new SentTimes(scope).noted(item(scope, lateral, from, where));
+    return new MicrosecondRule(scope).withoutFinerConstants(item(scope, lateral, from, where));
   }
 
   private static Relation item(Scope scope, Scope lateral, From from, ListingConditions where) {

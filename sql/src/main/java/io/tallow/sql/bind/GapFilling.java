@@ -10,6 +10,7 @@ import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Copies;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Plan;
@@ -160,7 +161,7 @@ final class GapFilling {
 
   private static List<Expression> comparisonsOf(Expression time, List<Expression> conditions) {
     return Conditions.unmarked(conditions).stream()
-        .filter(each -> each.children().contains(time))
+        .filter(each -> each.children().stream().anyMatch(side -> Microseconds.isOf(side, time)))
         .toList();
   }
 

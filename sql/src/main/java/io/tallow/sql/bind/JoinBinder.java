@@ -36,10 +36,10 @@ final class JoinBinder {
     boolean keepsRight = kind == From.JoinKind.RIGHT || kind == From.JoinKind.FULL;
     this.scope = scope;
     this.written = written;
-    this.left = keepsRight ? materialized(scope, left) : left;
+    this.left = keepsRight ? left.materialized(scope.ids()) : left;
     this.right =
         kind == From.JoinKind.LEFT || kind == From.JoinKind.FULL
-            ? materialized(scope, right)
+            ? right.materialized(scope.ids())
             : right;
     this.clause =
         new Clause(
@@ -59,10 +59,6 @@ final class JoinBinder {
             "table name " + range.name().name() + " specified more than once");
       }
     }
-  }
-
-  private static Relation materialized(Scope scope, Relation side) {
-    return new SentTimes(scope).noted(side.materialized(scope.ids()));
   }
 
   private Relation both(List<Relation.Named> columns) {
@@ -147,6 +143,7 @@ final class JoinBinder {
             .map(condition -> Comparison.across(condition, Nodes.of(join.right())))
             .filter(Objects::nonNull)
             .filter(comparison -> !comparison.isEquality())
+            .map(Comparison::uncut)
             .toList();
     Comparison bound = new NearestBound(left, right).among(bounds);
     List<RowOrder> order = List.of(new RowOrder(bound.left(), bound.isBelow(), false));

@@ -10,6 +10,7 @@ import static io.tallow.model.expression.ValueType.TIMESTAMP;
 
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
+import io.tallow.model.expression.Dates;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
@@ -20,6 +21,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.syntax.Syntax;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -119,10 +121,54 @@ final class Literals {
       return farSide(call.argument(0));
     }
     if (constant.type() == TEXT) {
-      ZoneId zone = Timestamps.zone(((Constant) call.argument(1)).asText());
-      return farSide(constant.asText(), call.type(), zone);
+      return farSide(constant.asText(), call.type(), zoneOf(call));
     }
     return Long.signum(constant.asLong());
+  }
+
+  /**
+   * What a clock shows at a constant that has a {@link #farSide}, in UTC if it is an instant. The
+   * infinities give the first and the last reading.
+   */
+  static LocalDateTime farReading(Expression value) {
+    if (value instanceof Constant constant) {
+      long count = constant.asLong();
+      if (constant.type() != DATE) {
+        return Timestamps.inUtc(count);
+      }
+      return count == Dates.INFINITY || count == Dates.MINUS_INFINITY
+          ? infinity(count)
+          : LocalDate.ofEpochDay(count).atStartOfDay();
+    }
+    var call = (Expression.Call) value;
+    if (call.argument(0) instanceof Constant text && text.type() == TEXT) {
+      if (Timestamps.infinity(text.asText()) != 0) {
+        return infinity(Timestamps.infinity(text.asText()));
+      }
+      TimeText parts = TimeText.read(call.type(), text.asText());
+      ZoneId zone = call.type() == TIMESTAMP ? parts.zone(zoneOf(call)) : ZoneOffset.UTC;
+      return moved(parts.local(), zone, ZoneOffset.UTC);
+    }
+    LocalDateTime inner = farReading(call.argument(0));
+    return switch (call.operation()) {
+      case TO_LOCAL -> moved(inner, ZoneOffset.UTC, zoneOf(call));
+      case FROM_LOCAL -> moved(inner, zoneOf(call), ZoneOffset.UTC);
+      default -> inner;
+    };
+  }
+
+  private static LocalDateTime infinity(long side) {
+    return side > 0 ? LocalDateTime.MAX : LocalDateTime.MIN;
+  }
+
+  private static ZoneId zoneOf(Expression.Call conversion) {
+    return Timestamps.zone(((Constant) conversion.argument(1)).asText());
+  }
+
+  private static LocalDateTime moved(LocalDateTime reading, ZoneId from, ZoneId to) {
+    return reading.equals(infinity(reading.getYear()))
+        ? reading
+        : reading.atZone(from).withZoneSameInstant(to).toLocalDateTime();
   }
 
   private static int farSide(String text, ValueType type, ZoneId zone) {

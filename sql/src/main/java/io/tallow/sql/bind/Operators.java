@@ -83,8 +83,8 @@ final class Operators {
 
   Expression compare(String symbol, List<Expression> sides) {
     return binder
-        .sentTimes()
-        .widen(Comparisons.of(symbol, sides.get(0), sides.get(1), binder.context().zone()));
+        .microseconds()
+        .applyTo(Comparisons.of(symbol, sides.get(0), sides.get(1), binder.context().zone()));
   }
 
   private Expression in(List<Syntax> operands) {
@@ -101,7 +101,9 @@ final class Operators {
               ? beside(value, candidate)
               : binder.convert(binder.bindPreferring(candidate, shared), shared));
     }
-    return binder.sentTimes().widen(Comparisons.in(value, candidates, binder.context().zone()));
+    return binder
+        .microseconds()
+        .applyTo(Comparisons.in(value, candidates, binder.context().zone()));
   }
 
   /** The type that several constants in a list share with the value, if that has fractions. */

@@ -19,11 +19,11 @@ public final class QueryBinder {
 
   public static Relation bind(Context context, Tables tables, ColumnIds ids, Query query) {
     Scope scope = new Scope(context, tables, ids, null, Relation.oneRow(), null);
-    Relation rows = context.settled(() -> withoutLabels(scope, bind(scope, query)));
-    // A template's later literals may be widened, even if its first ones are not.
     if (context.traits().readsMicroseconds()) {
-      ids.noteWidenedBounds(context.exactEnds());
+      ids.noteWidenedTimes();
     }
+    Relation rows = context.settled(() -> withoutLabels(scope, bind(scope, query)));
+    ids.noteExactEnds(context.exactEnds());
     return rows;
   }
 

@@ -170,7 +170,7 @@ public record Relation(Node node, List<Named> columns, List<Range> ranges) {
   }
 
   /** Makes a new column for each name whose value may not stay. */
-  private Relation computed(ColumnIds ids, Predicate<Expression> stays) {
+  Relation computed(ColumnIds ids, Predicate<Expression> stays) {
     Map<Column, Expression> values = new LinkedHashMap<>();
     Map<Named, Named> known = new HashMap<>();
     UnaryOperator<Named> compute =

@@ -9,8 +9,6 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.expression.Vector;
 import io.tallow.model.expression.VectorBuilder;
 import io.tallow.model.scan.Aggregate;
-import io.tallow.model.scan.Frame;
-import io.tallow.model.scan.WindowFunction.Kind;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
@@ -20,7 +18,6 @@ import io.tallow.sql.plan.Projection;
 import io.tallow.sql.plan.Reduction;
 import io.tallow.sql.plan.Reductions;
 import io.tallow.sql.plan.Series;
-import io.tallow.sql.plan.WindowCall;
 import io.tallow.sql.syntax.Body;
 import io.tallow.sql.syntax.Errors;
 import io.tallow.sql.syntax.Query;
@@ -57,7 +54,6 @@ record SetOperations(Scope scope) {
     List<Column> columns = scope.ids().like(first.outputs());
     List<Expression> shown = labelled(columns, sides);
     if (operation.operator() != Body.SetOperator.UNION) {
-      Stream.of(left, right).forEach(new SentTimes(scope)::noted);
       return Relation.of(counted(operation, first, second, columns), left.names(), shown);
     }
     if (operation.all()) {
@@ -65,7 +61,7 @@ record SetOperations(Scope scope) {
     }
     Node union =
         new Node.Union(columns, List.of(distinctIfStored(first), distinctIfStored(second)));
-    return Relation.of(Node.Group.distinct(union, columns), left.names(), shown);
+    return Relation.of(new MicrosecondRule(scope).distinct(union, columns), left.names(), shown);
   }
 
   private Projection distinctIfStored(Projection side) {
@@ -87,26 +83,24 @@ record SetOperations(Scope scope) {
     Reduction count = Reductions.of(Aggregate.Function.COUNT);
     List<Column> counts = ids.like(List.of(ZERO, ZERO));
     List<Column> parts = ids.like(counts);
-    List<Column> totals = ids.like(counts);
     Node both =
         new Node.Union(
             Expressions.concat(columns, parts),
             List.of(
                 grouped(first, Map.of(counts.get(0), count), List.of(counts.get(0), ZERO)),
                 grouped(second, Map.of(counts.get(1), count), List.of(ZERO, counts.get(1)))));
-    Map<Column, Reduction> largest = new LinkedHashMap<>();
-    parts.forEach(part ->
-        largest.put(totals.get(largest.size()), Reductions.of(Aggregate.Function.MAX, part)));
-    List<Expression> keys = new SentTimes(scope).matchKeys(columns, first, second);
-    if (!keys.equals(columns)) {
-      // Unlike a group by these keys, a window leaves each stored time its nanoseconds.
-      Column matched = ids.next(ValueType.BIGINT);
-      Reduction most = Reductions.of(Aggregate.Function.MAX, parts.get(1));
-      var call = new WindowCall(Kind.AGGREGATE, List.of(), false, most, Frame.ALL);
-      both = new Node.Window(both, keys, List.of(), Map.of(matched, call));
-      largest.put(totals.get(1), Reductions.of(Aggregate.Function.MAX, matched));
+    Node.Group distinct = new MicrosecondRule(scope).distinct(both, columns);
+    Map<Column, Reduction> reductions = new LinkedHashMap<>(distinct.reductions());
+    // Only where times merge can a side have several counts for one row, and sums cost more.
+    boolean adds = operation.all() && !reductions.isEmpty();
+    List<Expression> totals = new ArrayList<>();
+    for (Column part : parts) {
+      Reduction sum = Reductions.of(adds ? Aggregate.Function.SUM : Aggregate.Function.MAX, part);
+      Column total = ids.next(sum.type());
+      reductions.put(total, sum);
+      totals.add(Calls.convert(total, ValueType.BIGINT));
     }
-    Node rows = new Node.Group(both, Node.Group.distinct(both, columns).keys(), largest);
+    Node rows = new Node.Group(both, distinct.keys(), reductions);
 
     boolean except = operation.operator() == Body.SetOperator.EXCEPT;
     Expression times =

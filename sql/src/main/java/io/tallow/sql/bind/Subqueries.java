@@ -66,7 +66,7 @@ final class Subqueries {
   }
 
   private Relation rows(Query query) {
-    return new SentTimes(scope).noted(QueryBinder.bind(scope, query));
+    return new MicrosecondRule(scope).withoutFinerConstants(QueryBinder.bind(scope, query));
   }
 
   private Expression scalar(Query query) {
@@ -76,7 +76,6 @@ final class Subqueries {
     }
     Expression value = rows.values().getFirst();
     Column result = scope.ids().next(value.type());
-    new SentTimes(scope).carry(rows.node(), value, result);
     Node right = new Node.Compute(rows.node(), Map.of(result, value));
     waiting.put(result, Node.Join.of(Node.Kind.SINGLE, Node.ONE_ROW, right, List.of()));
     return Label.carry(value, result);

@@ -92,9 +92,9 @@ public abstract sealed class ViewBinder {
     return this instanceof Using;
   }
 
-  /** Whether its days are those of the zone that it was made in, whoever reads it. */
-  final boolean keepsItsZone() {
-    return !(this instanceof Using using) || using.viewed.view().materialized();
+  /** Whether it is stored and not materialized, and so runs in its reader's zone and precision. */
+  final boolean isPlain() {
+    return this instanceof Using using && !using.viewed.view().materialized();
   }
 
   /** Called if the query finds a table by a name in a text. */

@@ -24,15 +24,12 @@ final class WithQuery {
   private boolean shared;
   private int uses;
 
-  /** Whether the step of a recursive query may put stored times in the place of sent ones. */
-  private boolean readsTableAgain;
-
   WithQuery(Scope scope, Query.With written) {
     this.scope = scope;
     this.written = written;
     this.slot = scope.ids().slot();
     if (!written.recursive()) {
-      rows = new SentTimes(scope).noted(bind(written.query()));
+      rows = bind(written.query());
       // A filtered table is read anew for each use, so that each can have its own filters.
       // That would draw random numbers anew, also those of an earlier query that this one names.
       shared =
@@ -49,8 +46,6 @@ final class WithQuery {
     shared = true;
     int earlierDraws = scope.context().draws();
     recursion = new Node.Recursion(step(union.right()), !union.all());
-    readsTableAgain = Nodes.any(recursion.step().input(), Node.Table.class::isInstance);
-    rows = new SentTimes(scope).noted(rows);
     if (scope.context().draws() > earlierDraws) {
       throw Errors.unsupported("random() in the step of a recursive query");
     }
@@ -103,12 +98,21 @@ final class WithQuery {
     List<Expression> shown = new ArrayList<>();
     for (Column column : columns) {
       Expression value = values.get(shown.size());
-      if (!readsTableAgain) {
-        new SentTimes(scope).carry(rows.node(), value, column);
-      }
       shown.add(Label.carry(value, column));
     }
+    if (!readsTable(rows.node()) && (recursion == null || !readsTable(recursion.step().input()))) {
+      columns.forEach(scope.ids()::markSent);
+    }
     return Relation.of(new Node.Shared(slot, columns), rows.names(), shown);
+  }
+
+  private boolean readsTable(Node tree) {
+    return Nodes.any(
+        tree,
+        node ->
+            node instanceof Node.Table
+                || (node instanceof Node.Shared use
+                    && !use.columns().stream().allMatch(scope.ids()::isSent)));
   }
 
   /** How its rows are made, if they are shared. Null while a recursive query is being bound. */

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  * bound a second time, and a hidden row is changed only if both bindings choose it.
  *
  * @param ofHiddenRows that second binding, whose subqueries see hidden rows, or null
+ * @param exact the binding that {@link AmbiguousTimes} compares it with, or null if it needs none
  * @param sparesHiddenRows whether it changes only the visible rows
  */
 record Updates(
@@ -61,6 +62,7 @@ record Updates(
     Modification.Update update,
     BoundUpdate bound,
     @Nullable BoundUpdate ofHiddenRows,
+    @Nullable BoundUpdate exact,
     boolean sparesHiddenRows)
     implements Reading {
 
@@ -81,6 +83,7 @@ record Updates(
         update,
         bound,
         differs ? BoundUpdate.bind(context, tables, ids, update, true) : null,
+        ids.matchesMicroseconds() ? BoundUpdate.bindExact(context, tables, ids, update) : null,
         false);
   }
 
@@ -106,7 +109,7 @@ record Updates(
   }
 
   Updates sparingHiddenRows() {
-    return new Updates(context, limits, tables, ids, update, bound, null, true);
+    return new Updates(context, limits, tables, ids, update, bound, null, exact, true);
   }
 
   private static boolean hidesRows(Session session, TableSchema table) {
@@ -125,6 +128,12 @@ record Updates(
   }
 
   CompletableFuture<Effect> effect() {
+    return exact == null
+        ? unambiguousEffect()
+        : new AmbiguousTimes(this, exact).refuse().thenCompose(_ -> unambiguousEffect());
+  }
+
+  private CompletableFuture<Effect> unambiguousEffect() {
     Session session = context.session();
     TableSchema table = bound.table();
     // A row on its way to another key is in neither region for a moment, so a check could miss it.
@@ -135,7 +144,7 @@ record Updates(
           .thenCompose(_ -> listed())
           .thenApply(effect -> effect.followedBy(() -> Constraints.requireUnique(session, table)));
     }
-    return new AmbiguousTimes(this).refuse().thenCompose(_ -> cheapestEffect());
+    return cheapestEffect();
   }
 
   @Override

@@ -7,13 +7,9 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.Timestamps;
 import io.tallow.model.expression.ValueType;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Hands out the ids of one statement's columns. */
 public final class ColumnIds {
@@ -23,14 +19,9 @@ public final class ColumnIds {
   /** What takes a whole microsecond to its end. */
   public static final Constant WIDENING = Constant.of(ValueType.BIGINT, Timestamps.MICROSECOND - 1);
 
-  /** A value that the statement has sent, with the rows that give it if they can run alone. */
-  public record Sent(Expression value, @Nullable Node rows) {}
-
-  private final Map<Sent, Column> listed = new HashMap<>();
   private final Set<Long> exactEnds = new HashSet<>();
   private final Set<Column> sent = new HashSet<>();
-  private final Map<Column, Set<Sent>> sentAmongStored = new HashMap<>();
-  private boolean hasWidenedEquality;
+  private boolean matchesMicroseconds;
   private boolean widensTimes;
   private int next;
 
@@ -60,29 +51,13 @@ public final class ColumnIds {
     return table;
   }
 
-  /** Notes that a column's values come from the statement or its arguments, and from no table. */
+  /** Notes that a column is of a shared WITH query that reads no table. */
   public void markSent(Column column) {
     sent.add(column);
   }
 
   public boolean isSent(Column column) {
     return sent.contains(column);
-  }
-
-  /** Notes that a column may hold these times of the statement, beside stored ones. */
-  public void markSentAmongStored(Column column, Set<Sent> times) {
-    if (!times.isEmpty()) {
-      sentAmongStored.computeIfAbsent(column, _ -> new LinkedHashSet<>()).addAll(times);
-    }
-  }
-
-  public Set<Sent> sentAmongStored(Column column) {
-    return sentAmongStored.getOrDefault(column, Set.of());
-  }
-
-  /** The same column each time, so that the rows are read only once. */
-  public Column columnFor(Sent source) {
-    return listed.computeIfAbsent(source, _ -> next(source.value().type()));
   }
 
   /** How many ids a table is given. */
@@ -100,13 +75,17 @@ public final class ColumnIds {
     return copy;
   }
 
-  /**
-   * Notes that a bound of the statement may have been moved to the end of its microsecond.
-   *
-   * @param exact the bounds that were written so
-   */
-  public void noteWidenedBounds(Set<Long> exact) {
+  /** Notes that the statement compares times by the microsecond. */
+  public void noteWidenedTimes() {
     widensTimes = true;
+  }
+
+  public boolean widensTimes() {
+    return widensTimes;
+  }
+
+  /** Notes the bounds that end in 999 ns because they were written so. */
+  public void noteExactEnds(Set<Long> exact) {
     exactEnds.addAll(exact);
   }
 
@@ -119,7 +98,7 @@ public final class ColumnIds {
   /** Whether a bound may turn out to be a whole microsecond that was moved to its end. */
   public boolean mayBeWidened(Operation comparison, Expression bound) {
     return widensTimes
-        && (comparison == Operation.LESS_OR_EQUAL || comparison == Operation.GREATER)
+        && Microseconds.reachesEnd(comparison)
         && Expressions.parts(bound).stream()
             .anyMatch(part ->
                 part.equals(WIDENING)
@@ -128,12 +107,12 @@ public final class ColumnIds {
                         && !exactEnds.contains(time.asLong())));
   }
 
-  /** Notes that the statement lets a sent time equal all stored times within its microsecond. */
-  public void noteWidenedEquality() {
-    hasWidenedEquality = true;
+  /** Notes that the statement cuts times to microseconds, other than for a constant bound. */
+  public void noteMatchedMicroseconds() {
+    matchesMicroseconds = true;
   }
 
-  public boolean hasWidenedEquality() {
-    return hasWidenedEquality;
+  public boolean matchesMicroseconds() {
+    return matchesMicroseconds;
   }
 }

@@ -55,6 +55,22 @@ public record Comparison(Expression left, Operation operation, Expression right)
     return List.of(this, flipped());
   }
 
+  /** What it would be as an exact comparison. Only for judging its shape, since rows can differ. */
+  public Comparison uncut() {
+    return new Comparison(Microseconds.uncut(left), operation, Microseconds.uncut(right));
+  }
+
+  /** The same inequality, with the time itself on its left where it had that time's microsecond. */
+  public Comparison solved() {
+    if (isEquality() || !Microseconds.isCut(left) || !Microseconds.isWhole(right)) {
+      return this;
+    }
+    return new Comparison(
+        Microseconds.uncut(left),
+        operation,
+        Microseconds.reachesEnd(operation) ? Microseconds.endOf(right) : right);
+  }
+
   public boolean isEquality() {
     return operation == Operation.EQUAL;
   }

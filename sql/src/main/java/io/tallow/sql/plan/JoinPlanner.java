@@ -57,7 +57,7 @@ final class JoinPlanner {
       (Expressions.reads(condition, held) ? onPairs : onStreamed).add(condition);
     } else if (comparison.isEquality()) {
       equalities.add(comparison);
-    } else if (order.isEmpty() || order.getFirst().key().equals(comparison.left())) {
+    } else if (order.isEmpty() || Microseconds.isOf(comparison.left(), order.getFirst().key())) {
       order = order.isEmpty() ? Expressions.ascending(List.of(comparison.left())) : order;
       bounds.add(comparison);
     } else {

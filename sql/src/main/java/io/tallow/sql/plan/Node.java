@@ -8,6 +8,7 @@ import io.tallow.model.expression.Expression.Column;
 import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.expression.Operation;
 import io.tallow.model.expression.ValueType;
+import io.tallow.model.scan.Aggregate;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.api.Page;
 import java.util.ArrayList;
@@ -108,6 +109,30 @@ public sealed interface Node {
     public Group with(
         Node rows, Map<Column, Expression> newKeys, Map<Column, Reduction> newReductions) {
       return new Group(rows, newKeys, newReductions);
+    }
+
+    /**
+     * The columns that repeat a column of the input, each with its value there. A time may be
+     * repeated only to the microsecond: as its cut, or as the latest of those that share a cut.
+     */
+    public Map<Column, Expression> repeated() {
+      Map<Column, Expression> repeated = new LinkedHashMap<>(keys);
+      repeated.values().removeIf(key -> !(Microseconds.uncut(key) instanceof Column));
+      reductions.forEach((column, reduction) -> {
+        if (reduction instanceof Reduction.Plain(var function, var inputs, _)
+            && function == Aggregate.Function.MAX
+            && inputs.getFirst() instanceof Column time
+            && time.type().isTimestamp()
+            && keys.containsValue(Microseconds.cut(time))) {
+          repeated.put(column, time);
+        }
+      });
+      return repeated;
+    }
+
+    /** Whether it only drops repeated rows. */
+    public boolean isDistinct() {
+      return repeated().keySet().containsAll(reductions.keySet());
     }
 
     /** One row for each value of some columns. */

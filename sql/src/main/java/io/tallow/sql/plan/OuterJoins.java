@@ -84,6 +84,9 @@ public final class OuterJoins {
   }
 
   private static boolean becomesNull(Expression expression, Node side) {
+    if (expression instanceof Expression.Bucket bucket) {
+      return becomesNull(bucket.input(), side);
+    }
     return expression instanceof Expression.Call call
         ? STRICT.contains(call.operation())
             && call.arguments().stream().anyMatch(operand -> becomesNull(operand, side))

@@ -12,7 +12,7 @@ public record TimeRange(long first, long last) {
   public static @Nullable TimeRange statedBy(Expression condition, Expression time) {
     if (!(condition instanceof Expression.Call call)
         || call.arguments().size() != 2
-        || !call.argument(0).equals(time)
+        || !Microseconds.isOf(call.argument(0), time)
         || !(call.argument(1) instanceof Expression.Constant bound)) {
       return null;
     }
@@ -26,7 +26,26 @@ public record TimeRange(long first, long last) {
           case GREATER_OR_EQUAL -> new TimeRange(at, Long.MAX_VALUE);
           default -> null;
         };
-    return range == null || bound.hasValue() ? range : NONE;
+    if (range == null || !bound.hasValue()) {
+      return range == null ? null : NONE;
+    }
+    return call.argument(0).equals(time) ? range : range.ofCutTimes();
+  }
+
+  /** The times whose microseconds start within this range. */
+  private TimeRange ofCutTimes() {
+    boolean startsWhole = Microseconds.startOf(first) == first;
+    long skipped = Microseconds.endOf(first);
+    return first > last || (!startsWhole && skipped >= last)
+        ? NONE
+        : new TimeRange(startsWhole ? first : skipped + 1, Microseconds.endOf(last));
+  }
+
+  /** This range, grown to take in all of the microseconds at its ends. */
+  public TimeRange inWholeMicroseconds() {
+    return first > last
+        ? this
+        : new TimeRange(Microseconds.startOf(first), Microseconds.endOf(last));
   }
 
   public static TimeRange before(long time) {

@@ -8,6 +8,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
@@ -129,7 +130,8 @@ record Decorrelation(ColumnIds ids) {
     for (Expression condition : input.conditions) {
       Comparison comparison = Comparison.across(condition, outer.negate());
       if (comparison == null
-          || !(comparison.isEquality() || comparison.left().equals(top.order().getFirst().key()))) {
+          || !(comparison.isEquality()
+              || Microseconds.isOf(comparison.left(), top.order().getFirst().key()))) {
         return null;
       }
       bounded |= !comparison.isEquality();

@@ -7,6 +7,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.Aggregate;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
@@ -68,7 +69,8 @@ record EarlyGrouping(ColumnIds ids) {
     Map<Column, Expression> keys = Nodes.mapValues(group.keys(), parts::keyed);
     Node.Join keyed = (Node.Join) Nodes.map(join, input -> input, parts::keyed);
     Predicate<Expression> isCoarse =
-        key -> table.isOfSeries(key) || key instanceof Expression.Bucket;
+        key ->
+            table.isOfSeries(key) || (key instanceof Expression.Bucket && !Microseconds.isCut(key));
     // Without conditions the join only repeats rows, as for grouping sets, so any key gains.
     if (parts.keys.isEmpty()
         || !(join.conditions().isEmpty() || parts.keys.keySet().stream().allMatch(isCoarse))

@@ -15,6 +15,7 @@ import io.tallow.model.expression.Vector;
 import io.tallow.model.memory.Scratch;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.TimeRange;
@@ -48,6 +49,9 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
     if (node instanceof Node.Values rows) {
       return ofRows(rows, value);
     }
+    if (Microseconds.isCut(value)) {
+      return of(node, Microseconds.uncut(value)).cut();
+    }
     return switch (node) {
       case Node.Table table ->
           new Facts(
@@ -57,10 +61,10 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
               null,
               TimeRange.ALL);
       case Node.Filter filter -> of(filter.input(), value).under(filter.conditions(), value);
-      case Node.Group group ->
-          value instanceof Column column && group.keys().get(column) instanceof Column key
-              ? of(group.input(), key)
-              : NONE;
+      case Node.Group group -> {
+        Expression repeated = group.repeated().get(value);
+        yield repeated == null ? NONE : of(group.input(), repeated);
+      }
       case Node.Weigh weigh ->
           value instanceof Column column
                   && weigh.keys().get(column) instanceof Column key
@@ -69,7 +73,7 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
               : NONE;
       case Node.Top top when top.offset() == 0 && top.count() == Node.NO_LIMIT ->
           passed(top.input(), value);
-      case Node.Top top -> passed(top.input(), value).reachedIf(top.partition().contains(value));
+      case Node.Top top -> passed(top.input(), value).reachedIf(isAmong(top.partition(), value));
       case Node.Window window ->
           passed(window.input(), value).reachedIf(window.partition().contains(value));
       case Node.Compute compute -> passed(compute.input(), value);
@@ -92,6 +96,14 @@ record Facts(@Nullable ColumnRole origin, @Nullable Set<Constant> values, TimeRa
     return value instanceof Column column && Nodes.provides(input, column)
         ? of(input, column)
         : NONE;
+  }
+
+  private static boolean isAmong(List<Expression> keys, Expression value) {
+    return keys.stream().anyMatch(key -> Microseconds.isOf(key, value));
+  }
+
+  private Facts cut() {
+    return new Facts(origin, null, range.inWholeMicroseconds());
   }
 
   private Facts or(Facts other) {

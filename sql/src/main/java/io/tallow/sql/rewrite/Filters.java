@@ -6,6 +6,7 @@ import io.tallow.model.expression.Expression.Constant;
 import io.tallow.model.scan.WindowFunction;
 import io.tallow.sql.api.Page;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
@@ -43,7 +44,7 @@ final class Filters {
           through(
               weigh,
               conditions,
-              column -> weigh.isOfSeries(weigh.keys().getOrDefault(column, column)),
+              readsOnly(column -> weigh.isOfSeries(weigh.keys().getOrDefault(column, column))),
               weigh.keys());
       case Node.Top top -> top(top, conditions);
       case Node.Window window -> window(window, conditions);
@@ -59,18 +60,21 @@ final class Filters {
 
   /** Passes on the conditions that read only the allowed columns, and applies the rest above. */
   private static Node through(Node node, List<Expression> conditions, Predicate<Column> allowed) {
-    return through(node, conditions, allowed, Map.of());
+    return through(node, conditions, readsOnly(allowed), Map.of());
+  }
+
+  private static Predicate<Expression> readsOnly(Predicate<Column> allowed) {
+    return condition -> !Expressions.reads(condition, allowed.negate());
   }
 
   private static Node through(
       Node node,
       List<Expression> conditions,
-      Predicate<Column> allowed,
+      Predicate<Expression> passes,
       Map<Column, Expression> below) {
     List<Expression> passed = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
-    conditions.forEach(
-        each -> (Expressions.reads(each, allowed.negate()) ? kept : passed).add(each));
+    conditions.forEach(each -> (passes.test(each) ? passed : kept).add(each));
     return Nodes.where(Nodes.mapInputs(node, input -> push(input, replaced(passed, below))), kept);
   }
 
@@ -79,15 +83,20 @@ final class Filters {
     if (group.keys().isEmpty() || conditions.isEmpty()) {
       return Nodes.where(Nodes.mapInputs(group, Filters::pushDown), conditions);
     }
+    Map<Column, Expression> repeated = group.repeated();
+    Predicate<Expression> keepsGroupsWhole =
+        each ->
+            Microseconds.followsFrom(Expressions.replace(each, repeated), group.keys().values());
     return through(
-        group, conditions, column -> group.keys().get(column) instanceof Column, group.keys());
+        group, conditions, readsOnly(repeated::containsKey).and(keepsGroupsWhole), repeated);
   }
 
   private static Node top(Node.Top top, List<Expression> conditions) {
     if (top.offset() == 0 && top.count() == Node.NO_LIMIT) {
       return through(top, conditions, _ -> true);
     }
-    Node filtered = through(top, conditions, top.partition()::contains);
+    Node filtered =
+        through(top, conditions, each -> Microseconds.followsFrom(each, top.partition()), Map.of());
     return filtered instanceof Node.Top alone ? cutEarly(alone) : filtered;
   }
 

@@ -8,6 +8,7 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Projection;
@@ -35,14 +36,14 @@ final class Narrowing {
     Node target = join.side(side);
     List<Expression> added = new ArrayList<>();
     for (Comparison comparison : comparisons(join, side)) {
-      Expression column = comparison.left();
+      Expression column = Microseconds.uncut(comparison.left());
       Facts own = Facts.of(target, column);
       if (own.origin() == null || comparison.right().type() != column.type()) {
         continue;
       }
       Facts other = Facts.of(join.side(side.other()), comparison.right());
       if (own.origin() == ColumnRole.TIME) {
-        TimeRange times = other.range();
+        TimeRange times = reachOf(comparison, other.range());
         if (!comparison.isBelow() && times.first() > own.range().first()) {
           added.add(Expressions.test(Operation.GREATER_OR_EQUAL, column, time(times.first())));
         }
@@ -81,10 +82,10 @@ final class Narrowing {
     if (bound == null
         || bound.isEquality()
         || bound.isBelow() != newest
-        || !bound.left().equals(table.time())) {
+        || !Microseconds.isOf(bound.left(), table.time())) {
       return join;
     }
-    TimeRange asked = Facts.of(join.left(), bound.right()).range();
+    TimeRange asked = reachOf(bound, Facts.of(join.left(), bound.right()).range());
     TimeRange read = Facts.of(join.right(), table.time()).range();
     if (newest ? asked.first() <= read.first() : asked.last() >= read.last()) {
       return join;
@@ -101,6 +102,11 @@ final class Narrowing {
         new Node.Union(
             table.columns(),
             List.of(new Projection(beyond, all), new Projection(part.apply(inside), all))));
+  }
+
+  /** The times on a comparison's left that can equal one in the range of its right. */
+  private static TimeRange reachOf(Comparison comparison, TimeRange right) {
+    return Microseconds.isCut(comparison.left()) ? right.inWholeMicroseconds() : right;
   }
 
   /** The conditions that compare the sides, each with this side on its left. */

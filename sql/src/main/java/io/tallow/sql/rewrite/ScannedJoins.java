@@ -15,6 +15,7 @@ import io.tallow.model.scan.ScanPlan.RowOrder;
 import io.tallow.sql.plan.ColumnIds;
 import io.tallow.sql.plan.Comparison;
 import io.tallow.sql.plan.Expressions;
+import io.tallow.sql.plan.Microseconds;
 import io.tallow.sql.plan.Node;
 import io.tallow.sql.plan.Nodes;
 import io.tallow.sql.plan.Reduction;
@@ -165,7 +166,7 @@ final class ScannedJoins {
       Comparison bound = others.size() == 1 ? keyIn(others.removeFirst()) : null;
       RowOrder first = join.order().getFirst();
       if (bound == null
-          || !bound.left().equals(first.key())
+          || !Microseconds.isOf(bound.left(), first.key())
           || bound.isBelow() != first.descending()) {
         return false;
       }

@@ -20,6 +20,9 @@ final class JoinIndex {
   private final KeyTable keys;
   private final Page held;
 
+  /** The held side of each bound. It is the first key of the order, or rises with that. */
+  private final Vector[] bounded;
+
   /** The rows that can match, by key and then in the match's order. */
   private final int[] rows;
 
@@ -34,12 +37,13 @@ final class JoinIndex {
     this.held = Sorter.sort(unsorted, match.order(), unsorted.size());
     List<Expression> heldKeys = match.equalities().stream().map(Comparison::left).toList();
     this.keys = new KeyTable(heldKeys);
+    this.bounded = evaluate(match.bounds().stream().map(Comparison::left).toList(), held);
     Vector[] values = evaluate(heldKeys, held);
     int[] numbers = keys.numbersOf(values, held.size());
     this.starts = new int[keys.size() + 1];
     IntArrayList usable = new IntArrayList(held.size());
     for (int row = 0; row < held.size(); row++) {
-      if (!anyIsNull(values, row) && (match.bounds().isEmpty() || !ordered().isNull(row))) {
+      if (!anyIsNull(values, row) && !anyIsNull(bounded, row)) {
         usable.add(row);
         starts[numbers[row] + 1]++;
       }
@@ -80,7 +84,8 @@ final class JoinIndex {
         to[asked[i]] = starts[numbers[i] + 1];
       }
     }
-    for (Comparison bound : match.bounds()) {
+    for (int index = 0; index < bounded.length; index++) {
+      Comparison bound = match.bounds().get(index);
       Vector limits = Evaluator.evaluate(bound.right(), subset);
       // Along the order a bound either starts to hold, or stops.
       boolean starting = bound.isBelow() == match.order().getFirst().descending();
@@ -89,7 +94,7 @@ final class JoinIndex {
         if (limits.isNull(i)) {
           to[row] = from[row];
         } else {
-          (starting ? from : to)[row] = search(from[row], to[row], bound, limits, i, starting);
+          (starting ? from : to)[row] = search(from[row], to[row], index, limits, i, starting);
         }
       }
     }
@@ -97,8 +102,9 @@ final class JoinIndex {
   }
 
   /** The first position at which whether the bound holds is as wanted. */
-  private int search(int from, int to, Comparison bound, Vector limits, int limit, boolean wanted) {
-    Vector values = ordered();
+  private int search(int from, int to, int index, Vector limits, int limit, boolean wanted) {
+    Comparison bound = match.bounds().get(index);
+    Vector values = bounded[index];
     ValueType type = bound.left().type();
     boolean below = bound.isBelow();
     boolean strict = bound.isStrict();
@@ -115,10 +121,6 @@ final class JoinIndex {
       }
     }
     return low;
-  }
-
-  private Vector ordered() {
-    return held.column(match.order().getFirst().column());
   }
 
   private static Vector[] evaluate(List<Expression> expressions, Rows rows) {

@@ -181,7 +181,7 @@ record SeriesOfRows(ColumnIds ids) {
             : reduction.inputs().stream().findFirst().orElse(Constant.TRUE);
     Traced inner = trace(group.input(), source);
     Set<Column> times = TimeTests.timesIn(source);
-    boolean isDistinct = group.reductions().isEmpty();
+    boolean isDistinct = group.isDistinct();
     if (inner.isListed() || (isDistinct && inner.doubt != null)) {
       return inner.doubt == null ? listed(group) : inner.over(group);
     }

@@ -81,13 +81,12 @@ public final class Weighings {
 
   /** Takes a tree from {@link #withOwnInputs}, with its computed columns written out. */
   public static Node resolve(Node node, ColumnIds ids) {
-    Node step = node;
-    if (isNeededAt(node)) {
-      step =
-          node instanceof Node.Group group
-              ? new Weighings(ids, (Node.Group) inPlainForm(group)).weighed()
-              : withSeries((Node.Window) inPlainForm(node), ids);
-    }
+    UnaryOperator<Node> weigh =
+        plain ->
+            plain instanceof Node.Group group
+                ? new Weighings(ids, group).weighed()
+                : withSeries((Node.Window) plain, ids);
+    Node step = isNeededAt(node) ? UncutComparisons.around(inPlainForm(node), ids, weigh) : node;
     return Nodes.mapInputs(step, input -> resolve(input, ids));
   }
 

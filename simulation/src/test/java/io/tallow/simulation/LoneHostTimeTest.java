@@ -59,6 +59,20 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void aWriteWaitsWhileTheTimeIsAheadOfAMendedClock() {
+    confirmOutageOf(YEAR);
+    restartAhead(Duration.ZERO);
+    String line = "t,k=b n=0i " + stage.world.wallNanos();
+    TextClient.Answer early = stage.await(client.write(DATABASE, line));
+    assertThat(early.status()).isEqualTo(503);
+    assertThat(early.error()).contains("tallow clock status");
+    assertThat(stage.await(client.write(DATABASE, "t,k=b n=0i 1")).status()).isEqualTo(400);
+    confirmClock();
+    assertThat(stage.await(client.write(DATABASE, line)).error()).isEmpty();
+    assertThat(count("t WHERE k = 'b'")).isEqualTo(1);
+  }
+
+  @Test
   void aConfirmationOfAnotherReadingIsRefused() {
     long seen = clock().clockNanos();
     setClockAhead(YEAR);

@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
       CoordinatorsDown.class,
       AbandonedMoves.class,
       Blackout.class,
+      LoneHost.class,
       SecondFailure.class,
       Repair.class,
       BackupUnderFaults.class,

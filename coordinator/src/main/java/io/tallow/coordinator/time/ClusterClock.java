@@ -201,7 +201,7 @@ public final class ClusterClock {
             lag.isPositive() ? "ahead of" : "behind",
             lag.isPositive()
                 ? "Rows are kept that much longer"
-                : "No more rows expire, and new ones may be refused as expired");
+                : "No more rows expire, and writes of new ones may have to wait");
   }
 
   private static Instant show(long nanos) {

@@ -2,6 +2,7 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.Expiry;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
@@ -43,7 +44,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
   private final Executor encoder;
 
   private final long nowNanos;
-  private final long expiryNanos;
+  private final Expiry expiry;
 
   private Map<String, String> unalterable = Map.of();
 
@@ -76,7 +77,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     this.rows = rows;
     this.encoder = encoder;
     nowNanos = loop.wallNanos();
-    expiryNanos = router.expiryNanos();
+    expiry = router.expiry(Duration.ZERO);
   }
 
   void start(Door door) {
@@ -112,7 +113,7 @@ final class PendingWrite extends WriteDelivery<WriteOutcome> {
     releasePlan();
     latest = plan;
     plan.chargeTo(job.memory());
-    plan.expireBy(expiryNanos, rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
+    plan.expireBy(expiry, rows.isAllOrNothing() ? loop.nanoTime() - job.arrival() : 0);
     plan.keepOutOf(writer.closedTimes);
     metClosedTimes = false;
     plan.allowRowsOf(router.mirror().mostRowBytes());

@@ -2,6 +2,8 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallow.model.TallowException;
+import io.tallow.model.ErrorCode;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.routing.RegionBatch;
@@ -201,6 +203,13 @@ public final class TablePlan {
     if (time > latestTime) {
       return plan.refuseByOption(
           "the time " + instant + " is further ahead than the database's max_future");
+    }
+    if (plan.mayBeLive(time, earliestTime)) {
+      // A collector keeps what gets a 503, and drops a bad line.
+      throw new TallowException(
+          ErrorCode.UNAVAILABLE,
+          "the time %s is past the table's TTL by the cluster's time, but not by this host's clock; see `tallow clock status`"
+              .formatted(instant));
     }
     // Seconds, milliseconds and microseconds all land in 1970 when read as nanoseconds.
     boolean wrongUnit = instant.atOffset(ZoneOffset.UTC).getYear() == 1970;

@@ -2,6 +2,8 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import io.tallow.model.Expiry;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to encode a request against one state of the catalog (S5). */
 public final class WritePlan {
+  private static final Duration MOST_BEHIND = Duration.ofMinutes(1);
+  private static final Duration MOST_AHEAD_OF_CLOCK = Duration.ofDays(1);
+
   /** Further new columns wait for the next attempt, which bounds the memory of this one. */
   private static final int MAX_WANTED_COLUMNS = 20_000;
 
@@ -59,6 +64,7 @@ public final class WritePlan {
   private final Map<String, Long> settled = new HashMap<>();
 
   private long expiryNanos;
+  private boolean isClockBehind;
   private @Nullable ClosedTimes closedTimes;
   private long statementAgeNanos;
   private long mostRowBytes = ROW_BYTES_ON_ANY_NODE;
@@ -168,9 +174,20 @@ public final class WritePlan {
    * A statement goes by the time at which it began, so that a long copy does not fail at a row
    * which has expired since it was read. A materialized view could not count such a row.
    */
-  void expireBy(long nanos, long sinceStatementBegan) {
+  void expireBy(Expiry expiry, long sinceStatementBegan) {
     statementAgeNanos = sinceStatementBegan;
-    expiryNanos = nanos;
+    expiryNanos = expiry.nowNanos();
+    isClockBehind = expiry.isOnOneHost() && expiryNanos - nowNanos > MOST_BEHIND.toNanos();
+  }
+
+  /**
+   * Whether a row that has expired by the cluster's time is live by a lone host's clock, and not
+   * far ahead of it. Its sender then agrees with that clock, so the cluster's time may be wrong.
+   */
+  boolean mayBeLive(long time, long earliestTime) {
+    return isClockBehind
+        && time >= earliestTime - (expiryNanos - nowNanos)
+        && time < nowNanos + MOST_AHEAD_OF_CLOCK.toNanos();
   }
 
   void keepOutOf(ClosedTimes times) {

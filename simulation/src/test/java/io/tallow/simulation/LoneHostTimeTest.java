@@ -82,6 +82,13 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void aConfirmationNeedsNoNewClusterVersion() {
+    Stage old = Stage.heldAtVersion(5);
+    long now = old.world.wallNanos();
+    assertThat(old.await(old.ask(new AdminRequest.ConfirmClock(now))).remark()).isNull();
+  }
+
+  @Test
   void windowsLastAsLongAsStatedAcrossAConfirmation() {
     run("ALTER DATABASE south SET (undrop_window = '50 seconds')");
     restartAhead(WEEKEND);

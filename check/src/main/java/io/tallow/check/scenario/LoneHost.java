@@ -15,7 +15,8 @@ import picocli.CommandLine.ParameterException;
 /** A cluster on one host starts with its clock five minutes ahead, which is a whole TTL (S24). */
 @Command(
     name = "lone-host",
-    description = "Restarts a lone host with its clock ahead. No row expires until it is confirmed.")
+    description =
+        "Restarts a lone host with its clock ahead. No row expires until it is confirmed.")
 final class LoneHost extends Scenario {
   private static final String DATABASE = "lone";
 
@@ -52,7 +53,8 @@ final class LoneHost extends Scenario {
 
     confirmClock(run);
     expectRows(run, "t", 1, "once the clock is confirmed");
-    run.gateways().untilDecided(client -> client.post("/admin/compact?db=" + DATABASE, new byte[0]));
+    run.gateways()
+        .untilDecided(client -> client.post("/admin/compact?db=" + DATABASE, new byte[0]));
     ahead.end();
     confirmClock(run);
     expectRows(run, "t", 91, "once the clock is set right and confirmed");

@@ -2,7 +2,6 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.model.Expiry;
 import io.tallow.gateway.catalog.Catalog;
 import io.tallow.gateway.routing.Deadline;
 import io.tallow.gateway.routing.Door;
@@ -10,6 +9,7 @@ import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.gateway.routing.Router;
 import io.tallow.gateway.routing.WriteDelivery;
 import io.tallow.model.ErrorCode;
+import io.tallow.model.Expiry;
 import io.tallow.model.SchemaChange.EnsureTable;
 import io.tallow.model.TableSchema;
 import io.tallow.model.TallowException;

@@ -2,8 +2,6 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallow.model.TallowException;
-import io.tallow.model.ErrorCode;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
 import io.tallow.gateway.routing.RegionBatch;
@@ -13,8 +11,10 @@ import io.tallow.model.ColumnRole;
 import io.tallow.model.ColumnType;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Declaration;
+import io.tallow.model.ErrorCode;
 import io.tallow.model.Rollup;
 import io.tallow.model.TableSchema;
+import io.tallow.model.TallowException;
 import io.tallow.model.batch.RowBatchWriter;
 import io.tallow.model.batch.RowBuilder;
 import io.tallow.model.batch.RowRules;

@@ -2,8 +2,6 @@ package io.tallow.gateway.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import io.tallow.model.Expiry;
 import io.tallow.gateway.catalog.DatabaseView;
 import io.tallow.gateway.catalog.TableView;
 import io.tallow.gateway.lineprotocol.BadLine;
@@ -11,6 +9,7 @@ import io.tallow.gateway.lineprotocol.LineParser;
 import io.tallow.gateway.routing.RegionBatch;
 import io.tallow.model.ColumnUse;
 import io.tallow.model.Database;
+import io.tallow.model.Expiry;
 import io.tallow.model.LimitUse;
 import io.tallow.model.Rollup;
 import io.tallow.model.SchemaChange.EnsureTable;
@@ -18,6 +17,7 @@ import io.tallow.model.TableSchema;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.memory.MemoryBudget.Reservation;
 import io.tallow.model.scan.ViewExpiry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -15,6 +15,9 @@ import java.lang.annotation.Target;
 public @interface Since {
   int value();
 
-  /** Whether this is a component that an older node may ignore, so that it can be used at once. */
+  /**
+   * Whether it can be used at once: a component that an older node may ignore, or a record that
+   * reaches an older node only inside such a component.
+   */
   boolean hint() default false;
 }

@@ -23,7 +23,7 @@ public record Tagged(String tag, int since, boolean hint) {
         @Override
         protected Shape computeValue(Class<?> type) {
           return new Shape(
-              of(type).since,
+              of(type).hint ? 0 : of(type).since,
               Stream.of(type.getRecordComponents())
                   .filter(component -> !of(component).hint)
                   .map(Part::of)

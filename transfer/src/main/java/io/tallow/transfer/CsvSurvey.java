@@ -146,7 +146,9 @@ final class CsvSurvey {
             all.subList(0, tags.size()),
             options.firstTag,
             all.subList(tags.size(), all.size()));
-    var repeatedHours = new RepeatedHours(options.zoneOrUtc(), options.repeatedHour);
+    var repeatedHours =
+        new RepeatedHours(
+            options.zoneOrUtc(), options.repeatedHour, new StatedOffsets(header, options, tags));
     var surveyed =
         new CsvRows(
             header,

@@ -14,14 +14,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates the rows of an hour that a clock change repeats. In a series that is in order of time,
- * rising or falling, the one row at which the clock turns back tells the two hours apart.
+ * Dates the rows of an hour that a clock change repeats. What a row {@linkplain StatedOffsets
+ * states} comes first. Otherwise, in a series that is in order of time, rising or falling, the one
+ * row at which the clock turns back tells the two hours apart.
  */
 final class RepeatedHours {
   /** One of the two hours. */
   enum Choice {
     EARLIER,
     LATER
+  }
+
+  private interface Reading {
+    Moment of(Moment written, Line line) throws TransferException;
   }
 
   /** How a series goes through one repeated hour. */
@@ -78,20 +83,36 @@ final class RepeatedHours {
 
   private final ZoneId zone;
   private final @Nullable Choice fallback;
+  private final StatedOffsets stated;
   private final Map<List<@Nullable String>, List<Walk>> series = new HashMap<>();
 
-  RepeatedHours(ZoneId zone, @Nullable Choice fallback) {
+  RepeatedHours(ZoneId zone, @Nullable Choice fallback, StatedOffsets stated) {
+    this.stated = stated;
     this.zone = zone;
     this.fallback = fallback;
   }
 
   /** Reads the whole file, so call it only if a repeated time has been seen. */
   void survey(CsvRows rows) throws IOException {
+    walk(
+        rows,
+        (moment, line) -> {
+          stated.observe(line, moment);
+          return moment;
+        });
+    if (stated.conclude()) {
+      // The order of the other rows counts only if it agrees with the stated times.
+      series.clear();
+      walk(rows, stated::narrow);
+    }
+  }
+
+  private void walk(CsvRows rows, Reading reading) throws IOException {
     rows.header()
         .file()
         .read(line -> {
           if (rows.isRow(line)) {
-            Moment moment = rows.moment(rows.header().time().text(line));
+            Moment moment = reading.of(rows.moment(rows.header().time().text(line)), line);
             Instant change = moment.isRepeated() ? change(moment) : null;
             series
                 .computeIfAbsent(rows.tags(line), _ -> List.of(new Walk(true), new Walk(false)))
@@ -103,6 +124,10 @@ final class RepeatedHours {
 
   Instant resolve(Moment moment, List<@Nullable String> tags, Line line, TimeColumns time)
       throws TransferException {
+    Moment narrowed = stated.narrow(moment, line);
+    if (!narrowed.isRepeated()) {
+      return narrowed.earlier();
+    }
     Instant change = change(moment);
     List<Passage> clear =
         series.getOrDefault(tags, List.of()).stream()

@@ -5,7 +5,6 @@ import static io.tallow.transfer.TransferException.quote;
 import io.tallow.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Keeps UTC from being assumed for a file that names another zone. */
@@ -21,12 +20,7 @@ final class StatedZone {
   StatedZone(CsvHeader header, CsvOptions options, List<Integer> tags) {
     this.header = header;
     assumesUtc = options.zone == null && !header.time().isNone();
-    columns =
-        IntStream.range(0, header.names().size())
-            .filter(at -> assumesUtc && !header.time().contains(at))
-            .mapToObj(at ->
-                new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
-            .toList();
+    columns = assumesUtc ? ZoneColumn.allOf(header, options, tags) : List.of();
     inHeading = assumesUtc ? inHeading(header, options.hasTypeLine) : Optional.empty();
     localTimes = new LocalTimes(options);
   }
@@ -40,7 +34,9 @@ final class StatedZone {
       lastLength = length;
     }
     for (ZoneColumn column : columns) {
-      column.observe(row, this::dependsOnZone);
+      if (column.observe(row, this::dependsOnZone)) {
+        column.requireUtc();
+      }
     }
     if (inHeading.isPresent() && dependsOnZone(row)) {
       throw new TransferException(

@@ -1,12 +1,15 @@
 package io.tallow.transfer;
 
 import static io.tallow.transfer.TransferException.quote;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallow.transfer.CsvFile.Line;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +57,19 @@ final class ZoneColumn {
   private String previous = "";
   private boolean previousCounts;
   private boolean surely;
+  private boolean proven;
   private boolean ruledOut;
 
-  ZoneColumn(int position, String name, boolean tag, List<String> missing) {
+  /** One for each column that is no part of the time. */
+  static List<ZoneColumn> allOf(CsvHeader header, CsvOptions options, List<Integer> tags) {
+    return IntStream.range(0, header.names().size())
+        .filter(at -> !header.time().contains(at))
+        .mapToObj(
+            at -> new ZoneColumn(at, header.names().get(at), tags.contains(at), options.missing))
+        .toList();
+  }
+
+  private ZoneColumn(int position, String name, boolean tag, List<String> missing) {
     this.missing = missing;
     this.position = position;
     this.name = name;
@@ -75,10 +88,19 @@ final class ZoneColumn {
             : OFFSET.matcher(name).find() && TimeWords.areAll(OFFSET.matcher(name).replaceAll(" "));
   }
 
-  /** Takes a row, of which only one whose time has no offset can show a fault. */
-  void observe(Line row, Predicate<Line> dependsOnZone) throws TransferException {
+  String name() {
+    return name;
+  }
+
+  /** The row's cell, without any AM or PM. */
+  String zoneIn(Line row) {
+    return requireNonNullElse(HalfOfDay.zoneBeside(row.cell(position)), row.cell(position));
+  }
+
+  /** Takes a row, and says whether it surely names a zone for a time that has no offset. */
+  boolean observe(Line row, Predicate<Line> dependsOnZone) {
     if (ruledOut && heading == Heading.OTHER) {
-      return;
+      return false;
     }
     if (!row.cell(position).equals(previous)) {
       previous = row.cell(position);
@@ -93,17 +115,21 @@ final class ZoneColumn {
       ruledOut = ruledOut || (previousCounts && !surely && !mayBeZone(cell));
     }
     if (previousCounts && (surely || (first == null && !ruledOut)) && dependsOnZone.test(row)) {
-      if (surely) {
-        throw refusal(row);
-      }
       first = row;
+      proven |= surely;
+      return surely;
     }
+    return false;
   }
 
   /** After the last row. */
+  boolean holdsZones() {
+    return first != null && (proven || !ruledOut);
+  }
+
   void requireUtc() throws TransferException {
-    if (first != null && !ruledOut) {
-      throw refusal(first);
+    if (holdsZones()) {
+      throw refusal(requireNonNull(first));
     }
   }
 

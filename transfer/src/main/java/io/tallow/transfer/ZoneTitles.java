@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
  * Finds a title or a comment that may put the times in another zone than UTC. Prose is not
  * interpreted: a sentence counts as soon as it mentions time, unless all its words are known to be
  * harmless.
+ *
+ * <p>These lists are closed. No list could be complete, and a title that they miss leaves the times
+ * in UTC, as in a file without one.
  */
 final class ZoneTitles {
   /** Text in another script may mention anything. */

@@ -8,7 +8,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file is read as it is meant, or refused. */
 class CsvUnclearTest {
@@ -285,12 +284,16 @@ class CsvUnclearTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "prose is searched, not understood",
-      withExceptions = AssertionError.class)
-  void aZoneInFreeProseIsNotTakenForUtc() {
-    String text = "# Read off the dial in the control room\ntime,v\n2025-01-13 01:30,1\n";
-    assertThatThrownBy(() -> CsvText.lines(text)).hasMessageContaining("--zone");
+  void aTitleThatNamesNoZoneChangesNothing() throws IOException {
+    String title = "# Read off the dial in the control room\n";
+    String text = "time,v\n2025-01-13 01:30,1\n";
+    assertThat(CsvText.lines(title + text))
+        .isEqualTo(CsvText.lines(text))
+        .isEqualTo("t v=1 1736731800000000000\n");
+    assertThat(CsvText.lines(title + text, "--zone=Europe/Berlin"))
+        .isEqualTo("t v=1 1736728200000000000\n");
+    assertThatThrownBy(() -> CsvText.lines(title.replace("\n", ", in local time\n") + text))
+        .hasMessageContaining("--zone");
   }
 
   @Test

@@ -1,0 +1,20 @@
+# An import overrode a column of zones
+
+**Found by** a model-run outside test. A log had a column of `EDT` and `EST`, and two rows of the repeated hour were swapped. Three rows were stored an hour late, without a word.
+
+**Cause.** The column only made the import ask for `--zone`. With that option it was not read, and the swap passed for the turn of the clock.
+
+**Fix.** `StatedOffsets` reads the same columns that make the import ask, and flags of summer time. What a row states wins over its order and over `--repeated-hour`.
+The order dates the other rows only if it agrees with the stated ones.
+
+| Option | Result |
+|---|---|
+| A list of names and spellings of offsets | Misses `Sommer`, minutes and flags. It also takes a column that says `CET` all year at its word. |
+| Learn each cell's offset from the rows outside the repeated hour | Needs rows on both sides of that hour |
+| Learn if the file shows both offsets, and otherwise use the zone's own names and plain offsets | Chosen. A column with one value that other rows refute is passed over. |
+
+**Wrong guess.** That the JDK names summer and winter apart in every language. In German it calls New York `EST` all year.
+
+**Test.** `CsvStatedOffsetTest`, of which 12 of 16 cases failed before.
+
+**Cost.** A file with a repeated hour and such a column is read once more.

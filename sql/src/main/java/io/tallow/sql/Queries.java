@@ -289,7 +289,7 @@ final class Queries {
 
   private Execution start(Ready planned) {
     planned.context().session().setTablesRead(planned.tables().named());
-    planned.context().session().setBoundedScan(() -> TimesRead.boundedScan(planned.plan()));
+    planned.context().session().setTimesAsked(() -> TimesRead.of(planned.plan()));
     return new Execution(
         planned.context().session(),
         limits,

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A chart hides no outage and shows no false one, and can be refreshed, shared and saved. */
 class ConsoleChartTest extends ConsoleOnCluster {
@@ -28,6 +27,8 @@ class ConsoleChartTest extends ConsoleOnCluster {
     root.execute(
         "north",
         "INSERT INTO stopped SELECT now() - n * INTERVAL '1 minute', n % 7 FROM generate_series(25, 45) AS n");
+    root.execute("north", "CREATE TABLE older (LIKE stopped INCLUDING ALL)");
+    root.execute("north", "INSERT INTO older SELECT * FROM stopped ORDER BY time LIMIT 10");
     root.execute("north", "CREATE VIEW last_hour AS " + LAST_HOUR);
     root.execute(
         "north",
@@ -214,13 +215,24 @@ class ConsoleChartTest extends ConsoleOnCluster {
         .doesNotContain("No data");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "lines are compared by their last times",
-      withExceptions = AssertionError.class)
-  void norIsAShiftedLineBesideAnother() {
-    shiftedTimesAreNoOutage(
-        "SELECT time, 'now' AS line, v FROM stopped WHERE %1$s UNION ALL SELECT time - INTERVAL '10 minutes', 'earlier', v FROM stopped WHERE %1$s");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT time - INTERVAL '10 minutes', 'other', v FROM stopped WHERE %1$s",
+        "SELECT time, 'other', v FROM stopped WHERE %1$s AND time < now() - INTERVAL '35 minutes'",
+        "(SELECT time, 'other', v FROM stopped WHERE %1$s ORDER BY time LIMIT 5)"
+      })
+  void norIsALineOfOtherTimesBesideAnother(String branch) {
+    shiftedTimesAreNoOutage("SELECT time, 'now', v FROM stopped WHERE %1$s UNION ALL " + branch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "time > now() - INTERVAL '1 hour'"})
+  void aLineThatStopsInAUnionOfTheSameTimesIsAnOutage(String range) {
+    page.run(
+        "SELECT time, 'all', v FROM stopped WHERE %1$s UNION ALL SELECT time, 'old', v FROM older WHERE %1$s"
+            .formatted(range));
+    page.awaitText("#chart-remark", "No data in the last");
   }
 
   private Object minutesShown() {

@@ -134,6 +134,44 @@ class ConsoleEditorTest extends ConsoleOnCluster {
   }
 
   @Test
+  void aChangeThatSucceedsIsNoError() throws Exception {
+    root.execute(null, "CREATE DATABASE calm WITH (regions = 1)");
+    try {
+      page.awaitText("#database", "calm");
+      page.choose("calm");
+      page.run("CREATE TABLE notes (id TEXT PRIMARY KEY)");
+      page.awaitText("#outcome", "CREATE TABLE");
+      page.run("INSERT INTO notes VALUES ('a')");
+      page.awaitText("#outcome", "INSERT 0 1");
+
+      String load = "SELECT %s FROM system.tenants WHERE database = 'calm'";
+      page.await(
+          "the insert to be counted",
+          () -> root.execute(null, load.formatted("1") + " AND write_p99_ms > 0").size() == 1);
+      assertThat(root.execute(null, load.formatted("errors_per_second > 0")).rows())
+          .hasToString("[[false]]");
+    } finally {
+      page.choose("north");
+      root.execute(null, "DROP DATABASE calm");
+    }
+  }
+
+  @Test
+  void aChangeThatWasNeverSentSaysSo() {
+    page.script(
+        """
+        const real = fetch;
+        window.fetch = (path, options) =>
+            options.body?.includes('tardy') ? Promise.reject(new TypeError('Failed to fetch')) : real(path, options);\
+        """);
+
+    page.run(CHANGE);
+
+    page.awaitText("#outcome.bad", "the gateway does not answer");
+    assertThat(page.text("#outcome")).contains("no change was sent");
+  }
+
+  @Test
   void aRepeatThatIsRefusedForItsFirstTryHasAnUnknownOutcome() {
     page.script(
         """

@@ -14,13 +14,12 @@ import io.tallow.gateway.results.ResultFormat;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.Reliance;
 import io.tallow.model.TallowException;
-import io.tallow.model.scan.ScanPlan;
 import io.tallow.sql.SideEffects;
 import io.tallow.sql.SqlEngine;
 import io.tallow.sql.api.Backend;
 import io.tallow.sql.api.NewIds;
-import io.tallow.sql.api.Result;
 import io.tallow.sql.api.Session;
+import io.tallow.sql.api.TimesAsked;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.StatementKind;
 import java.time.Duration;
@@ -40,6 +39,11 @@ public final class SqlEndpoint {
     QUERIES,
     /** A path of its own, since an earlier gateway would ignore a header and store rows twice. */
     NUMBERED_ROWS
+  }
+
+  /** What a statement's first step has found. A step that fails counts as an error. */
+  private interface Answer {
+    CompletableFuture<Response> reply();
   }
 
   private final SqlEngine engine;
@@ -81,23 +85,27 @@ public final class SqlEndpoint {
     // In a file, an error's text could pass for a row.
     boolean inlinesError =
         format == ResultFormat.JSON && "inline".equals(call.header("Tallow-Late-Error"));
-    Supplier<CompletableFuture<Result>> run =
-        () -> engine.execute(session, statement, request.arguments(), key);
+    Supplier<CompletableFuture<Answer>> run =
+        () ->
+            engine
+                .execute(session, statement, request.arguments(), key)
+                .thenApply(result -> () -> SqlReply.to(call, backend, result, format));
     return backend
         .step(() ->
             switch (takes) {
               case ANY_STATEMENT -> run.get();
-              case QUERIES -> requireQuery(session, statement).thenCompose(_ -> run.get());
+              case QUERIES -> ifQuery(session, statement, run);
               case NUMBERED_ROWS ->
                   numberRows(call, session, statement).thenCompose(_ -> run.get());
             })
-        .thenCompose(result -> SqlReply.to(call, backend, result, format))
+        .thenCompose(Answer::reply)
         .thenCompose(reply ->
             "times".equals(call.header("Tallow-Trace"))
                 ? backend
-                    .step(() -> backend.compute(session::boundedScan))
-                    .thenApply(scan ->
-                        scan.map(each ->
+                    .step(() -> backend.compute(session::timesAsked))
+                    .thenApply(asked ->
+                        asked
+                            .map(each ->
                                 reply.with("Tallow-Times", timesOf(each, backend.wallNanos())))
                             .orElse(reply))
                     .thenApply(timed ->
@@ -134,21 +142,25 @@ public final class SqlEndpoint {
         });
   }
 
-  /** The refusal tells a client that has no parser how it may send the statement. */
-  private CompletableFuture<?> requireQuery(Session session, String statement) {
+  /**
+   * The refusal tells a client that has no parser how it may send the statement. That is what such
+   * a client asks for, so the step succeeds.
+   */
+  private CompletableFuture<Answer> ifQuery(
+      Session session, String statement, Supplier<CompletableFuture<Answer>> run) {
     return engine
         .parse(session, statement)
         .thenApply(all -> SideEffects.areIn(all) ? StatementKind.OTHER : StatementKind.of(all))
-        .thenAccept(kind -> {
-          if (kind != StatementKind.QUERY) {
-            throw HttpRefusal.notAQuery(kind.name().toLowerCase(Locale.ROOT));
-          }
-        });
+        .thenCompose(kind ->
+            kind == StatementKind.QUERY
+                ? run.get()
+                : completedFuture(() ->
+                    failedFuture(HttpRefusal.notAQuery(kind.name().toLowerCase(Locale.ROOT)))));
   }
 
   /** The first and the last time asked for, each empty if it is open, and the present time. */
-  private static String timesOf(ScanPlan scan, long now) {
-    return LongStream.of(scan.minTime(), scan.maxTime(), now)
+  private static String timesOf(TimesAsked asked, long now) {
+    return LongStream.of(asked.first(), asked.last(), now)
         .mapToObj(time ->
             time == Long.MIN_VALUE || time == Long.MAX_VALUE
                 ? ""

@@ -175,7 +175,7 @@ async function perform(tab, isRefresh) {
     tab.isOld = isRefresh;
     if (signal.aborted) tab.seconds = 0;
     tab.unsettled = tab.unsettled && isInconclusive(error);
-    report(...failureOf(error, signal.aborted, tab.unsettled));
+    report(...failureOf(error, signal.aborted, tab.unsettled, !isChange && !isRefresh));
   }
   if (!session.aborted) saveDrafts();
   clearInterval(ticker);
@@ -193,9 +193,11 @@ function outcomeOf({ command, notice, columns: names, rows, cutBy, failed }, tim
   return ["faint", `${names.length === 0 ? command : shown} in ${time}`];
 }
 
-function failureOf(error, cancelled, unsettled) {
+/** A statement that `mayBeUnsent` has failed while it was tried as a query, before the gateway could call it a change. */
+function failureOf(error, cancelled, unsettled, mayBeUnsent) {
   const reason = cancelled ? "cancelled" : reasonOf(error);
-  return unsettled ? ["busy", `${UNKNOWN} (${reason})`] : [cancelled ? "faint" : "bad", reason];
+  if (unsettled) return ["busy", `${UNKNOWN} (${reason})`];
+  return [cancelled ? "faint" : "bad", mayBeUnsent && isInconclusive(error) ? `${reason}; no change was sent` : reason];
 }
 
 function resultColumns() {

@@ -48,9 +48,10 @@ export function linesOf({ columns, rows, cutBy, asked }) {
       ...thinned(pointsOf(own, value), most),
       exact: exactValues(own, value),
     }));
-  const extent = extentOf(lines, columns[time].type === "timestamp with time zone" ? asked : {});
+  const known = columns[time].type === "timestamp with time zone" ? asked : {};
+  const extent = extentOf(lines, known);
   const remarks = [
-    silenceOf(lines, extent),
+    known.areStored ? silenceOf(lines, extent) : "",
     asked.isRecent && extent !== undefined && extent[1] !== asked.to ? ENDS_EARLY : "",
     total > MOST_LINES ? `The chart shows the first ${MOST_LINES} of ${total} lines.` : "",
     lines.some((line) => line.isThinned) ? THINNED : "",

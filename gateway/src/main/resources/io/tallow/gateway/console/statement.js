@@ -61,13 +61,14 @@ async function underKey(post, isRepeated, signal, onRetry) {
 
 /**
  * The times that a query asked for, in seconds, with NaN for an open end. One that speaks of the present, such as
- * `time > now() - INTERVAL '1 hour'`, ends now by the gateway's clock.
+ * `time > now() - INTERVAL '1 hour'`, ends now by the gateway's clock. Only where they `areStored` is a lack of
+ * rows known to be an outage.
  */
 function timesAsked(reply) {
   const [from, to, now] = (reply.headers.get("Tallow-Times") ?? ",,").split(",").map((time) => new Date(time) / 1000);
   const isRecent = reply.headers.has("Tallow-Clock");
   const endsNow = Number.isNaN(to) ? !Number.isNaN(from) && isRecent : to > now;
-  return { from, to: endsNow ? now : to, isRecent };
+  return { from, to: endsNow ? now : to, isRecent, areStored: reply.headers.has("Tallow-Times") };
 }
 
 async function read(reply) {

@@ -11,7 +11,6 @@ import io.tallow.model.TallowException;
 import io.tallow.model.bytes.ByteSink;
 import io.tallow.model.expression.Expression;
 import io.tallow.model.scan.Correction;
-import io.tallow.model.scan.ScanPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,7 +37,7 @@ public final class Session {
   private boolean hasReadClock;
   private NewIds.@Nullable Numbering numbering;
   private List<TableSchema> tablesRead = List.of();
-  private Supplier<Optional<ScanPlan>> boundedScan = Optional::empty;
+  private Supplier<Optional<TimesAsked>> timesAsked = Optional::empty;
   private @Nullable WaitingRows waitingRows;
   private Consumer<List<ResultColumn>> resultCheck = _ -> {};
 
@@ -133,14 +132,14 @@ public final class Session {
     return tablesRead;
   }
 
-  /** The scan that bounds the times of a single request's query. Finding it may plan again. */
-  public Optional<ScanPlan> boundedScan() {
-    return boundedScan.get();
+  /** The stored times that a single request's query shows. Finding them may plan again. */
+  public Optional<TimesAsked> timesAsked() {
+    return timesAsked.get();
   }
 
-  public void setBoundedScan(Supplier<Optional<ScanPlan>> search) {
+  public void setTimesAsked(Supplier<Optional<TimesAsked>> search) {
     // An idle connection must not keep its last plan.
-    boundedScan = isLasting() ? Optional::empty : search;
+    timesAsked = isLasting() ? Optional::empty : search;
   }
 
   /** Whether a single request's statement, or a view in it, names the present, as with now(). */

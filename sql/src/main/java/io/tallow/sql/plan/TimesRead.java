@@ -4,42 +4,48 @@ import io.tallow.model.expression.ValueType;
 import io.tallow.model.scan.ScanPlan;
 import io.tallow.model.scan.SeriesStep;
 import io.tallow.model.scan.WholeSeriesSteps;
+import io.tallow.sql.api.TimesAsked;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Finds the times that a query asks for, so that a chart of its rows can span them. */
 public final class TimesRead {
   private TimesRead() {}
 
   /**
-   * The first scan with a bound on its time from which the query's rows come. There is none behind
-   * a limit, since the rows that it cuts off would look like an outage, nor for a result whose
-   * times are not the stored ones.
+   * Empty unless the plan shows that a lack of rows is an outage. So the result must have the
+   * stored times, no limit may cut them short, and the branches of a union must ask for the same.
    */
-  public static Optional<ScanPlan> boundedScan(Plan plan) {
-    if (!TimeOrigin.isFirstTimeStored(plan)) {
-      return Optional.empty();
-    }
-    List<Plan> sources = sourcesOf(plan).toList();
-    if (sources.stream()
-        .anyMatch(
-            each -> cutsRows(each) && each.types().stream().anyMatch(ValueType::isTimestamp))) {
-      return Optional.empty();
-    }
-    return sources.stream()
-        .filter(Plan.Scan.class::isInstance)
-        .map(each -> ((Plan.Scan) each).scan())
-        .map(each ->
-            each.output() instanceof ScanPlan.WholeSeries ? WholeSeriesSteps.firstOf(each) : each)
-        .filter(each -> each.minTime() > Long.MIN_VALUE || each.maxTime() < Long.MAX_VALUE)
-        .findFirst();
+  public static Optional<TimesAsked> of(Plan plan) {
+    return TimeOrigin.isFirstTimeStored(plan) ? askedBy(plan) : Optional.empty();
   }
 
-  private static Stream<Plan> sourcesOf(Plan plan) {
-    List<Plan> inputs = cutsRows(plan) ? List.of() : inputsOf(plan);
-    return inputs.isEmpty() ? Stream.of(plan) : inputs.stream().flatMap(TimesRead::sourcesOf);
+  private static Optional<TimesAsked> askedBy(Plan plan) {
+    Optional<TimesAsked> unknown =
+        plan.types().stream().anyMatch(ValueType::isTimestamp)
+            ? Optional.empty()
+            : Optional.of(TimesAsked.ALL);
+    if (cutsRows(plan)) {
+      return unknown;
+    }
+    if (plan instanceof Plan.Scan(_, ScanPlan scan)) {
+      ScanPlan first =
+          scan.output() instanceof ScanPlan.WholeSeries ? WholeSeriesSteps.firstOf(scan) : scan;
+      return Optional.of(new TimesAsked(first.minTime(), first.maxTime()));
+    }
+    List<Optional<TimesAsked>> inputs =
+        inputsOf(plan).stream().map(TimesRead::askedBy).distinct().toList();
+    if (plan instanceof Plan.Concatenate && inputs.size() > 1) {
+      return unknown;
+    }
+    return inputs.contains(Optional.<TimesAsked>empty())
+        ? Optional.empty()
+        : inputs.stream()
+            .flatMap(Optional::stream)
+            .filter(each -> !each.equals(TimesAsked.ALL))
+            .findFirst()
+            .or(() -> Optional.of(TimesAsked.ALL));
   }
 
   private static boolean cutsRows(Plan plan) {
@@ -81,7 +87,7 @@ public final class TimesRead {
       case Plan.FillGaps fill -> List.of(fill.input());
       case Plan.Join join -> List.of(join.streamed(), join.held());
       case Plan.Staged staged -> List.of(staged.outline().get(), staged.first());
-      case Plan.Concatenate union -> union.parts().stream().limit(1).map(Supplier::get).toList();
+      case Plan.Concatenate union -> union.parts().stream().map(Supplier::get).toList();
       default -> List.of();
     };
   }

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.util.List;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.io.IOException;
@@ -22,26 +23,16 @@ final class ArbiterSeat {
   private final RaftConfig config;
   private final Loop loop;
   private final LocalMember self;
-  private final Map<String, Standing> present;
-  private final Supplier<Contenders> contenders;
   private boolean busy;
 
-  /** {@code present} is the live map of the peers that answer. */
-  ArbiterSeat(
-      RaftConfig config,
-      Loop loop,
-      LocalMember self,
-      Map<String, Standing> present,
-      Supplier<Contenders> contenders) {
+  ArbiterSeat(RaftConfig config, Loop loop, LocalMember self) {
     this.config = config;
     this.loop = loop;
     this.self = self;
-    this.present = present;
-    this.contenders = contenders;
   }
 
   /** Takes the next step, if one is due. */
-  void tend() {
+  void tend(Contenders field) {
     if (busy) {
       return;
     }
@@ -50,14 +41,14 @@ final class ArbiterSeat {
         self.recordRefilled();
         return CompletableFuture.completedFuture(true);
       });
-    } else if (config.isArbiter() && self.info().isLeaderReady() && self.hasFourVoters()) {
-      contenders.get().successor().ifPresent(successor -> run(() -> self.handOver(successor)));
+    } else if (config.isArbiter() && self.isLeaderReady() && self.hasFourVoters()) {
+      field.successor().ifPresent(successor -> run(() -> self.handOver(successor)));
     } else if (!self.hasFourVoters() && self.hasAppliedArbiter()) {
       run(() -> {
         self.recordFourVoters();
         return CompletableFuture.completedFuture(true);
       });
-    } else if (isCalmWithoutArbiter()) {
+    } else if (isCalmWithoutArbiter(field.peers())) {
       busy = true;
       loop.adopt(self.feed().mayAddArbiter())
           .thenAccept(
@@ -66,12 +57,12 @@ final class ArbiterSeat {
   }
 
   /** Three of four must answer from then on, so no coordinator may be away at that moment. */
-  private boolean isCalmWithoutArbiter() {
+  private boolean isCalmWithoutArbiter(List<Standing> present) {
     return present.size() == config.members().size()
         && !config.isAlone()
-        && self.info().isLeaderReady()
+        && self.isLeaderReady()
         && !self.listsArbiter()
-        && present.values().stream()
+        && present.stream()
             .allMatch(peer -> peer.isArbiter() || (peer.admitted() && peer.pact() == null));
   }
 

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.util.function.Predicate;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
@@ -22,8 +23,9 @@ final class Candidacy {
 
   private final RaftConfig config;
   private final Loop loop;
-  private final LocalMember self;
+  private final Voter self;
   private final Patience patience;
+  private final Predicate<String> isPatientWith;
   private final SlowVotes votes;
   private final Supplier<Contenders> contenders;
   private final Supplier<Optional<String>> lastLeader;
@@ -37,14 +39,16 @@ final class Candidacy {
   Candidacy(
       RaftConfig config,
       Loop loop,
-      LocalMember self,
+      Voter self,
       Patience patience,
+      Predicate<String> isPatientWith,
       Supplier<Contenders> contenders,
       Supplier<Optional<String>> lastLeader) {
     this.config = config;
     this.loop = loop;
     this.self = self;
     this.patience = patience;
+    this.isPatientWith = isPatientWith;
     this.contenders = contenders;
     this.lastLeader = lastLeader;
     votes = new SlowVotes(loop, self);
@@ -73,7 +77,7 @@ final class Candidacy {
    * favourite therefore discourages its rivals.
    */
   boolean discouragesRivals() {
-    return self.info().isCandidate()
+    return self.isCandidate()
         && self.listsArbiter()
         && !isStalemate()
         && contenders.get().isFavourite();
@@ -81,7 +85,7 @@ final class Candidacy {
 
   /** Call it for each append, since a term may be over before any poll has ended. */
   void noteLeading() {
-    wasLeader = wasLeader || self.info().isLeader();
+    wasLeader = wasLeader || self.isLeader();
   }
 
   /** Call it whenever a poll has ended. */
@@ -94,7 +98,7 @@ final class Candidacy {
     if (hasLeader || awaitsLeader(field) || !(field.isFavourite() || field.hasBetterPeer())) {
       undecidedSince = loop.nanoTime();
     }
-    boolean isLeader = self.info().isLeader();
+    boolean isLeader = self.isLeader();
     if (wasLeader && !isLeader && !self.hasJustHandedOver()) {
       patience.deposed();
     }
@@ -118,17 +122,13 @@ final class Candidacy {
    */
   private boolean awaitsLeader(Contenders field) {
     Standing leader =
-        patience.isRaised()
-            ? lastLeader
-                .get()
-                .filter(name -> !field.isJammed(config.name(), name))
+        lastLeader.get().filter(isPatientWith)                .filter(name -> !field.isJammed(config.name(), name))
                 .map(field.standings()::get)
-                .orElse(null)
-            : null;
+                .orElse(null);
     // Its last answer may date from before it won.
     return leader != null
         && leader.admitted()
-        && (leader.leading() || leader.lastTerm() < self.info().getCurrentTerm());
+        && (leader.leading() || leader.lastTerm() < self.term());
   }
 
   private boolean isStalemate() {

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.util.List;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.Comparator;
 import java.util.Map;
@@ -27,6 +28,13 @@ record Contenders(String self, Map<String, Standing> standings, boolean hasArbit
                 .filter(peer -> isVoter(peer) && !isJammed(member, peer))
                 .count()
             >= (hasArbiter ? 2 : 1);
+  }
+
+  List<Standing> peers() {
+    return standings.entrySet().stream()
+        .filter(member -> !member.getKey().equals(self))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Whether either end finds that their link loses large packets. */

@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.util.function.Function;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -46,13 +47,13 @@ final class LargePackets {
   }
 
   private final Loop loop;
-  private final Patience patience;
+  private final Function<String, Duration> patience;
   private final BiFunction<String, Duration, CompletableFuture<?>> trial;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
   /** {@code trial} makes the call to a peer, with a time limit. */
   LargePackets(
-      Loop loop, Patience patience, BiFunction<String, Duration, CompletableFuture<?>> trial) {
+      Loop loop, Function<String, Duration> patience, BiFunction<String, Duration, CompletableFuture<?>> trial) {
     this.loop = loop;
     this.patience = patience;
     this.trial = trial;
@@ -79,7 +80,7 @@ final class LargePackets {
     link.slowestPoll = Math.max(link.slowestPoll, now - askedAt);
     if (link.failingSince != null) {
       long wait = Math.min(now - link.answeringSince, now - link.failingSince);
-      link.isJammed = link.isJammed || wait >= allowedNanos(link);
+      link.isJammed = link.isJammed || wait >= allowedNanos(peer, link);
     }
     if (!link.isOnTrial && now - link.nextTrialAt >= 0) {
       beginTrial(peer, link, now);
@@ -87,12 +88,12 @@ final class LargePackets {
   }
 
   /** A raised patience is for full links, so it counts only as far as the polls are slow too. */
-  private long allowedNanos(Link link) {
+  private long allowedNanos(String peer, Link link) {
     return GRACE.toNanos()
         + Math.clamp(
             POLLS_IN_A_TRIAL * link.slowestPoll,
             Patience.USUAL.toNanos(),
-            patience.current().toNanos());
+            patience.apply(peer).toNanos());
   }
 
   private void beginTrial(String peer, Link link, long now) {
@@ -103,7 +104,7 @@ final class LargePackets {
       link.slowestPoll = 0;
     }
     trial
-        .apply(peer, GRACE.plus(patience.current()))
+        .apply(peer, GRACE.plus(patience.apply(peer)))
         .whenComplete((_, failure) -> {
           link.isOnTrial = false;
           if (failure == null) {

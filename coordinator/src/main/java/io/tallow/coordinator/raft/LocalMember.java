@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
@@ -32,7 +33,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The running Ratis server of this process. The methods that throw IOException may block. */
-final class LocalMember {
+final class LocalMember implements Voter {
   private static final long HAND_OVER_MILLIS = 1_000;
 
   private static final RaftPeerId ARBITER = RaftPeerId.valueOf(RaftConfig.ARBITER);
@@ -79,7 +80,8 @@ final class LocalMember {
     return server;
   }
 
-  RatisInbox inbox() {
+  @Override
+  public Inbox inbox() {
     return inbox;
   }
 
@@ -94,8 +96,8 @@ final class LocalMember {
     return division.getRaftConf().getAllPeers().size() - (listsArbiter() ? 1 : 0);
   }
 
-  /** Whether the log names the arbiter as a voter, if only in an entry that has yet to commit. */
-  boolean listsArbiter() {
+  @Override
+  public boolean listsArbiter() {
     return division.getRaftConf().getPeer(ARBITER) != null;
   }
 
@@ -135,19 +137,57 @@ final class LocalMember {
             client, server.getId(), RatisSettings.GROUP, CallId.getAndIncrement(), change));
   }
 
-  Optional<String> leader() {
+  @Override
+  public Optional<String> leader() {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  @Override
+  public long bootId() {
+    return feed.bootId();
+  }
+
+  @Override
+  public long term() {
+    return info().getCurrentTerm();
+  }
+
+  @Override
+  public boolean isCandidate() {
+    return info().isCandidate();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return info().isLeader();
+  }
+
+  @Override
+  public boolean isLeaderReady() {
+    return info().isLeaderReady();
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return feed.needsSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<List<NodeIdentity>> witnesses() {
+    return feed.witnesses();
   }
 
   ReplicaFeed feed() {
     return feed;
   }
 
-  boolean isAdmitted() {
+  @Override
+  public boolean isAdmitted() {
     return feed.isAdmitted();
   }
 
-  Standing standing(
+  @Override
+  public Standing standing(
       boolean leaderLost,
       @Nullable Pact pact,
       long promise,
@@ -175,14 +215,15 @@ final class LocalMember {
         partial);
   }
 
-  /** Returns the first entry that waits to be synced here, if any does. */
-  Optional<Long> firstUnsynced() {
+  @Override
+  public Optional<Long> firstUnsynced() {
     RaftLog log = division.getRaftLog();
     long first = log.getFlushIndex() + 1;
     return first < log.getNextIndex() ? Optional.of(first) : Optional.empty();
   }
 
-  CompletableFuture<RaftClientReply> submit(ByteString entry) throws IOException {
+  @Override
+  public CompletableFuture<RaftClientReply> submit(ByteString entry) throws IOException {
     return server.submitClientRequestAsync(
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -194,23 +235,24 @@ final class LocalMember {
             .build());
   }
 
-  /**
-   * Sets the least time for which a candidate waits for votes, until it next becomes a follower.
-   */
-  void waitForVotes(Duration least) {
+  @Override
+  public void waitForVotes(Duration least) {
     RatisSettings.raiseFirstWait(server.getProperties(), least);
     RatisSettings.useFirstWait(division, true);
   }
 
-  void waitForVotesAsUsual() {
+  @Override
+  public void waitForVotesAsUsual() {
     RatisSettings.useFirstWait(division, false);
   }
 
-  boolean hasJustHandedOver() {
+  @Override
+  public boolean hasJustHandedOver() {
     return System.nanoTime() - handingOverUntil < 0;
   }
 
-  CompletableFuture<RaftClientReply> handOver(String member) throws IOException {
+  @Override
+  public CompletableFuture<RaftClientReply> handOver(String member) throws IOException {
     handingOverUntil = System.nanoTime() + Duration.ofMillis(2 * HAND_OVER_MILLIS).toNanos();
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(
@@ -222,8 +264,8 @@ final class LocalMember {
             HAND_OVER_MILLIS));
   }
 
-  /** Stands for election at once, as if the leader had asked for that. */
-  boolean succeed(String leader) throws IOException {
+  @Override
+  public boolean succeed(String leader) throws IOException {
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(RaftPeerId.valueOf(leader).toByteString())

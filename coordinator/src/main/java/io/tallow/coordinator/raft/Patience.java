@@ -40,10 +40,6 @@ final class Patience {
     return WAITS.get(steps());
   }
 
-  boolean isRaised() {
-    return !current().equals(USUAL);
-  }
-
   /** This member has lost the leadership without giving it away. */
   void deposed() {
     deposedAt = clock.getAsLong();

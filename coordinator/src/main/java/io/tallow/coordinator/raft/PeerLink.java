@@ -1,5 +1,6 @@
 package io.tallow.coordinator.raft;
 
+import java.util.function.Consumer;
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Deliver;
@@ -41,7 +42,7 @@ final class PeerLink {
   private volatile @Nullable PeerWatch peers;
   private volatile boolean closed;
   private final CompletableFuture<Boolean> isVoter = new CompletableFuture<>();
-  private @Nullable LocalMember self;
+  private @Nullable Voter self;
   private boolean diskStalled;
 
   PeerLink(RaftConfig config, Loop loop, Network network) {
@@ -62,7 +63,11 @@ final class PeerLink {
   }
 
   void open(LocalMember member) {
-    var watch = new PeerWatch(config, loop, network, guard, member);
+    open(member, new ArbiterSeat(config, loop, member)::tend);
+  }
+
+  void open(Voter member, Consumer<Contenders> afterEachAnswer) {
+    var watch = new PeerWatch(config, loop, network, guard, member, afterEachAnswer);
     peers = watch;
     loop.execute(() -> {
       self = member;
@@ -137,7 +142,7 @@ final class PeerLink {
               var delivery = new Deliver(watch.sender(), kind, message, self.isAdmitted());
               Duration limit =
                   TIMEOUT
-                      .plus(watch.patience())
+                      .plus(watch.patienceWith(peer))
                       .plusSeconds(message.length / SLOWEST_BYTES_A_SECOND);
               CompletableFuture<Delivered> reply =
                   watch.exchange(
@@ -148,7 +153,7 @@ final class PeerLink {
   }
 
   /** A leader whose disk hangs commits nothing. It falls silent, so the others elect a new one. */
-  private void watchDisk(LocalMember member, Optional<Long> unsyncedBefore) {
+  private void watchDisk(Voter member, Optional<Long> unsyncedBefore) {
     Optional<Long> unsynced = member.firstUnsynced();
     boolean stalled = unsynced.isPresent() && unsynced.equals(unsyncedBefore);
     if (stalled && !diskStalled) {

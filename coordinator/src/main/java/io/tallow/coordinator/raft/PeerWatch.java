@@ -2,6 +2,8 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
@@ -49,13 +51,14 @@ final class PeerWatch {
   private final Loop loop;
   private final Network network;
   private final OldDiskGuard guard;
-  private final LocalMember self;
+  private final Voter self;
   private final Sender sender;
   private final PeerAddresses addresses;
   private final PactWitnesses witnesses;
   private final Absences absences;
-  private final ArbiterSeat seat;
+  private final Consumer<Contenders> afterEachAnswer;
   private final Patience patience;
+  private final RoundTrips roundTrips;
   private final LargePackets largePackets;
   private final Candidacy candidacy;
   private final Set<String> polled = new HashSet<>();
@@ -73,21 +76,22 @@ final class PeerWatch {
   private boolean admitting;
   private long lastSuccessionTerm;
 
-  PeerWatch(RaftConfig config, Loop loop, Network network, OldDiskGuard guard, LocalMember self) {
+  PeerWatch(RaftConfig config, Loop loop, Network network, OldDiskGuard guard, Voter self, Consumer<Contenders> afterEachAnswer) {
     this.config = config;
     this.loop = loop;
     this.network = network;
     this.guard = guard;
     this.self = self;
-    sender = new Sender(config.name(), config.address(), self.feed().bootId());
+    this.afterEachAnswer = afterEachAnswer;
+    sender = new Sender(config.name(), config.address(), self.bootId());
     addresses = new PeerAddresses(config);
     witnesses = new PactWitnesses(network);
-    absences = new Absences(config, loop, guard, witnesses, self.feed()::witnesses);
-    seat = new ArbiterSeat(config, loop, self, present, this::contenders);
+    absences = new Absences(config, loop, guard, witnesses, self::witnesses);
     patience = new Patience(loop::nanoTime);
+    roundTrips = new RoundTrips(loop::nanoTime);
     largePackets =
-        new LargePackets(loop, patience, (peer, limit) -> ask(peer, LargePackets.BALLAST, limit));
-    candidacy = new Candidacy(config, loop, self, patience, this::contenders, this::leaderOfTerm);
+        new LargePackets(loop, this::patienceWith, (peer, limit) -> ask(peer, LargePackets.BALLAST, limit));
+    candidacy = new Candidacy(config, loop, self, patience, this::isPatientWith, this::contenders, this::leaderOfTerm);
   }
 
   void start() {
@@ -120,8 +124,24 @@ final class PeerWatch {
     return candidacy;
   }
 
-  Duration patience() {
-    return patience.current();
+  /**
+   * How long a peer may be silent. The leader is allowed only the round trips that any majority
+   * would need, so a leader that alone is far away is replaced.
+   */
+  Duration patienceWith(String peer) {
+    Duration forLink =
+        peer.equals(lastLeader)
+            ? roundTrips.allowanceForAny(self.listsArbiter() ? 2 : 1)
+            : roundTrips.allowanceFor(peer);
+    return longer(patience.current(), forLink);
+  }
+
+  private boolean isPatientWith(String peer) {
+    return patienceWith(peer).compareTo(Patience.USUAL) > 0;
+  }
+
+  private static Duration longer(Duration one, Duration other) {
+    return one.compareTo(other) > 0 ? one : other;
   }
 
   /** Any thread may ask. */
@@ -181,7 +201,7 @@ final class PeerWatch {
 
   /** Ratis forgets the leader as soon as it asks whether it could win, and even if it could not. */
   private Optional<String> leaderOfTerm() {
-    long term = self.info().getCurrentTerm();
+    long term = self.term();
     lastLeader = self.leader().orElse(term == lastLeadersTerm ? lastLeader : null);
     lastLeadersTerm = term;
     return Optional.ofNullable(lastLeader);
@@ -241,10 +261,29 @@ final class PeerWatch {
     // A forced start has to be decided within one election time-out, despite a silent member.
     return CompletableFuture.allOf(
             addresses.names().stream()
-                .map(peer -> ask(peer, null, isPresent(peer) ? Patience.USUAL : PERIOD))
+                .map(peer -> ask(peer, null, timeToShowItsLog(peer)))
                 .map(answer -> answer.thenAccept(answers::add))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> answers);
+  }
+
+  private Duration timeToShowItsLog(String peer) {
+    return longer(isPresent(peer) ? Patience.USUAL : PERIOD, roundTrips.allowanceFor(peer));
+  }
+
+  /** The call outlasts the limit, since a late answer still shows how long the link takes. */
+  private CompletableFuture<Standing> askAndTime(String peer, Duration limit) {
+    long askedAt = loop.nanoTime();
+    CompletableFuture<Standing> call = ask(peer, null, longer(limit, RoundTrips.LONGEST));
+    CompletableFuture<Standing> inTime =
+        call.whenComplete((_, failure) -> {
+              if (failure == null) {
+                roundTrips.answered(peer, askedAt);
+              }
+            })
+            .copy();
+    Loop.Timer timer = loop.schedule(limit, () -> inTime.completeExceptionally(new TimeoutException()));
+    return inTime.whenComplete((_, _) -> timer.cancel());
   }
 
   private CompletableFuture<Standing> ask(String peer, @Nullable String ballast, Duration limit) {
@@ -254,8 +293,8 @@ final class PeerWatch {
   private void poll(String peer) {
     nextPolls.remove(peer);
     long askedAt = loop.nanoTime();
-    Duration limit = isPresent(peer) ? patienceLeft(peer) : patience.current();
-    ask(peer, null, limit.compareTo(Patience.USUAL) > 0 ? limit : Patience.USUAL)
+    Duration limit = isPresent(peer) ? patienceLeft(peer) : patienceWith(peer);
+    askAndTime(peer, longer(limit, Patience.USUAL))
         .thenCompose(standing -> {
           patience.heard(askedAt, standing.nanosUntilCalm());
           largePackets.answeredPoll(peer, askedAt);
@@ -274,14 +313,14 @@ final class PeerWatch {
 
   private Duration patienceLeft(String peer) {
     long now = loop.nanoTime();
-    return patience.current().minusNanos(now - answeredAt.getOrDefault(peer, now));
+    return patienceWith(peer).minusNanos(now - answeredAt.getOrDefault(peer, now));
   }
 
   /** A full link also breaks connections, so only a refusal ends a raised patience early. */
   private void missed(String peer, Throwable failure) {
     largePackets.missedPoll(peer);
     boolean isGone = failure instanceof CallFailure call && call.kind() == CallFailure.Kind.REFUSED;
-    boolean isAwaited = !isGone && patience.isRaised() && patienceLeft(peer).isPositive();
+    boolean isAwaited = !isGone && isPatientWith(peer) && patienceLeft(peer).isPositive();
     if (!isAwaited && present.remove(peer) != null) {
       List.copyOf(nextPolls.keySet()).forEach(other -> pollAfter(Duration.ZERO, other));
     }
@@ -324,7 +363,7 @@ final class PeerWatch {
       absences.answered(peer, standing, self.isAdmitted(), coordinators);
     }
     admitNewcomers();
-    seat.tend();
+    afterEachAnswer.accept(contenders());
     if (standing.leaderLost()) {
       considerSucceeding();
     }
@@ -349,7 +388,7 @@ final class PeerWatch {
 
   /** An entry that holds a member's boot id was certainly proposed after that member started. */
   private void admitNewcomers() {
-    if (admitting || !self.info().isLeaderReady()) {
+    if (admitting || !self.isLeaderReady()) {
       return;
     }
     List<Standing> everyone = new ArrayList<>(voters());
@@ -357,7 +396,7 @@ final class PeerWatch {
     List<Long> newcomers =
         everyone.stream().filter(member -> !member.admitted()).map(Standing::bootId).toList();
     // Ratis takes a snapshot only after an entry.
-    if (!newcomers.isEmpty() || self.feed().needsSnapshot()) {
+    if (!newcomers.isEmpty() || self.needsSnapshot()) {
       admitting = true;
       loop.offload(() -> self.submit(Entries.admission(newcomers)))
           .thenCompose(loop::adopt)

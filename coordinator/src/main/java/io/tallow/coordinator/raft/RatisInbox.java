@@ -21,7 +21,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * leader's append in between could be acknowledged without being stored. So each message is
  * finished before the next begins. That costs nothing, since a leader waits for each reply anyway.
  */
-final class RatisInbox {
+final class RatisInbox implements Voter.Inbox {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReplicaFeed feed;
@@ -35,7 +35,8 @@ final class RatisInbox {
     this.feed = feed;
   }
 
-  synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+  @Override
+  public synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     // Ratis would repeat a vote, though the candidate may have led that term and then lost its
     // disk.
     if (!request.getPreVote() && request.getCandidateTerm() == votedTerm) {
@@ -56,7 +57,8 @@ final class RatisInbox {
    * not. Ratis ignores strangers, so the vote is recorded under this member's own name, which bars
    * all others as well.
    */
-  synchronized RequestVoteReplyProto voteOnUnlisted(RequestVoteRequestProto request)
+  @Override
+  public synchronized RequestVoteReplyProto voteOnUnlisted(RequestVoteRequestProto request)
       throws IOException {
     var header =
         request.getServerRequest().toBuilder().setRequestorId(server.getId().toByteString());
@@ -67,7 +69,8 @@ final class RatisInbox {
     return vote(request.toBuilder().setServerRequest(header).build());
   }
 
-  synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)
+  @Override
+  public synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)
       throws IOException {
     if (request.getLeaderTerm() >= term()) {
       refuseIfOvertaken(request);
@@ -88,7 +91,8 @@ final class RatisInbox {
   }
 
   /** Ratis gives each attempt a temporary folder, and leaves those of failed attempts behind. */
-  synchronized InstallSnapshotReplyProto receive(InstallSnapshotRequestProto chunk)
+  @Override
+  public synchronized InstallSnapshotReplyProto receive(InstallSnapshotRequestProto chunk)
       throws IOException {
     if (chunk.getLeaderTerm() >= term()) {
       stopIfForked(TermIndex.valueOf(chunk.getSnapshotChunk().getTermIndex()));
@@ -99,7 +103,8 @@ final class RatisInbox {
     return server.installSnapshot(chunk);
   }
 
-  synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
+  @Override
+  public synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
       throws IOException {
     return server.startLeaderElection(request);
   }

@@ -39,10 +39,10 @@ final class RatisReceiver implements Network.Handler {
   private final Loop loop;
   private final OldDiskGuard guard;
   private final PeerWatch peers;
-  private final LocalMember self;
+  private final Voter self;
   private int inRatis;
 
-  RatisReceiver(Loop loop, OldDiskGuard guard, PeerWatch peers, LocalMember self) {
+  RatisReceiver(Loop loop, OldDiskGuard guard, PeerWatch peers, Voter self) {
     this.loop = loop;
     this.guard = guard;
     this.peers = peers;
@@ -79,7 +79,7 @@ final class RatisReceiver implements Network.Handler {
 
   private CompletableFuture<Delivered> deliver(Deliver delivery)
       throws InvalidProtocolBufferException {
-    RatisInbox inbox = self.inbox();
+    Voter.Inbox inbox = self.inbox();
     return switch (delivery.kind()) {
       case VOTE -> {
         var request = RequestVoteRequestProto.parseFrom(delivery.message());
@@ -88,7 +88,7 @@ final class RatisReceiver implements Network.Handler {
       case APPEND -> {
         var append = AppendEntriesRequestProto.parseFrom(delivery.message());
         // Ratis refuses a term below its own, and that answer makes the leader step down.
-        boolean isOutranked = append.getLeaderTerm() < self.info().getCurrentTerm();
+        boolean isOutranked = append.getLeaderTerm() < self.term();
         yield passIf(
             isOutranked || guard.mayFollow(append.getLeaderTerm()), () -> inbox.append(append));
       }

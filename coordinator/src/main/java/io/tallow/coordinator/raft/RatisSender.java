@@ -55,7 +55,7 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
   private final JoiningOrder joining = new JoiningOrder(this::matchIndexes);
 
-  private record Follower(LeaderState leader, FollowerInfo info) {
+  private record Follower(LeaderState leader, long ledTerm, FollowerInfo info) {
     /**
      * Tells the leader of a later term. Ratis's appender would do so under the lock that the leader
      * holds while it waits for that appender to stop, which freezes the member for 5 s.
@@ -112,6 +112,11 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       throws IOException {
     String peer = recipient(request.getServerRequest());
     Follower follower = requireNonNull(followers.get(peer));
+    // Ratis stamps a chunk with this member's term of the moment, even if another leads in it. The
+    // recipient would take this member for that term's leader, and refuse the true one.
+    if (request.getLeaderTerm() != follower.ledTerm()) {
+      throw new IOException("this member no longer leads");
+    }
     try {
       if (request.getSnapshotChunk().getRequestIndex() == 0) {
         feed.checkSnapshot();
@@ -143,7 +148,7 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     // Ratis starts with every follower overdue, so a winner that is slow to send would step down.
     follower.updateLastRpcResponseTime();
-    followers.put(follower.getId().toString(), new Follower(leader, follower));
+    followers.put(follower.getId().toString(), new Follower(leader, server.getInfo().getCurrentTerm(), follower));
     return ServerFactory.super.newLogAppender(server, leader, follower);
   }
 

@@ -15,12 +15,12 @@ final class SlowVotes {
   private static final long SLOWEST_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final Loop loop;
-  private final LocalMember self;
+  private final Voter self;
   private boolean areSlow;
   private long slowest;
   private long restUntil;
 
-  SlowVotes(Loop loop, LocalMember self) {
+  SlowVotes(Loop loop, Voter self) {
     this.loop = loop;
     this.self = self;
   }

@@ -2,7 +2,13 @@ package io.tallow.coordinator.raft;
 
 import static io.tallow.coordinator.raft.RaftGroupFixture.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchException;
 
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.util.ProtoUtils;
+import java.util.Optional;
 import io.tallow.coordinator.raft.RaftGroupFixture.Node;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest;
@@ -63,6 +69,55 @@ class ElectionTest {
 
       await(() -> group.leaderNow().isPresent());
       assertThat(group.settle().words).isEqualTo(words);
+    }
+  }
+
+  @Test
+  void votersThatAreASecondApartKeepALeaderAndReplaceIt() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, NO_SNAPSHOTS)) {
+      group.settle();
+      group.nodes.forEach(node -> group.links.moveAway(node.address(), Duration.ofMillis(500)));
+      group.commit("far", 4);
+      group.settle().stop();
+
+      group.commit("after", 2);
+      assertThat(group.settle().words).contains("far0", "far3", "after1");
+    }
+  }
+
+  @Test
+  void aDeposedLeaderSendsNoSnapshotInItsSuccessorsTerm() throws Exception {
+    try (var group = new RaftGroupFixture(folder, 3, 2)) {
+      Node former = group.settle();
+      group.commit("word", 20);
+      LocalMember sender = former.member();
+      await(() -> sender.feed().snapshotIndex() > 0);
+      Node heir = group.followersOf(former).getFirst();
+      LocalMember third = group.followersOf(former).getLast().member();
+      group.links.lose(
+          heir.address(),
+          (to, request) ->
+              !to.equals(former.address())
+                  && request instanceof RaftRequest.Deliver delivery
+                  && delivery.kind() == RaftRequest.Kind.APPEND);
+      sender.handOver(heir.member().server().getId().toString());
+      await(() -> heir.leading);
+
+      // Ratis stamps each chunk with the term that the sender has at that moment.
+      var chunk =
+          InstallSnapshotRequestProto.newBuilder()
+              .setLeaderTerm(sender.term())
+              .setServerRequest(
+                  RaftRpcRequestProto.newBuilder()
+                      .setRequestorId(sender.server().getId().toByteString())
+                      .setReplyId(third.server().getId().toByteString())
+                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP)))
+              .setSnapshotChunk(
+                  SnapshotChunkProto.newBuilder()
+                      .setTermIndex(sender.feed().getLatestSnapshot().getTermIndex().toProto()));
+      var _ = catchException(() -> sender.server().getServerRpc().installSnapshot(chunk.build()));
+
+      assertThat(third.leader()).isNotEqualTo(Optional.of(sender.server().getId().toString()));
     }
   }
 

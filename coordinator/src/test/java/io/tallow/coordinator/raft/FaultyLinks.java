@@ -26,6 +26,7 @@ final class FaultyLinks {
   private final Map<Address, BiPredicate<Address, Request<?>>> losses = new ConcurrentHashMap<>();
   private volatile Duration lag = Duration.ZERO;
   private volatile Duration voteLag = Duration.ZERO;
+  private final Map<Address, Duration> distances = new ConcurrentHashMap<>();
   private volatile Random noise;
   private volatile boolean isRestless;
 
@@ -58,7 +59,13 @@ final class FaultyLinks {
     lag = everyCall;
   }
 
+  /** Adds to the round trip of every call to or from a member. Time-outs count that too. */
+  void moveAway(Address member, Duration roundTrip) {
+    distances.put(member, roundTrip);
+  }
+
   void heal() {
+    distances.clear();
     cuts.clear();
     jammed.clear();
     voteLag = Duration.ZERO;
@@ -99,6 +106,17 @@ final class FaultyLinks {
             && delivery.kind() == RaftRequest.Kind.VOTE) {
           return real.call(to, request, timeout)
               .thenCombine(loop.sleep(voteLag), (reply, _) -> reply);
+        }
+        Duration oneWay =
+            distances
+                .getOrDefault(self, Duration.ZERO)
+                .plus(distances.getOrDefault(to, Duration.ZERO))
+                .dividedBy(2);
+        if (oneWay.isPositive()) {
+          return loop.sleep(oneWay)
+              .thenCompose(_ -> real.call(to, request, timeout))
+              .thenCompose(reply -> loop.sleep(oneWay).thenApply(_ -> reply))
+              .applyToEither(loop.sleep(timeout).thenCompose(_ -> lost()), reply -> reply);
         }
         if (lag.isPositive()) {
           return loop.sleep(lag).thenCompose(_ -> real.call(to, request, timeout));

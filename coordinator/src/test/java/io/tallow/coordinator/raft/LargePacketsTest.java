@@ -24,7 +24,7 @@ class LargePacketsTest {
     var packets =
         new LargePackets(
             loop,
-            patience,
+            _ -> patience.current(),
             (_, limit) ->
                 loop.sleep(limit)
                     .thenCompose(_ -> CompletableFuture.failedFuture(new TimeoutException())));
@@ -35,7 +35,7 @@ class LargePacketsTest {
 
   @Test
   void aLinkOnWhichEverythingIsSlowIsNotJammed() {
-    var packets = new LargePackets(loop, patience, (_, _) -> loop.sleep(Duration.ofSeconds(12)));
+    var packets = new LargePackets(loop, _ -> patience.current(), (_, _) -> loop.sleep(Duration.ofSeconds(12)));
     poll(packets, Duration.ofSeconds(1));
 
     assertThat(world.runUntil(() -> !packets.jammed().isEmpty(), Duration.ofSeconds(29))).isFalse();

@@ -230,8 +230,12 @@ final class RaftGroupFixture implements AutoCloseable {
       return wake;
     }
 
+    LocalMember member() {
+      return consensus.member().join();
+    }
+
     Object ratisLock() throws IOException {
-      return consensus.member().join().server().getDivision(RatisSettings.GROUP);
+      return member().server().getDivision(RatisSettings.GROUP);
     }
 
     void stop() {

@@ -50,7 +50,7 @@ public final class SimulatedGateway {
     router =
         new Router(
             own.loop(),
-            new PeerNetwork(own.loop(), own.network()),
+            new PeerNetwork(own.loop(), own.network(), Role.GATEWAY),
             identity("gateway", Role.GATEWAY),
             List.of(coordinatorMachine.address()));
     writer = new Writer(router, new Door(own.loop(), 2));

@@ -30,6 +30,8 @@ enum Invariant {
   MONOTONIC_CATALOG,
   /** A node never goes back to an older command for a region (S2). */
   NEWEST_COMMAND_WINS,
+  /** A coordinator relays only pings and probes. */
+  COORDINATORS_CARRY_NO_ROWS,
   /** A copy of the coordinators probes none of the original's nodes, and routes to none (S17). */
   A_COPY_KEEPS_APART,
 

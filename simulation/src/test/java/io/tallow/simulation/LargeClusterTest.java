@@ -2,6 +2,11 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tallow.wire.simulated.Machine;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Address;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -106,6 +111,49 @@ final class LargeClusterTest {
     assertThat(delta.schemas(_ -> known)).containsExactly(latest);
     assertThat(delta.schemas(_ -> latest)).containsExactly(latest);
     assertThat(stage.cluster.committedSince(twoBehind).tables()).containsExactly(latest);
+  }
+
+  @Test
+  void aSilentNodeIsTriedByFollowersAndByItsOwnCell() {
+    growTo(60);
+    Machine silent = stage.world.machine("storage-40");
+    List<Address> observers = new ArrayList<>();
+    stage
+        .world
+        .links()
+        .observeWith((node, request, _, _) -> {
+          if (request instanceof PeerRequest.Relay relay
+              && relay.to().equals(silent.address())
+              && relay.timeoutMillis() < 1_000) {
+            observers.add(node);
+          }
+        });
+
+    for (int i = 0; i < 10; i++) {
+      silent.pause();
+      stage.world.runFor(Duration.ofMillis(500));
+      silent.resume();
+      stage.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(stage.state().nodes())
+        .filteredOn(node -> node.role() != Role.COORDINATOR && observers.contains(node.identity().address()))
+        .isNotEmpty()
+        .allMatch(node -> node.cell() == stage.state().cellOf("storage-40"));
+  }
+
+  /** Leading itself may be what slows a host, but it does not slow one disk more than its peers. */
+  @ParameterizedTest
+  @CsvSource({"DELAY, true", "DISK, false"})
+  void aLateLeaderOfSeveralCellsStaysUnlessItsDiskIsSlow(Impairment impairment, boolean stays) {
+    growTo(30);
+    Machine leader = stage.leader();
+    impairment.apply(stage.world, List.of(leader), stage.cluster.machines());
+
+    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofSeconds(15))).isNotEqualTo(stays);
+    assertThat(stage.results("failover")).isEmpty();
+    stage.owner(stage.region()).kill();
+    stage.awaitService();
   }
 
   private void growTo(int hosts) {

@@ -128,7 +128,7 @@ final class LookAlikes implements Links.Observer {
     Environment bare = machine.boot();
     Network network =
         new DistortingNetwork(
-            new PeerNetwork(bare.loop(), bare.network()),
+            new PeerNetwork(bare.loop(), bare.network(), Role.DISK),
             UnaryOperator.identity(),
             object -> object,
             CoordinatorRequest.class::isInstance,

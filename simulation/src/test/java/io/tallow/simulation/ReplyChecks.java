@@ -1,5 +1,7 @@
 package io.tallow.simulation;
 
+import io.tallow.wire.Probe;
+import io.tallow.wire.PeerRequest;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
@@ -43,6 +45,12 @@ final class ReplyChecks implements Links.Observer {
             status.index() == newest,
             () -> node + " went back to " + status);
       }
+    }
+    if (request instanceof PeerRequest.Relay relay && reply instanceof PeerRequest.Relayed relayed) {
+      violations.check(
+          Invariant.COORDINATORS_CARRY_NO_ROWS,
+          !relayed.isVoter() || relay.request() instanceof PeerRequest.Ping || relay.request() instanceof Probe,
+          () -> node + " relayed " + relay.request());
     }
     if (failure != null && !(TallowException.unwrap(failure) instanceof IOException)) {
       TallowException error = TallowException.of(failure);

@@ -33,6 +33,14 @@ public sealed interface PeerRequest<R> extends Request<R> {
     }
   }
 
-  /** The encoded reply, or else why the relay got none. */
-  record Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {}
+  /**
+   * The encoded reply, or else why the relay got none.
+   *
+   * @param isVoter the relay's link carries Raft, so it must be sent only pings and probes
+   */
+  record Relayed(byte[] reply, CallFailure.@Nullable Kind failure, @Since(value = 6, hint = true) boolean isVoter) {
+    public Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {
+      this(reply, failure, false);
+    }
+  }
 }

@@ -39,7 +39,7 @@ final class Advisor {
   private final NodeIdentity self;
   private List<Address> forGateways = List.of();
   private List<Address> forFollowers = List.of();
-  private List<Address> relays = List.of();
+  private List<Address> someDisks = List.of();
   private Probe.@Nullable Gateways gateways;
   private long relaysSuggested;
   private double crowdedFrom = Double.MAX_VALUE;
@@ -54,12 +54,13 @@ final class Advisor {
 
   Probe.Advice adviceFor(NodeIdentity node, NodeWatch watch) {
     String name = node.name();
+    List<Address> relays = liveness.health.anyCut || missesARunningPeer(watch) ? someDisks : List.of();
     return switch (node.role()) {
       case STORAGE ->
           relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);
       case DISK ->
-          watch.finding.verdict().isImpaired()
-              ? new Probe.Advice(fitness.shouldStandAside(name), List.of(), List.of())
+          watch.finding.verdict().isImpaired() || !relays.isEmpty()
+              ? new Probe.Advice(fitness.shouldStandAside(name), List.of(), relays)
               : Probe.Advice.NONE;
       case GATEWAY ->
           new Probe.Advice(
@@ -80,10 +81,18 @@ final class Advisor {
     };
   }
 
+  /** A cut is reported only after seconds, and the node may know no relay until then. */
+  private boolean missesARunningPeer(NodeWatch node) {
+    List<Address> silent = node.reply == null ? null : node.reply.silentPeers();
+    return silent != null
+        && silent.stream()
+            .map(liveness.health.byAddress::get)
+            .anyMatch(peer -> peer != null && liveness.health.isUp(peer));
+  }
+
   /** A node knows only those that it calls, and the way around a cut may be through another. */
   private List<Address> nextRelays() {
-
-    List<Node> disks = liveness.health.anyCut ? state.nodes(Role.DISK) : List.of();
+    List<Node> disks = state.nodes(Role.DISK);
     return Stream.generate(() -> disks.get(Math.floorMod(relaysSuggested++, disks.size())))
         .limit(Math.min(RELAYS_AT_ONCE, disks.size()))
         .map(disk -> disk.identity().address())
@@ -151,7 +160,7 @@ final class Advisor {
    * nobody else may call.
    */
   void refresh() {
-    relays = nextRelays();
+    someDisks = nextRelays();
     gateways = nextGateways();
     double usualLoad =
         state.nodes(Role.GATEWAY).stream()

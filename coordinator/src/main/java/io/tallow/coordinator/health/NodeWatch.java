@@ -65,6 +65,9 @@ final class NodeWatch {
   /** Until when it keeps its lease, since a failover could lately not have finished. */
   long sparedUntil = NEVER;
 
+  /** Whether its syncs stood out as slow at the last review. */
+  boolean hasSlowDisk;
+
   /** Whether it has restarted, and has been given no clients since. */
   boolean isHeldBack;
 

@@ -1,5 +1,7 @@
 package io.tallow.coordinator.health;
 
+import org.jspecify.annotations.Nullable;
+import io.tallow.coordinator.state.Sites;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
@@ -52,14 +54,14 @@ final class Observers {
           && askedAt.size() < Math.max(MOST_INQUIRIES_AT_ONCE, health.nodes().size() / 8)
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
 
-        choose(node.identity, health.nodes())
+        choose(node.identity)
             .forEach(observer -> ask(observer, node.identity, now));
       }
     }
   }
 
   /** An observer on a third host shares no fault with the leader or with the silent node. */
-  private List<NodeIdentity> choose(NodeIdentity silent, List<NodeWatch> all) {
+  private List<NodeIdentity> choose(NodeIdentity silent) {
     List<NodeIdentity> chosen = new ArrayList<>();
     state.nodes(Role.COORDINATOR).stream()
         .map(Node::identity)
@@ -68,7 +70,10 @@ final class Observers {
     int wanted = chosen.size() + OTHERS;
     NodeIdentity lastResort = self;
     for (int draw = 0; draw < DRAWS && chosen.size() < wanted; draw++) {
-      NodeWatch drawn = all.get(term.random().nextInt(all.size()));
+      NodeWatch drawn = drawNear(silent);
+      if (drawn == null) {
+        continue;
+      }
       NodeIdentity other = drawn.identity;
       if (health.isUp(drawn) && !chosen.contains(other) && !other.equals(silent)) {
         if (isApart(other, silent)) {
@@ -79,6 +84,20 @@ final class Observers {
       }
     }
     return chosen.isEmpty() ? List.of(lastResort) : chosen;
+  }
+
+  /**
+   * Storage and disk nodes deal with their own cell. A first packet to any other host may be late,
+   * and that miss would count against a sound node. A gateway deals with every cell.
+   */
+  private @Nullable NodeWatch drawNear(NodeIdentity silent) {
+    Sites sites = state.sites();
+    if (sites.countCells() == 1 || (silent.role() != Role.STORAGE && silent.role() != Role.DISK)) {
+      return health.nodes().get(term.random().nextInt(health.nodes().size()));
+    }
+    Role partners = silent.role() == Role.DISK ? Role.STORAGE : Role.DISK;
+    List<Node> near = sites.inCell(state.cellOf(silent.name()), partners);
+    return near.isEmpty() ? null : health.find(near.get(term.random().nextInt(near.size())).name());
   }
 
   private boolean isApart(NodeIdentity observer, NodeIdentity silent) {

@@ -115,9 +115,15 @@ public final class Succession {
   }
 
   /**
-   * In a large cluster, the leader's traffic can make any host slow or starved. The role would then
-   * go round every few seconds, and each new leader would begin the work again.
+   * The traffic of several cells can make any host late or starved, and a successor would begin with
+   * more of it. But all coordinators sync the same entries, so a disk that stands out is at fault.
    */
+  private boolean isLateForLeading() {
+    NodeWatch own = liveness.health.find(self);
+    return state.sites().countCells() > 1 && (own == null || !own.hasSlowDisk);
+  }
+
+  /** Leading may be the cause in a small cluster too, and the role would then go round for good. */
   private boolean handOversHaveNotHelped() {
     long now = term.nanoTime();
     if (last.successor != null
@@ -138,7 +144,7 @@ public final class Succession {
     if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
       cutAfterReturn = USUAL_CUT;
     }
-    boolean servesLate = own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED;
+    boolean servesLate = (own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED) && !isLateForLeading();
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");

@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import java.util.stream.Stream;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * The path to one other node, and the calls that wait on it. A node that owes an answer is pinged,
  * since a slow request proves nothing. If it stays silent but answers through another node, all
  * calls go that way until a direct ping is answered again.
+ *
+ * <p>A voter is never such a relay, since rows would crowd Raft off its link. It can be the
+ * <em>witness</em> of a cut: it carries the pings and probes that let the leader find who is cut
+ * off, while the search for a relay goes on.
  */
 final class Peer implements Destination {
   private static final PeerRequest.Ping PING = new PeerRequest.Ping();
@@ -58,7 +63,10 @@ final class Peer implements Destination {
   private final Chain<Call<?>> calls = new Chain<>();
   private @Nullable Address relay;
   private @Nullable Address offeredRelay;
-  private long relayedSince;
+  private @Nullable Address witness;
+  private @Nullable Address offeredWitness;
+  private long witnessedAt;
+  private long detourSince;
   private long heardAt;
   private long silentSince;
   private long neededAt;
@@ -102,9 +110,18 @@ final class Peer implements Destination {
     return relay;
   }
 
+  boolean hasWitness() {
+    return witness != null;
+  }
+
+  /** Whether the peer answers, but only through another node. */
+  boolean hasDetour() {
+    return relay != null || witness != null;
+  }
+
   /** Where many links lose packets, some stall for seconds. */
   boolean isCut(long now, boolean manyAreLate) {
-    return relay != null && now - relayedSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
+    return hasDetour() && now - detourSince > (manyAreLate ? 4 : 1) * CUT_NANOS;
   }
 
   boolean hasMissedPing() {
@@ -125,7 +142,7 @@ final class Peer implements Destination {
   }
 
   boolean forgetIfIdle(long now) {
-    boolean inTrouble = relay != null || punctuality.isSlow();
+    boolean inTrouble = hasDetour() || punctuality.isSlow();
     forgotten =
         now - neededAt > (inTrouble ? IDLE_IN_TROUBLE_NANOS : IDLE_NANOS) && calls.isEmpty();
     return forgotten;
@@ -154,9 +171,13 @@ final class Peer implements Destination {
   /** Looks after the path, and says whether that took any messages. */
   boolean tend(long now, Supplier<List<Address>> relays) {
     longestPing -= longestPing / TICKS_TO_FORGET;
-    if (!isSilent(now)) {
+    if (witness != null && now - witnessedAt > LATELY_NANOS) {
+      witness = null;
+    }
+    if (witness == null && !isSilent(now)) {
       silentTicks = 0;
       offeredRelay = null;
+      offeredWitness = null;
       boolean tryDirect = relay != null && ++relayedTicks % EAGER_SEARCHES == 0;
       if (tryDirect) {
         ping(null);
@@ -167,6 +188,9 @@ final class Peer implements Destination {
     if (offeredRelay != null) {
       turnTo(offeredRelay);
       return true;
+    }
+    if (offeredWitness != null) {
+      callToWitness(offeredWitness, now);
     }
     if (silentTicks++ == 0) {
       silentSince = now;
@@ -179,7 +203,10 @@ final class Peer implements Destination {
       if (relay != null) {
         ping(null);
       }
-      relays.get().stream().filter(other -> !other.equals(address)).forEach(this::ping);
+      Stream.concat(Stream.ofNullable(witness), relays.get().stream())
+          .distinct()
+          .filter(other -> !other.equals(address))
+          .forEach(this::ping);
     }
     return true;
   }
@@ -205,10 +232,15 @@ final class Peer implements Destination {
   private void ping(@Nullable Address through) {
     long sentAt = loop.nanoTime();
     // However late it is, a direct answer shows that there is no cut.
-    callVia(through, PING, through == null ? Duration.ofNanos(CUT_NANOS) : PING_LIMIT)
-        .thenRun(() -> {
+    CompletableFuture<Boolean> answer =
+        through == null
+            ? direct.call(address, PING, Duration.ofNanos(CUT_NANOS)).thenApply(_ -> false)
+            : PeerService.pingThrough(direct, through, address, PING_LIMIT);
+    answer.thenAccept(isThroughVoter -> {
           longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
-          if (Objects.equals(through, relay)) {
+          if (isThroughVoter) {
+            witnessedBy(through);
+          } else if (Objects.equals(through, relay)) {
             heard(loop.nanoTime());
           } else if (through == null) {
             turnTo(null);
@@ -218,7 +250,35 @@ final class Peer implements Destination {
         });
   }
 
+  private void witnessedBy(@Nullable Address voter) {
+    // A relay may restart as a release that says what it is.
+    if (Objects.equals(voter, relay)) {
+      relay = null;
+    }
+    if (Objects.equals(voter, witness)) {
+      witnessedAt = loop.nanoTime();
+    } else if (witness == null && silentTicks > 0) {
+      offeredWitness = voter;
+    }
+  }
+
+  private void callToWitness(Address voter, long now) {
+    if (!hasDetour()) {
+      detourSince = now;
+    }
+    witness = voter;
+    offeredWitness = null;
+    witnessedAt = now;
+    for (Call<?> call : calls.toList()) {
+      if (call.request instanceof Probe) {
+        call.sendAgain(now);
+      }
+    }
+  }
+
   private void heard(long now) {
+    witness = null;
+    offeredWitness = null;
     heardAt = now;
     failing = false;
     silentTicks = 0;
@@ -227,8 +287,8 @@ final class Peer implements Destination {
 
   private void turnTo(@Nullable Address through) {
     long now = loop.nanoTime();
-    if (relay == null) {
-      relayedSince = now;
+    if (!hasDetour()) {
+      detourSince = now;
     }
     relay = through;
     heard(now);
@@ -240,17 +300,10 @@ final class Peer implements Destination {
         call.end();
         call.cancelTries();
         call.receiver.failed(new CallFailure(CallFailure.Kind.LOST, address));
-      } else if (call.endsAt - now > 0 && call.tries < MOST_TRIES) {
+      } else {
         call.sendAgain(now);
       }
     }
-  }
-
-  private <R> CompletableFuture<R> callVia(
-      @Nullable Address through, Request<R> request, Duration timeout) {
-    return through == null
-        ? direct.call(address, request, timeout)
-        : PeerService.callThrough(direct, through, address, request, timeout);
   }
 
   /** How long the receiver may keep the request on purpose. */
@@ -281,6 +334,10 @@ final class Peer implements Destination {
     final long endsAt;
     private Destination.@Nullable Sent allTries;
     private int tries = 1;
+
+    /** Then the answer to the latest try shows no path for other calls. */
+    private boolean isWithWitness;
+
     boolean hasEnded;
 
     Call(Request<R> request, long now, long deadline, Receiver<R> receiver) {
@@ -304,6 +361,9 @@ final class Peer implements Destination {
     }
 
     void sendAgain(long now) {
+      if (hasEnded || endsAt - now <= 0 || tries >= MOST_TRIES) {
+        return;
+      }
       int attempt = ++tries;
       Destination.Sent earlier = Objects.requireNonNull(allTries);
       Destination.Sent latest =
@@ -328,9 +388,11 @@ final class Peer implements Destination {
     }
 
     private Sent sendTry(long now, Receiver<R> ofTry) {
-      return relay == null
+      isWithWitness = witness != null && request instanceof Probe;
+      Address through = isWithWitness ? witness : relay;
+      return through == null
           ? destination.send(request, now, endsAt, ofTry)
-          : Destination.adapt(callVia(relay, request, Duration.ofNanos(endsAt - now)), ofTry);
+          : Destination.adapt(PeerService.callThrough(direct, through, address, request, Duration.ofNanos(endsAt - now)), ofTry);
     }
 
     @Override
@@ -368,7 +430,7 @@ final class Peer implements Destination {
         return;
       }
       long now = loop.nanoTime();
-      if (attempt == tries) {
+      if (attempt == tries && !isWithWitness) {
         heard(now);
       }
       if (!end()) {

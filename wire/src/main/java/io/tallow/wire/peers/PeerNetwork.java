@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import io.tallow.wire.Role;
 import io.tallow.wire.Address;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
@@ -33,6 +34,7 @@ public final class PeerNetwork implements Network {
 
   private final Loop loop;
   private final Network direct;
+  private final boolean isVoter;
 
   private final AtomicBoolean busy = new AtomicBoolean();
   private final Map<Address, Peer> byAddress = new HashMap<>();
@@ -53,7 +55,8 @@ public final class PeerNetwork implements Network {
   private volatile long lastTick;
   private long manyLateUntil;
 
-  public PeerNetwork(Loop loop, Network direct) {
+  public PeerNetwork(Loop loop, Network direct, Role role) {
+    isVoter = role == Role.COORDINATOR || role == Role.ARBITER;
     this.loop = loop;
     this.direct = direct;
 
@@ -108,7 +111,7 @@ public final class PeerNetwork implements Network {
             request ->
                 request instanceof Probe probe
                     ? testify(probe, handler)
-                    : handler.handle(request)));
+                    : handler.handle(request), isVoter));
     tick();
   }
 
@@ -191,10 +194,10 @@ public final class PeerNetwork implements Network {
         doubted.add(peer);
       }
       known += peer.punctuality.isKnown() ? 1 : 0;
-      if (peer.relay() != null || !peer.punctuality.isAlwaysOnTime()) {
+      if (peer.hasDetour() || !peer.punctuality.isAlwaysOnTime()) {
         notable.add(peer);
       }
-      troubled |= peer.relay() != null || peer.punctuality.mayBeSlow();
+      troubled |= peer.hasDetour() || peer.punctuality.mayBeSlow();
     }
     if (late > 1 && late > known / 2) {
       manyLateUntil = now + MANY_LATE_MEMORY.toNanos();
@@ -254,13 +257,13 @@ public final class PeerNetwork implements Network {
     for (int i = 0; i < RANDOM_RELAYS && !possibleRelays.isEmpty(); i++) {
       chosen.add(possibleRelays.get(loop.random().nextInt(possibleRelays.size())));
     }
-    // Only half the time, since the leader has better things to do than to carry rows.
+    // It carries no calls, and can only show that the peer runs, so half the time will do.
     Address prober = leader;
     if (prober != null && (chosen.isEmpty() || loop.random().nextBoolean())) {
       chosen.add(prober);
     }
     // Last, since they need new connections.
-    if (silent.isUnreachable(lastTick)) {
+    if (silent.hasWitness() || silent.isUnreachable(lastTick)) {
       chosen.addAll(suggestedRelays);
     }
     return List.copyOf(chosen);

@@ -1,5 +1,6 @@
 package io.tallow.wire.peers;
 
+import java.util.function.Function;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -23,8 +24,14 @@ public final class PeerService implements Network.Handler {
 
   private final Network direct;
   private final Network.Handler node;
+  private final boolean isVoter;
 
   public PeerService(Network direct, Network.Handler node) {
+    this(direct, node, false);
+  }
+
+  PeerService(Network direct, Network.Handler node, boolean isVoter) {
+    this.isVoter = isVoter;
     this.direct = direct;
     this.node = node;
   }
@@ -32,8 +39,18 @@ public final class PeerService implements Network.Handler {
   /** The caller's side of a relay. It ends as a direct call would, as far as that can be known. */
   static <R> CompletableFuture<R> callThrough(
       Network direct, Address relay, Address to, Request<R> request, Duration timeout) {
+    return callThrough(direct, relay, new Relay(to, request, timeout.toMillis()), relayed -> decode(request, relayed.reply()));
+  }
+
+  /** Succeeds if the relay reaches the node, and gives whether the relay is a voter. */
+  static CompletableFuture<Boolean> pingThrough(Network direct, Address relay, Address to, Duration timeout) {
+    return callThrough(direct, relay, new Relay(to, new PeerRequest.Ping(), timeout.toMillis()), Relayed::isVoter);
+  }
+
+  private static <R> CompletableFuture<R> callThrough(Network direct, Address relay, Relay request, Function<Relayed, R> reader) {
+    Address to = request.to();
     CompletableFuture<Relayed> call =
-        direct.call(relay, new Relay(to, request, timeout.toMillis()), timeout.plus(RETURN_TRIP));
+        direct.call(relay, request, RETURN_TRIP.plusMillis(request.timeoutMillis()));
     CompletableFuture<R> reply =
         call.handle((relayed, failure) -> {
           if (failure != null) {
@@ -42,7 +59,7 @@ public final class PeerService implements Network.Handler {
           if (relayed.failure() != null) {
             throw new CallFailure(relayed.failure(), to);
           }
-          return decode(request, relayed.reply());
+          return reader.apply(relayed);
         });
     return Network.passCancel(reply, call);
   }
@@ -74,14 +91,14 @@ public final class PeerService implements Network.Handler {
     };
   }
 
-  private static Relayed relayed(Request<?> request, Object reply, @Nullable Throwable failure) {
+  private Relayed relayed(Request<?> request, Object reply, @Nullable Throwable failure) {
     if (failure == null) {
       var bytes = new ByteArrayOutputStream();
       Replies.to(request.getClass()).encode(reply).copyTo(bytes::write);
-      return new Relayed(bytes.toByteArray(), null);
+      return new Relayed(bytes.toByteArray(), null, isVoter);
     }
     if (TallowException.unwrap(failure) instanceof CallFailure call) {
-      return new Relayed(new byte[0], call.kind());
+      return new Relayed(new byte[0], call.kind(), isVoter);
     }
     throw TallowException.of(failure);
   }

@@ -254,7 +254,7 @@ class PeerNetworkTest {
   private PeerNetwork start(Machine machine) {
     Environment environment = machine.boot();
     loops.put(machine, environment.loop());
-    var peers = new PeerNetwork(environment.loop(), environment.network());
+    var peers = new PeerNetwork(environment.loop(), environment.network(), Role.STORAGE);
     peers.serve(request -> {
       if (request instanceof Probe) {
         return CompletableFuture.completedFuture(

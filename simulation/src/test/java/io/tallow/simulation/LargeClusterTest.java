@@ -2,11 +2,6 @@ package io.tallow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tallow.wire.simulated.Machine;
-import io.tallow.wire.PeerRequest;
-import io.tallow.wire.Address;
 import io.tallow.coordinator.placement.HeirChooser;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Lease;
@@ -14,13 +9,18 @@ import io.tallow.coordinator.state.Region;
 import io.tallow.model.AlterAction;
 import io.tallow.model.Column;
 import io.tallow.model.TableSchema;
+import io.tallow.wire.Address;
 import io.tallow.wire.CatalogDelta;
+import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Role;
+import io.tallow.wire.simulated.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What must not grow with the cluster. */
 final class LargeClusterTest {
@@ -137,7 +137,8 @@ final class LargeClusterTest {
     }
 
     assertThat(stage.state().nodes())
-        .filteredOn(node -> node.role() != Role.COORDINATOR && observers.contains(node.identity().address()))
+        .filteredOn(node ->
+            node.role() != Role.COORDINATOR && observers.contains(node.identity().address()))
         .isNotEmpty()
         .allMatch(node -> node.cell() == stage.state().cellOf("storage-40"));
   }
@@ -150,7 +151,8 @@ final class LargeClusterTest {
     Machine leader = stage.leader();
     impairment.apply(stage.world, List.of(leader), stage.cluster.machines());
 
-    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofSeconds(15))).isNotEqualTo(stays);
+    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofSeconds(15)))
+        .isNotEqualTo(stays);
     assertThat(stage.results("failover")).isEmpty();
     stage.owner(stage.region()).kill();
     stage.awaitService();

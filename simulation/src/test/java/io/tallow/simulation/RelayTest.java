@@ -28,7 +28,8 @@ final class RelayTest {
 
   @AfterEach
   void coordinatorsCarriedOnlyPingsAndProbes() {
-    assertThat(carriedByCoordinators).isSubsetOf(PeerRequest.Ping.class.getName(), Probe.class.getName());
+    assertThat(carriedByCoordinators)
+        .isSubsetOf(PeerRequest.Ping.class.getName(), Probe.class.getName());
   }
 
   @ParameterizedTest
@@ -49,7 +50,10 @@ final class RelayTest {
     Machine gateway = stage.world.machine("gateway-1");
     cutFromAllButCoordinators(List.of(gateway));
 
-    assertThat(stage.world.runUntil(() -> !stage.cluster.router(gateway).isFit(), Duration.ofSeconds(5))).isTrue();
+    assertThat(
+            stage.world.runUntil(
+                () -> !stage.cluster.router(gateway).isFit(), Duration.ofSeconds(5)))
+        .isTrue();
     assertThat(stage.timeToServe(stage.gatewaysOff("host-1"))).isLessThan(Duration.ofSeconds(1));
     assertThat(stage.results("failover")).isEmpty();
   }
@@ -60,10 +64,12 @@ final class RelayTest {
     begin(seed);
     cutFromAllButCoordinators(stage.cluster.onHost("host-5"));
 
-    assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY))).isLessThan(Duration.ofSeconds(10));
+    assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
+        .isLessThan(Duration.ofSeconds(10));
     for (int second = 0; second < 30; second++) {
       stage.world.runFor(Duration.ofSeconds(1));
-      assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY))).isLessThan(Duration.ofSeconds(1));
+      assertThat(stage.timeToServe(stage.cluster.machines(Role.GATEWAY)))
+          .isLessThan(Duration.ofSeconds(1));
     }
     assertThat(stage.regionsOn("storage-5")).isZero();
   }
@@ -75,7 +81,8 @@ final class RelayTest {
     Machine leader = stage.leader();
     cutFromAllButCoordinators(List.of(leader));
 
-    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofSeconds(10))).isTrue();
+    assertThat(stage.world.runUntil(() -> !stage.leader().equals(leader), Duration.ofSeconds(10)))
+        .isTrue();
     stage.await(stage.change(Stage.addColumn("pitch")));
     assertThat(stage.results("failover")).isEmpty();
   }

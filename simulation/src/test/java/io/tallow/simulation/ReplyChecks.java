@@ -1,10 +1,10 @@
 package io.tallow.simulation;
 
-import io.tallow.wire.Probe;
-import io.tallow.wire.PeerRequest;
 import io.tallow.model.ErrorCode;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
+import io.tallow.wire.PeerRequest;
+import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
 import io.tallow.wire.StorageRequest;
 import io.tallow.wire.simulated.Links;
@@ -46,10 +46,13 @@ final class ReplyChecks implements Links.Observer {
             () -> node + " went back to " + status);
       }
     }
-    if (request instanceof PeerRequest.Relay relay && reply instanceof PeerRequest.Relayed relayed) {
+    if (request instanceof PeerRequest.Relay relay
+        && reply instanceof PeerRequest.Relayed relayed) {
       violations.check(
           Invariant.COORDINATORS_CARRY_NO_ROWS,
-          !relayed.isVoter() || relay.request() instanceof PeerRequest.Ping || relay.request() instanceof Probe,
+          !relayed.isVoter()
+              || relay.request() instanceof PeerRequest.Ping
+              || relay.request() instanceof Probe,
           () -> node + " relayed " + relay.request());
     }
     if (failure != null && !(TallowException.unwrap(failure) instanceof IOException)) {

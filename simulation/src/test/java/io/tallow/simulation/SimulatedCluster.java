@@ -362,7 +362,8 @@ final class SimulatedCluster {
             builds.containsKey(machine)
                 ? new HintSkippingNetwork(
                     bare.network(), () -> skipsSnapshotOrders.contains(machine))
-                : bare.network(), node.role());
+                : bare.network(),
+            node.role());
     Environment environment = new Environment(bare.loop(), peers, bare.volume());
     VersionRange build = builds.getOrDefault(machine, VersionRange.OF_THIS_BUILD);
     if (!build.equals(VersionRange.OF_THIS_BUILD)) {

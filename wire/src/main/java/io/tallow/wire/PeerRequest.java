@@ -38,7 +38,10 @@ public sealed interface PeerRequest<R> extends Request<R> {
    *
    * @param isVoter the relay's link carries Raft, so it must be sent only pings and probes
    */
-  record Relayed(byte[] reply, CallFailure.@Nullable Kind failure, @Since(value = 6, hint = true) boolean isVoter) {
+  record Relayed(
+      byte[] reply,
+      CallFailure.@Nullable Kind failure,
+      @Since(value = 6, hint = true) boolean isVoter) {
     public Relayed(byte[] reply, CallFailure.@Nullable Kind failure) {
       this(reply, failure, false);
     }

@@ -93,7 +93,8 @@ final class Roles {
 
   private Network amongPeers(NodeIdentity self, Loop loop, NettyNetwork direct) {
     var peers =
-        new PeerNetwork(loop, self.role() == Role.COORDINATOR ? spread(self, direct) : direct, self.role());
+        new PeerNetwork(
+            loop, self.role() == Role.COORDINATOR ? spread(self, direct) : direct, self.role());
     var own = new NettyLoop("pulse");
     new Pulse(peers, own, transport.network(own, self.address()), self, coordinators).start();
     return peers;

@@ -54,7 +54,8 @@ final class Advisor {
 
   Probe.Advice adviceFor(NodeIdentity node, NodeWatch watch) {
     String name = node.name();
-    List<Address> relays = liveness.health.anyCut || missesARunningPeer(watch) ? someDisks : List.of();
+    List<Address> relays =
+        liveness.health.anyCut || missesARunningPeer(watch) ? someDisks : List.of();
     return switch (node.role()) {
       case STORAGE ->
           relays.isEmpty() ? Probe.Advice.NONE : new Probe.Advice(false, List.of(), relays);

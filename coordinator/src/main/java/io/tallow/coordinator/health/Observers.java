@@ -1,10 +1,9 @@
 package io.tallow.coordinator.health;
 
-import org.jspecify.annotations.Nullable;
-import io.tallow.coordinator.state.Sites;
 import io.tallow.coordinator.consensus.Term;
 import io.tallow.coordinator.state.ClusterState;
 import io.tallow.coordinator.state.Node;
+import io.tallow.coordinator.state.Sites;
 import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.PeerRequest;
 import io.tallow.wire.Role;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has other nodes try a node that the leader does not hear. Only their word that it is silent
@@ -54,8 +54,7 @@ final class Observers {
           && askedAt.size() < Math.max(MOST_INQUIRIES_AT_ONCE, health.nodes().size() / 8)
           && askedAt.putIfAbsent(node.identity.name(), now) == null) {
 
-        choose(node.identity)
-            .forEach(observer -> ask(observer, node.identity, now));
+        choose(node.identity).forEach(observer -> ask(observer, node.identity, now));
       }
     }
   }

@@ -252,7 +252,8 @@ final class Review {
     }
     Finding finding = blame.of(node);
     // A sync is timed on the node's loop.
-    node.hasSlowDisk = node.identity.role() != Role.STORAGE && !health.isBusy(node) && hasSlowDisk(node);
+    node.hasSlowDisk =
+        node.identity.role() != Role.STORAGE && !health.isBusy(node) && hasSlowDisk(node);
     if (node.hasSlowDisk) {
       finding = finding.orWorse(new Finding(HealthState.SLOW, "its disk is slow"));
     }

@@ -115,8 +115,9 @@ public final class Succession {
   }
 
   /**
-   * The traffic of several cells can make any host late or starved, and a successor would begin with
-   * more of it. But all coordinators sync the same entries, so a disk that stands out is at fault.
+   * The traffic of several cells can make any host late or starved, and a successor would begin
+   * with more of it. But all coordinators sync the same entries, so a disk that stands out is at
+   * fault.
    */
   private boolean isLateForLeading() {
     NodeWatch own = liveness.health.find(self);
@@ -144,7 +145,9 @@ public final class Succession {
     if (periodsCutOff == 0 && term.nanoTime() - startedAt > STAY_AFTER_RELAPSE.toNanos()) {
       cutAfterReturn = USUAL_CUT;
     }
-    boolean servesLate = (own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED) && !isLateForLeading();
+    boolean servesLate =
+        (own.verdict() == HealthState.SLOW || own.verdict() == HealthState.STARVED)
+            && !isLateForLeading();
     if (node != null && node.draining()) {
       // It is about to be stopped, and a hand-over is quicker than an election.
       handOver(HealthState.SLOW, "it is draining");

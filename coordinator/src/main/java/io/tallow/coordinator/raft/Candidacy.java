@@ -1,10 +1,10 @@
 package io.tallow.coordinator.raft;
 
-import java.util.function.Predicate;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,9 +122,12 @@ final class Candidacy {
    */
   private boolean awaitsLeader(Contenders field) {
     Standing leader =
-        lastLeader.get().filter(isPatientWith)                .filter(name -> !field.isJammed(config.name(), name))
-                .map(field.standings()::get)
-                .orElse(null);
+        lastLeader
+            .get()
+            .filter(isPatientWith)
+            .filter(name -> !field.isJammed(config.name(), name))
+            .map(field.standings()::get)
+            .orElse(null);
     // Its last answer may date from before it won.
     return leader != null
         && leader.admitted()

@@ -1,8 +1,8 @@
 package io.tallow.coordinator.raft;
 
-import java.util.List;
 import io.tallow.wire.RaftRequest.Standing;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;

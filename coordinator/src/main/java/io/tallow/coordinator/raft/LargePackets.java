@@ -1,6 +1,5 @@
 package io.tallow.coordinator.raft;
 
-import java.util.function.Function;
 import io.tallow.wire.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,9 @@ final class LargePackets {
 
   /** {@code trial} makes the call to a peer, with a time limit. */
   LargePackets(
-      Loop loop, Function<String, Duration> patience, BiFunction<String, Duration, CompletableFuture<?>> trial) {
+      Loop loop,
+      Function<String, Duration> patience,
+      BiFunction<String, Duration, CompletableFuture<?>> trial) {
     this.loop = loop;
     this.patience = patience;
     this.trial = trial;

@@ -1,7 +1,7 @@
 package io.tallow.coordinator.raft;
 
-import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.Address;
+import io.tallow.wire.NodeIdentity;
 import io.tallow.wire.RaftRequest.Pact;
 import io.tallow.wire.RaftRequest.Standing;
 import io.tallow.wire.netty.DurableFiles;

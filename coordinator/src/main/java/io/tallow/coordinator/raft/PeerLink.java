@@ -1,6 +1,5 @@
 package io.tallow.coordinator.raft;
 
-import java.util.function.Consumer;
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.wire.Address;
 import io.tallow.wire.RaftRequest.Deliver;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;

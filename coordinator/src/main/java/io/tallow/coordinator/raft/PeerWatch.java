@@ -2,8 +2,6 @@ package io.tallow.coordinator.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import io.tallow.coordinator.consensus.Consensus.Member;
 import io.tallow.coordinator.raft.RaftConfig.Peer;
 import io.tallow.model.ErrorCode;
@@ -24,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,13 @@ final class PeerWatch {
   private boolean admitting;
   private long lastSuccessionTerm;
 
-  PeerWatch(RaftConfig config, Loop loop, Network network, OldDiskGuard guard, Voter self, Consumer<Contenders> afterEachAnswer) {
+  PeerWatch(
+      RaftConfig config,
+      Loop loop,
+      Network network,
+      OldDiskGuard guard,
+      Voter self,
+      Consumer<Contenders> afterEachAnswer) {
     this.config = config;
     this.loop = loop;
     this.network = network;
@@ -90,8 +96,17 @@ final class PeerWatch {
     patience = new Patience(loop::nanoTime);
     roundTrips = new RoundTrips(loop::nanoTime);
     largePackets =
-        new LargePackets(loop, this::patienceWith, (peer, limit) -> ask(peer, LargePackets.BALLAST, limit));
-    candidacy = new Candidacy(config, loop, self, patience, this::isPatientWith, this::contenders, this::leaderOfTerm);
+        new LargePackets(
+            loop, this::patienceWith, (peer, limit) -> ask(peer, LargePackets.BALLAST, limit));
+    candidacy =
+        new Candidacy(
+            config,
+            loop,
+            self,
+            patience,
+            this::isPatientWith,
+            this::contenders,
+            this::leaderOfTerm);
   }
 
   void start() {
@@ -276,13 +291,15 @@ final class PeerWatch {
     long askedAt = loop.nanoTime();
     CompletableFuture<Standing> call = ask(peer, null, longer(limit, RoundTrips.LONGEST));
     CompletableFuture<Standing> inTime =
-        call.whenComplete((_, failure) -> {
-              if (failure == null) {
-                roundTrips.answered(peer, askedAt);
-              }
-            })
+        call.whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    roundTrips.answered(peer, askedAt);
+                  }
+                })
             .copy();
-    Loop.Timer timer = loop.schedule(limit, () -> inTime.completeExceptionally(new TimeoutException()));
+    Loop.Timer timer =
+        loop.schedule(limit, () -> inTime.completeExceptionally(new TimeoutException()));
     return inTime.whenComplete((_, _) -> timer.cancel());
   }
 

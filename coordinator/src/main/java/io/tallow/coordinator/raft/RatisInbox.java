@@ -36,7 +36,8 @@ final class RatisInbox implements Voter.Inbox {
   }
 
   @Override
-  public synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+  public synchronized RequestVoteReplyProto vote(RequestVoteRequestProto request)
+      throws IOException {
     // Ratis would repeat a vote, though the candidate may have led that term and then lost its
     // disk.
     if (!request.getPreVote() && request.getCandidateTerm() == votedTerm) {
@@ -104,8 +105,8 @@ final class RatisInbox implements Voter.Inbox {
   }
 
   @Override
-  public synchronized StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
-      throws IOException {
+  public synchronized StartLeaderElectionReplyProto campaign(
+      StartLeaderElectionRequestProto request) throws IOException {
     return server.startLeaderElection(request);
   }
 

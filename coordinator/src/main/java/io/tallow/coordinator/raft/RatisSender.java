@@ -148,7 +148,9 @@ final class RatisSender implements RaftServerRpc, ServerFactory {
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     // Ratis starts with every follower overdue, so a winner that is slow to send would step down.
     follower.updateLastRpcResponseTime();
-    followers.put(follower.getId().toString(), new Follower(leader, server.getInfo().getCurrentTerm(), follower));
+    followers.put(
+        follower.getId().toString(),
+        new Follower(leader, server.getInfo().getCurrentTerm(), follower));
     return ServerFactory.super.newLogAppender(server, leader, follower);
   }
 

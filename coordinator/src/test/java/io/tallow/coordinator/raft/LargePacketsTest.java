@@ -35,7 +35,9 @@ class LargePacketsTest {
 
   @Test
   void aLinkOnWhichEverythingIsSlowIsNotJammed() {
-    var packets = new LargePackets(loop, _ -> patience.current(), (_, _) -> loop.sleep(Duration.ofSeconds(12)));
+    var packets =
+        new LargePackets(
+            loop, _ -> patience.current(), (_, _) -> loop.sleep(Duration.ofSeconds(12)));
     poll(packets, Duration.ofSeconds(1));
 
     assertThat(world.runUntil(() -> !packets.jammed().isEmpty(), Duration.ofSeconds(29))).isFalse();

@@ -1,6 +1,5 @@
 package io.tallow.wire.peers;
 
-import java.util.stream.Stream;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
 import io.tallow.wire.CoordinatorRequest;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,17 +237,17 @@ final class Peer implements Destination {
             ? direct.call(address, PING, Duration.ofNanos(CUT_NANOS)).thenApply(_ -> false)
             : PeerService.pingThrough(direct, through, address, PING_LIMIT);
     answer.thenAccept(isThroughVoter -> {
-          longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
-          if (isThroughVoter) {
-            witnessedBy(through);
-          } else if (Objects.equals(through, relay)) {
-            heard(loop.nanoTime());
-          } else if (through == null) {
-            turnTo(null);
-          } else if (offeredRelay == null && silentTicks > 0) {
-            offeredRelay = through;
-          }
-        });
+      longestPing = Math.max(longestPing, loop.nanoTime() - sentAt);
+      if (isThroughVoter) {
+        witnessedBy(through);
+      } else if (Objects.equals(through, relay)) {
+        heard(loop.nanoTime());
+      } else if (through == null) {
+        turnTo(null);
+      } else if (offeredRelay == null && silentTicks > 0) {
+        offeredRelay = through;
+      }
+    });
   }
 
   private void witnessedBy(@Nullable Address voter) {
@@ -392,7 +392,10 @@ final class Peer implements Destination {
       Address through = isWithWitness ? witness : relay;
       return through == null
           ? destination.send(request, now, endsAt, ofTry)
-          : Destination.adapt(PeerService.callThrough(direct, through, address, request, Duration.ofNanos(endsAt - now)), ofTry);
+          : Destination.adapt(
+              PeerService.callThrough(
+                  direct, through, address, request, Duration.ofNanos(endsAt - now)),
+              ofTry);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.tallow.wire.peers;
 
-import io.tallow.wire.Role;
 import io.tallow.wire.Address;
 import io.tallow.wire.Probe;
 import io.tallow.wire.Request;
+import io.tallow.wire.Role;
 import io.tallow.wire.runtime.Destination;
 import io.tallow.wire.runtime.Loop;
 import io.tallow.wire.runtime.Network;
@@ -109,9 +109,8 @@ public final class PeerNetwork implements Network {
         new PeerService(
             direct,
             request ->
-                request instanceof Probe probe
-                    ? testify(probe, handler)
-                    : handler.handle(request), isVoter));
+                request instanceof Probe probe ? testify(probe, handler) : handler.handle(request),
+            isVoter));
     tick();
   }
 

@@ -1,6 +1,5 @@
 package io.tallow.wire.peers;
 
-import java.util.function.Function;
 import io.tallow.model.TallowException;
 import io.tallow.wire.Address;
 import io.tallow.wire.CallFailure;
@@ -15,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers pings, relays calls, and hands everything else to the node's own handler. */
@@ -39,15 +39,22 @@ public final class PeerService implements Network.Handler {
   /** The caller's side of a relay. It ends as a direct call would, as far as that can be known. */
   static <R> CompletableFuture<R> callThrough(
       Network direct, Address relay, Address to, Request<R> request, Duration timeout) {
-    return callThrough(direct, relay, new Relay(to, request, timeout.toMillis()), relayed -> decode(request, relayed.reply()));
+    return callThrough(
+        direct,
+        relay,
+        new Relay(to, request, timeout.toMillis()),
+        relayed -> decode(request, relayed.reply()));
   }
 
   /** Succeeds if the relay reaches the node, and gives whether the relay is a voter. */
-  static CompletableFuture<Boolean> pingThrough(Network direct, Address relay, Address to, Duration timeout) {
-    return callThrough(direct, relay, new Relay(to, new PeerRequest.Ping(), timeout.toMillis()), Relayed::isVoter);
+  static CompletableFuture<Boolean> pingThrough(
+      Network direct, Address relay, Address to, Duration timeout) {
+    return callThrough(
+        direct, relay, new Relay(to, new PeerRequest.Ping(), timeout.toMillis()), Relayed::isVoter);
   }
 
-  private static <R> CompletableFuture<R> callThrough(Network direct, Address relay, Relay request, Function<Relayed, R> reader) {
+  private static <R> CompletableFuture<R> callThrough(
+      Network direct, Address relay, Relay request, Function<Relayed, R> reader) {
     Address to = request.to();
     CompletableFuture<Relayed> call =
         direct.call(relay, request, RETURN_TRIP.plusMillis(request.timeoutMillis()));

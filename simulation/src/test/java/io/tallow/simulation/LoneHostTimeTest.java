@@ -109,6 +109,15 @@ final class LoneHostTimeTest extends LoneHost {
   }
 
   @Test
+  void aChangeIsDatedByTheClockAndErasesNoEarlierOne() {
+    long before = count("system.changes");
+    restartAhead(YEAR);
+    run("ALTER TABLE t ADD m BIGINT");
+    assertThat(count("system.changes")).isEqualTo(before + 1);
+    assertThat(count("system.changes WHERE time > now() - INTERVAL '1 minute'")).isEqualTo(1);
+  }
+
+  @Test
   void aQuickRestartLeavesNoLag() {
     restartAhead(Duration.ofSeconds(45));
     assertThat(Duration.ofNanos(clock().lagNanos()).abs()).isLessThan(Duration.ofSeconds(1));

@@ -48,7 +48,7 @@ final class LoneHost extends Scenario {
         "INSERT INTO t VALUES (now(), 0)",
         "DELETE FROM t WHERE n > 90 RETURNING n",
         "ALTER TABLE t SET (ttl = '290 seconds')",
-        "CREATE MATERIALIZED VIEW v AS SELECT date_bin('1 hour', time) AS time, n, count(*) FROM t GROUP BY 1, 2");
+        "CREATE MATERIALIZED VIEW v AS SELECT date_bin('1 hour', time) AS time, count(*) AS n FROM t GROUP BY 1");
     expectRows(run, "t WHERE time > now() - INTERVAL '1 minute'", 1, "of the last minute");
 
     confirmClock(run);
@@ -58,7 +58,8 @@ final class LoneHost extends Scenario {
     ahead.end();
     confirmClock(run);
     expectRows(run, "t", 91, "once the clock is set right and confirmed");
-    expectRows(run, "v", 91, "of the view");
+    long counted = run.gateways().execute(DATABASE, "SELECT sum(n)::bigint FROM v").integer(0, 0);
+    run.expect(counted == 91, "the view counts %d rows, not 91".formatted(counted));
     return Assessment.NONE;
   }
 

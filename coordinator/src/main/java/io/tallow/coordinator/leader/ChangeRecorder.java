@@ -10,8 +10,8 @@ import io.tallow.procedure.Failure;
 import io.tallow.procedure.Result;
 import io.tallow.procedure.Submission;
 import io.tallow.wire.Author;
-import io.tallow.wire.Probe;
 import io.tallow.wire.RecordedChange;
+import io.tallow.wire.Reports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,10 +59,16 @@ record ChangeRecorder(Workspace workspace) {
       String type,
       String target,
       long procedureId) {
+    Reports.Clock clock = workspace.clock().report();
+    long own = workspace.context().wallNanos();
+    // Where several hosts outvote this clock, theirs dates the change.
+    long now =
+        clock == null || own - clock.clockNanos() < MOST_AHEAD.toNanos() ? own : clock.clockNanos();
+    long lag = clock == null ? now : Math.max(0, clock.lagNanos());
     workspace.change(
         new Change.ChangeRecorded(
             new RecordedChange(
-                now(),
+                now,
                 databaseId,
                 database,
                 author == null ? null : author.token(),
@@ -71,7 +77,8 @@ record ChangeRecorder(Workspace workspace) {
                 author == null ? List.of() : author.statements(),
                 procedureId,
                 null,
-                author != null && author.forAllDatabases())));
+                author != null && author.forAllDatabases()),
+            lag));
   }
 
   private void watch(long procedureId) {
@@ -90,18 +97,9 @@ record ChangeRecorder(Workspace workspace) {
             });
   }
 
-  /**
-   * An entry's date deletes the old ones, so the leader's clock counts only as far as the hosts'.
-   */
-  private long now() {
-    long own = workspace.context().wallNanos();
-    long agreed = workspace.context().expiryTime();
-    return agreed == Probe.UNKNOWN_TIME || own - agreed < MOST_AHEAD.toNanos() ? own : agreed;
-  }
-
   RecordedChange.Listing list(long databaseId) {
     ChangeHistory history = workspace.state().history();
-    long oldest = now() - ChangeHistory.KEPT_FOR.toNanos();
+    long oldest = workspace.context().expiryTime() - ChangeHistory.KEPT_FOR.toNanos();
     List<RecordedChange> changes = new ArrayList<>();
     List<Long> running = new ArrayList<>();
     for (RecordedChange change : databaseId == 0 ? history.all() : history.of(databaseId)) {

@@ -60,8 +60,10 @@ public sealed interface Change {
   @Since(5)
   record LocksSet(LockTable.Holding holding) implements Change {}
 
+  /** {@code lagNanos}: how far its date is ahead of the time by which old records expire. */
   @Since(5)
-  record ChangeRecorded(RecordedChange change) implements Change {}
+  record ChangeRecorded(RecordedChange change, @Since(value = 6, hint = true) long lagNanos)
+      implements Change {}
 
   @Since(5)
   record RecordedChangeFailed(long procedureId, String error) implements Change {}

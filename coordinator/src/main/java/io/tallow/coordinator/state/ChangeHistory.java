@@ -70,9 +70,10 @@ public final class ChangeHistory {
         : own.numbers.stream().map(number -> requireNonNull(byNumber.get(number))).toList();
   }
 
-  void add(RecordedChange change) {
+  void add(RecordedChange change, long lagNanos) {
     append(change);
-    while (change.atNanos() - byNumber.firstEntry().getValue().atNanos() > KEPT_FOR.toNanos()) {
+    long now = change.atNanos() - lagNanos;
+    while (now - byNumber.firstEntry().getValue().atNanos() > KEPT_FOR.toNanos()) {
       remove(byNumber.firstEntry().getKey());
     }
     while (bytes > MOST_BYTES) {

@@ -46,7 +46,7 @@ final class Transition {
       case Change.StatementKeysAged _ -> state.statementKeys().age();
       case Change.KeySpent c -> state.spentKeys().add(c.key());
       case Change.LocksSet c -> state.sessionLocks().put(c.holding());
-      case Change.ChangeRecorded c -> state.history().add(c.change());
+      case Change.ChangeRecorded c -> state.history().add(c.change(), c.lagNanos());
       case Change.RecordedChangeFailed c -> state.history().noteFailure(c.procedureId(), c.error());
       case Change.NodeDraining c -> put(state.node(c.node()).withDraining(c.draining()));
       case Change.CellAssigned c -> put(state.node(c.node()).inCell(c.cell()));

@@ -12,9 +12,9 @@ class ChangeHistoryTest {
 
   @Test
   void aBusyDatabaseDisplacesOnlyItsOwnEntries() {
-    history.add(change(0, 1, "DROP TABLE t"));
+    history.add(change(0, 1, "DROP TABLE t"), 0);
     for (int i = 1; i <= 2000; i++) {
-      history.add(change(i, 2, "x".repeat(8000)));
+      history.add(change(i, 2, "x".repeat(8000)), 0);
     }
     assertThat(history.of(1)).hasSize(1);
     assertThat(history.of(2)).hasSizeBetween(900, (int) (ChangeHistory.MOST_BYTES / 8000));
@@ -23,9 +23,9 @@ class ChangeHistoryTest {
 
   @Test
   void entriesExpire() {
-    history.add(change(0, 1, "old"));
-    history.add(change(1, 1, "kept"));
-    history.add(change(ChangeHistory.KEPT_FOR.toNanos() + 1, 2, "new"));
+    history.add(change(0, 1, "old"), 0);
+    history.add(change(1, 1, "kept"), 0);
+    history.add(change(ChangeHistory.KEPT_FOR.toNanos() + 1, 2, "new"), 0);
     assertThat(new ChangeHistory(history.image()).all())
         .flatMap(RecordedChange::statements)
         .containsExactly("kept", "new");
@@ -36,9 +36,9 @@ class ChangeHistoryTest {
       value = "the record has a fixed size, and changes are not refused when it is full",
       withExceptions = AssertionError.class)
   void aDatabaseCannotDisplaceItsOwnEntries() {
-    history.add(change(0, 1, "DROP TABLE t"));
+    history.add(change(0, 1, "DROP TABLE t"), 0);
     for (int i = 1; i <= 2000; i++) {
-      history.add(change(i, 1, "x".repeat(8000)));
+      history.add(change(i, 1, "x".repeat(8000)), 0);
     }
     assertThat(history.of(1).getFirst().atNanos()).isZero();
   }

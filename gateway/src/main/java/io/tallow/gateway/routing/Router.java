@@ -173,11 +173,7 @@ public final class Router {
     return loop;
   }
 
-  /** The time by which rows are past their TTL. Collectors drop the lines that are refused. */
-  public long expiryNanos() {
-    return clock.agreedNanos();
-  }
-
+  /** Says which rows are past their TTL. Collectors drop the lines that are refused. */
   public Expiry expiry(Duration undropWindow) {
     return clock.expiry(undropWindow);
   }

@@ -128,6 +128,11 @@ abstract class ForwardingBackend implements Backend {
   }
 
   @Override
+  public long expiryNanos() {
+    return cluster.expiryNanos();
+  }
+
+  @Override
   public Expiry expiry(Duration undropWindow) {
     return cluster.expiry(undropWindow);
   }

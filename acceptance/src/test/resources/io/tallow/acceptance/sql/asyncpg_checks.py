@@ -59,10 +59,37 @@ async def check_buckets(pool: Any) -> None:
         expect(await pool.fetch(query, value), [(expected,)])
 
 
+async def check_unfetched_cursors(pool: Any) -> None:
+    """The driver opens a cursor by binding a portal, and runs it only at the first fetch."""
+    async with pool.acquire() as connection:
+        insert = await connection.prepare("INSERT INTO assets VALUES ($1, 0)")
+        for change in [
+            lambda: connection.execute("INSERT INTO ids VALUES (3)"),
+            lambda: connection.executemany("INSERT INTO ids VALUES ($1)", [(3,), (4,)]),
+            lambda: connection.copy_records_to_table("ids", records=[(3,)]),
+            lambda: connection.fetch("DELETE FROM ids WHERE id = $1 RETURNING id", 1),
+            lambda: connection.execute("TRUNCATE ids"),
+        ]:
+            async with connection.transaction():
+                await connection.execute("CREATE TABLE ids (id BIGINT PRIMARY KEY); INSERT INTO ids VALUES (1), (2)")
+                cursor = await connection.cursor("SELECT id FROM ids ORDER BY id")
+                await change()
+                expect(await cursor.fetch(10), [(1,), (2,)])
+            await connection.execute("DROP TABLE ids")
+
+        # A cursor's error waits for its fetch.
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT turbine FROM assets WHERE turbine LIKE 'u%'")
+            await connection.cursor("SELECT 1 / (count(*) - count(*)) FROM assets")
+            await insert.fetch("u1")
+            expect(await cursor.fetch(10), [])
+
+
 async def main() -> None:
     async with asyncpg.create_pool(sys.argv[1], min_size=2, max_size=4) as pool:
         await check(pool)
         await check_buckets(pool)
+        await check_unfetched_cursors(pool)
     print("all checks passed")
 
 

@@ -312,14 +312,34 @@ final class Conversation implements Stage, Seniority.Sender {
     if (message.type() == 'E') {
       Portal portal = portal(message.text());
       int mostRows = message.integer();
-      return described == null
-          ? executeOrDefer(portal, mostRows)
-          : describeChange(described, described.equals(portal))
-              .thenCompose(_ -> executeOrDefer(portal, mostRows));
+      CompletableFuture<?> ready = startQueriesBefore(portal.statement());
+      if (described != null) {
+        ready = ready.thenCompose(_ -> describeChange(described, described.equals(portal)));
+      }
+      return ready.thenCompose(_ -> executeOrDefer(portal, mostRows));
     }
     return described == null
         ? answer(message)
         : describeChange(described, false).thenCompose(_ -> answer(message));
+  }
+
+  /**
+   * A driver may open a cursor by only binding a portal. Its query must not see the changes that
+   * follow, so it starts before the first of them, as if it had been declared.
+   */
+  private CompletableFuture<?> startQueriesBefore(Statement next) {
+    CompletableFuture<?> done = completedFuture(this);
+    if (!(Cursors.changesRows(next) || next instanceof Definition)
+        || transaction.state() == Transaction.State.FAILED) {
+      return done;
+    }
+    for (Portal query : registry.unstartedQueries()) {
+      done =
+          done.thenCompose(_ -> storeBatch())
+              .thenCompose(_ -> use(query).startEarly())
+              .thenRun(() -> current = null);
+    }
+    return done;
   }
 
   private CompletableFuture<?> describeChange(Portal change, boolean runsNext) {
@@ -418,11 +438,12 @@ final class Conversation implements Stage, Seniority.Sender {
   private CompletableFuture<?> runEach(Iterator<Statement> statements, String text) {
     sendWithheldTag();
     Prepared prepared = new Prepared(statements.next(), text, List.of(), 0);
-    Portal portal = use(new Portal(cursors, session, replies, prepared, List.of(), List.of()));
-    CompletableFuture<?> done =
-        prepared.returnsRows()
-            ? portal.describe().thenCompose(_ -> execute(portal, 0))
-            : execute(portal, 0);
+    Portal portal = new Portal(cursors, session, replies, prepared, List.of(), List.of());
+    CompletableFuture<?> ready = startQueriesBefore(portal.statement()).thenRun(() -> use(portal));
+    if (prepared.returnsRows()) {
+      ready = ready.thenCompose(_ -> portal.describe());
+    }
+    CompletableFuture<?> done = ready.thenCompose(_ -> execute(portal, 0));
     return statements.hasNext()
         ? done.thenCompose(_ -> gate.isShut() ? replies.drainedIfFull() : replies.drained())
             .thenCompose(_ -> runEach(statements, text))

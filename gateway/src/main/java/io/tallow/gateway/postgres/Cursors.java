@@ -63,12 +63,16 @@ final class Cursors implements Portal.Starter {
 
   /** Call it before a statement, whose changes to the block's new tables are made at once. */
   CompletableFuture<?> hideFromOpenResults(@Nullable Statement statement) {
-    return statement instanceof Modification
-            || statement instanceof Statement.Insert
-            || statement instanceof Statement.InsertQuery
-            || statement instanceof Statement.CopyIn
+    return changesRows(statement)
         ? registry.keepStagedRows(session.transaction().block())
         : completedFuture(this);
+  }
+
+  static boolean changesRows(@Nullable Statement statement) {
+    return statement instanceof Modification
+        || statement instanceof Statement.Insert
+        || statement instanceof Statement.InsertQuery
+        || statement instanceof Statement.CopyIn;
   }
 
   private CompletableFuture<Result> run(Session own, Prepared prepared, List<Argument> arguments) {

@@ -18,6 +18,7 @@ import io.tallow.sql.run.KeptPages;
 import io.tallow.sql.syntax.CopyFormat;
 import io.tallow.sql.syntax.Definition;
 import io.tallow.sql.syntax.Modification;
+import io.tallow.sql.syntax.Query;
 import io.tallow.sql.syntax.Statement;
 import io.tallow.sql.syntax.Syntax;
 import java.util.List;
@@ -86,6 +87,10 @@ final class Portal {
 
   boolean isOpen() {
     return !finished;
+  }
+
+  boolean isUnstartedQuery() {
+    return statement() instanceof Query && started == null && !finished;
   }
 
   /** Whether {@link #describe} would change rows. */
@@ -171,6 +176,15 @@ final class Portal {
   /** Starts the query if it has not begun. */
   CompletableFuture<List<ResultColumn>> columns() {
     return finished ? completedFuture(columns) : start().thenApply(Result::columns);
+  }
+
+  /** Starts the query for another statement's sake. A failure waits for whoever asks for rows. */
+  CompletableFuture<?> startEarly() {
+    return start()
+        .handle((_, _) -> {
+          requireNotStopped();
+          return this;
+        });
   }
 
   /** Gives some of the next rows, for a cursor. The page is the last if the result ends with it. */

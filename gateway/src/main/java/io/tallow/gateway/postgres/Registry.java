@@ -175,6 +175,10 @@ final class Registry {
     return done;
   }
 
+  List<Portal> unstartedQueries() {
+    return portals.values().stream().filter(Portal::isUnstartedQuery).toList();
+  }
+
   /** Reads to their ends the open results of the block's new tables. */
   CompletableFuture<?> keepStagedRows(Block block) {
     CompletableFuture<?> done = completedFuture(this);
